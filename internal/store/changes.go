@@ -1,0 +1,128 @@
+package store
+
+import (
+	"strconv"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// StatusSkipped is the result of an entry that creates no outcome: its ID has one, or is expired.
+const StatusSkipped txn.Status = 0
+
+const resultHasDetail = 0x80
+
+// AppendResult appends the result of one entry to Batch.Results. detail is from txn.AppendDetail.
+func AppendResult(results []byte, status txn.Status, detail []byte) []byte {
+	if len(detail) == 0 {
+		return append(results, byte(status))
+	}
+	return txn.AppendBytes(append(results, byte(status)|resultHasDetail), detail)
+}
+
+// ReadResult reads one record written by AppendResult.
+func ReadResult(reader *txn.Reader) (status txn.Status, detail []byte) {
+	tag := reader.ReadUint8()
+	if tag&resultHasDetail != 0 {
+		detail = reader.ReadBytes()
+	}
+	return txn.Status(tag &^ resultHasDetail), detail
+}
+
+// Write is a put, a delete or a range delete. An add appears as the put of its result.
+type Write struct {
+	Key []byte
+	// Value is the value of a put or the exclusive end of a range delete.
+	Value   []byte
+	Version uint64
+	Kind    txn.MutationKind
+}
+
+// Changes is the effect of one batch. The zero value is ready for Expand.
+type Changes struct {
+	Batch *pb.Batch
+	// Writes are in version order and then in mutation order. A later write to a key wins.
+	Writes   []Write
+	Outcomes []txn.Record
+
+	decoder     txn.Decoder
+	transaction txn.Transaction
+	buffer      []byte
+}
+
+// Expand replaces the content of c with the effect of batch, reusing its memory. entries are the
+// queue entries of batch.Spans in order. A nil entry contributes no writes and no outcome, and an
+// entry may omit mutations other than adds; this lets a shard expand its own part.
+func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
+	c.Batch, c.Writes, c.Outcomes, c.buffer = batch, c.Writes[:0], c.Outcomes[:0], c.buffer[:0]
+	c.decoder.Reset()
+	if batch.Restore != nil {
+		for _, row := range batch.Restore.Rows {
+			c.Writes = append(c.Writes, Write{Kind: txn.MutationPut, Key: row.Key, Value: row.Value, Version: row.Version})
+		}
+		for _, record := range batch.Restore.Outcomes {
+			c.Outcomes = append(c.Outcomes, record)
+		}
+		return nil
+	}
+	results := txn.NewReader(batch.Results)
+	version := batch.FirstVersion - 1
+	for _, entry := range entries {
+		status, detail := ReadResult(&results)
+		if status == txn.StatusCommitted {
+			version++
+		}
+		if entry == nil || status == StatusSkipped {
+			continue
+		}
+		if err := entry.CheckHeader(); err != nil {
+			return err
+		}
+		c.Outcomes = append(c.Outcomes, c.extendBuffer(txn.AppendRecord(c.buffer, entry.ID(), entry.Hash(), status, version, batch.Time, detail)))
+		if status == txn.StatusCommitted {
+			if err := c.appendWrites(entry, version, detail); err != nil {
+				return err
+			}
+		}
+	}
+	if results.Failed() || results.Len() > 0 || version != batch.LastVersion {
+		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and versions %d to %d",
+			batch.Sequence, len(entries), batch.FirstVersion, batch.LastVersion)
+	}
+	return nil
+}
+
+// extendBuffer adopts extended, the result of an append to c.buffer, and returns the new bytes.
+func (c *Changes) extendBuffer(extended []byte) []byte {
+	start := len(c.buffer)
+	c.buffer = extended
+	return extended[start:len(extended):len(extended)]
+}
+
+func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) error {
+	t := &c.transaction
+	if err := c.decoder.Decode(entry, t); err != nil {
+		return err
+	}
+	addResults := txn.NewReader(detail)
+	for index := range t.Mutations {
+		mutation := &t.Mutations[index]
+		write := Write{Kind: mutation.Kind, Key: mutation.Key, Value: mutation.Value, Version: version}
+		switch mutation.Kind {
+		case txn.MutationDeleteRange:
+			write.Value = mutation.End
+		case txn.MutationAdd:
+			write.Kind = txn.MutationPut
+			write.Value = c.extendBuffer(strconv.AppendInt(c.buffer, addResults.ReadAddResult().Number, 10))
+		}
+		c.Writes = append(c.Writes, write)
+	}
+	if addResults.Failed() || addResults.Len() > 0 {
+		return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", t.ID)
+	}
+	if len(t.IdempotencyKey) > 0 {
+		value := c.extendBuffer(append(c.buffer, t.ID.String()...))
+		c.Writes = append(c.Writes, Write{Kind: txn.MutationPut, Key: t.IdempotencyKey, Value: value, Version: version})
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// AppendValue appends the result for one key to ReadResult.Values. Version 0 means absent.
+func AppendValue(values []byte, version uint64, value []byte) []byte {
+	values = binary.AppendUvarint(values, version)
+	if version == 0 {
+		return values
+	}
+	return txn.AppendBytes(values, value)
+}
+
+// ReadValue reads one record written by AppendValue.
+func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
+	if version = reader.ReadUvarint(); version != 0 {
+		value = reader.ReadBytes()
+	}
+	return version, value
+}
+
+// ErrReadTooLarge is the error of a read whose values exceed txn.MaxReadBytes.
+var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes)
+
+// NewFailedResult returns a result that carries err.
+func NewFailedResult(err error) *pb.ReadResult { return &pb.ReadResult{Error: wire.EncodeError(err)} }
+
+// IsFresh reports whether request needs a freshness barrier.
+func IsFresh(request *pb.ReadRequest) bool {
+	return request.Version == nil && request.MinSequence == nil
+}
+
+// SelectOutcome returns the element of ReadResult.Outcomes for id, given its stored record (nil
+// if none) and the horizon and restore time of the snapshot.
+func SelectOutcome(id txn.ID, stored txn.Record, horizon, restoreTime int64) txn.Record {
+	if id.Time() < horizon || (len(stored) == 0 && id.Time() < restoreTime) {
+		return txn.NewExpiredRecord(id)
+	}
+	return stored
+}

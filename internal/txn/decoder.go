@@ -1,0 +1,131 @@
+package txn
+
+// Decoder decodes entries into reusable slabs, so that decoding does not allocate in the steady
+// state. Decoded transactions stay valid until Reset, and their values alias the entries.
+// The zero Decoder is ready to use. It is not safe for concurrent use.
+type Decoder struct {
+	keyBytes   []byte
+	keys       [][]byte
+	ranges     []Range
+	conditions []Condition
+	mutations  []Mutation
+
+	reader      Reader
+	previousKey []byte
+}
+
+// Reset invalidates every transaction decoded so far and reuses its memory.
+func (d *Decoder) Reset() {
+	d.keyBytes, d.keys, d.ranges = d.keyBytes[:0], d.keys[:0], d.ranges[:0]
+	d.conditions, d.mutations = d.conditions[:0], d.mutations[:0]
+}
+
+// allocate returns count elements of slab. A full slab is replaced instead of copied, because
+// earlier transactions still refer to it.
+func allocate[T any](slab *[]T, count int) []T {
+	if count == 0 {
+		return nil
+	}
+	if cap(*slab)-len(*slab) < count {
+		*slab = make([]T, 0, max(2*cap(*slab), count, 16))
+	}
+	start := len(*slab)
+	*slab = (*slab)[:start+count]
+	return (*slab)[start : start+count : start+count]
+}
+
+// Decode overwrites t with the content of entry. A query decodes to its ID alone. Decode checks
+// the encoding; Transaction.Validate checks the limits.
+func (d *Decoder) Decode(entry Entry, t *Transaction) error {
+	if err := entry.CheckHeader(); err != nil {
+		return err
+	}
+	*t = Transaction{ID: entry.ID()}
+	d.reader, d.previousKey = NewReader(entry[entryHeaderBytes:]), nil
+	if !entry.IsQuery() {
+		d.readBody(t)
+	}
+	if d.reader.Failed() || d.reader.Len() > 0 {
+		return ErrMalformed.Withf("queue entry %s of %d bytes has a malformed body", t.ID, len(entry))
+	}
+	return nil
+}
+
+func (d *Decoder) readBody(t *Transaction) {
+	flags := d.reader.ReadUint8()
+	if flags&^(flagReadVersion|flagIdempotencyKey) != 0 {
+		d.reader.fail()
+	}
+	if t.HasReadVersion = flags&flagReadVersion != 0; t.HasReadVersion {
+		t.ReadVersion = d.reader.ReadUvarint()
+	}
+	if flags&flagIdempotencyKey != 0 {
+		t.IdempotencyKey = d.readKey()
+	}
+	t.ReadKeys = allocate(&d.keys, d.reader.readCount())
+	for index := range t.ReadKeys {
+		t.ReadKeys[index] = d.readKey()
+	}
+	t.ReadRanges = allocate(&d.ranges, d.reader.readCount())
+	for index := range t.ReadRanges {
+		t.ReadRanges[index] = Range{Start: d.readKey(), End: d.readKey()}
+	}
+	t.Conditions = allocate(&d.conditions, d.reader.readCount())
+	for index := range t.Conditions {
+		d.readCondition(&t.Conditions[index])
+	}
+	t.Mutations = allocate(&d.mutations, d.reader.readCount())
+	for index := range t.Mutations {
+		d.readMutation(&t.Mutations[index])
+	}
+}
+
+func (d *Decoder) readKey() []byte {
+	shared := d.reader.ReadUvarint()
+	suffix := d.reader.ReadBytes()
+	if shared > uint64(len(d.previousKey)) || int(shared)+len(suffix) > maxBoundBytes {
+		d.reader.fail()
+		return nil
+	}
+	key := allocate(&d.keyBytes, int(shared)+len(suffix))
+	copy(key, d.previousKey[:shared])
+	copy(key[shared:], suffix)
+	d.previousKey = key
+	return key
+}
+
+func (d *Decoder) readCondition(condition *Condition) {
+	*condition = Condition{Kind: ConditionKind(d.reader.ReadUint8()), Key: d.readKey()}
+	switch condition.Kind {
+	case ConditionVersion:
+		condition.Version = d.reader.ReadUvarint()
+	case ConditionValue:
+		condition.Value = d.reader.ReadBytes()
+	case ConditionExists, ConditionAbsent:
+	default:
+		d.reader.fail()
+	}
+}
+
+func (d *Decoder) readMutation(m *Mutation) {
+	tag := d.reader.ReadUint8()
+	*m = Mutation{Kind: MutationKind(tag & mutationKindMask), Key: d.readKey()}
+	switch MutationKind(tag &^ (flagMin | flagMax | flagClamp)) {
+	case MutationPut:
+		m.Value = d.reader.ReadBytes()
+	case MutationDelete:
+	case MutationDeleteRange:
+		m.End = d.readKey()
+	case MutationAdd:
+		m.HasMin, m.HasMax, m.Clamp = tag&flagMin != 0, tag&flagMax != 0, tag&flagClamp != 0
+		m.Delta = d.reader.ReadVarint()
+		if m.HasMin {
+			m.Min = d.reader.ReadVarint()
+		}
+		if m.HasMax {
+			m.Max = d.reader.ReadVarint()
+		}
+	default:
+		d.reader.fail()
+	}
+}

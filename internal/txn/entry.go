@@ -1,0 +1,168 @@
+package txn
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Entry is an encoded queue entry:
+//
+//	format (1) | kind (1) | ID (16) | Hash (16) | origin (8) | body
+//
+// The body of a transaction is canonical, and Hash is the first 16 bytes of its SHA-256. Each key
+// in the body is stored as the length shared with the previous key and the remaining suffix.
+// An outcome query has no body and a zero Hash. Accessors require a successful CheckHeader.
+type Entry []byte
+
+const (
+	entryFormat      = 1
+	entryHeaderBytes = 42
+
+	kindTransaction = 1
+	kindQuery       = 2
+
+	flagReadVersion    = 1 << 0
+	flagIdempotencyKey = 1 << 1
+
+	mutationKindMask = 0x0f
+	flagMin          = 1 << 4
+	flagMax          = 1 << 5
+	flagClamp        = 1 << 6
+)
+
+// CheckHeader returns ErrMalformed unless e has a complete header of a known format.
+func (e Entry) CheckHeader() error {
+	if len(e) < entryHeaderBytes || e[0] != entryFormat || (e[1] != kindTransaction && e[1] != kindQuery) {
+		return ErrMalformed.Withf("queue entry of %d bytes has unknown header %x", len(e), []byte(e[:min(len(e), 2)]))
+	}
+	return nil
+}
+
+// IsQuery reports whether e is an outcome query, which aborts its ID if that is undecided.
+func (e Entry) IsQuery() bool { return e[1] == kindQuery }
+
+// ID returns the transaction ID.
+func (e Entry) ID() ID { return ID(e[2:18]) }
+
+// Hash returns the content hash.
+func (e Entry) Hash() Hash { return Hash(e[18:34]) }
+
+// Origin identifies the node that waits for the verdict.
+func (e Entry) Origin() uint64 { return binary.LittleEndian.Uint64(e[34:42]) }
+
+func appendEntryHeader(buffer []byte, kind byte, id ID, origin uint64) []byte {
+	buffer = append(append(buffer, entryFormat, kind), id[:]...)
+	buffer = append(buffer, make([]byte, len(Hash{}))...)
+	return binary.LittleEndian.AppendUint64(buffer, origin)
+}
+
+// EncodeQuery returns the entry of an outcome query.
+func EncodeQuery(id ID, origin uint64) Entry { return appendEntryHeader(nil, kindQuery, id, origin) }
+
+// EncodeEntry returns the entry of t, which must be valid.
+func EncodeEntry(t *Transaction, origin uint64) Entry {
+	estimate := entryHeaderBytes + 64 + 8*len(t.ReadKeys)
+	for index := range t.Mutations {
+		estimate += len(t.Mutations[index].Value) + 16
+	}
+	entry := appendBody(appendEntryHeader(make([]byte, 0, estimate), kindTransaction, t.ID, origin), t)
+	digest := sha256.Sum256(entry[entryHeaderBytes:])
+	copy(entry[18:34], digest[:])
+	return entry
+}
+
+// AppendWithBody appends an entry with the header of e, including its Hash, and the body of t.
+func (e Entry) AppendWithBody(buffer []byte, t *Transaction) []byte {
+	buffer = append(buffer, e[:entryHeaderBytes]...)
+	if e.IsQuery() {
+		return buffer
+	}
+	return appendBody(buffer, t)
+}
+
+type bodyEncoder struct {
+	buffer, previousKey []byte
+}
+
+func (e *bodyEncoder) writeUvarint(value uint64) { e.buffer = binary.AppendUvarint(e.buffer, value) }
+func (e *bodyEncoder) writeVarint(value int64)   { e.buffer = binary.AppendVarint(e.buffer, value) }
+
+func (e *bodyEncoder) writeKey(key []byte) {
+	shared, limit := 0, min(len(key), len(e.previousKey))
+	for shared < limit && key[shared] == e.previousKey[shared] {
+		shared++
+	}
+	e.writeUvarint(uint64(shared))
+	e.buffer = AppendBytes(e.buffer, key[shared:])
+	e.previousKey = key
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendBody(buffer []byte, t *Transaction) []byte {
+	flags := selectFlag(t.HasReadVersion, flagReadVersion) | selectFlag(len(t.IdempotencyKey) > 0, flagIdempotencyKey)
+	e := bodyEncoder{buffer: append(buffer, flags)}
+	if t.HasReadVersion {
+		e.writeUvarint(t.ReadVersion)
+	}
+	if len(t.IdempotencyKey) > 0 {
+		e.writeKey(t.IdempotencyKey)
+	}
+	e.writeUvarint(uint64(len(t.ReadKeys)))
+	for _, key := range t.ReadKeys {
+		e.writeKey(key)
+	}
+	e.writeUvarint(uint64(len(t.ReadRanges)))
+	for _, keyRange := range t.ReadRanges {
+		e.writeKey(keyRange.Start)
+		e.writeKey(keyRange.End)
+	}
+	e.writeUvarint(uint64(len(t.Conditions)))
+	for index := range t.Conditions {
+		e.writeCondition(&t.Conditions[index])
+	}
+	e.writeUvarint(uint64(len(t.Mutations)))
+	for index := range t.Mutations {
+		e.writeMutation(&t.Mutations[index])
+	}
+	return e.buffer
+}
+
+func (e *bodyEncoder) writeCondition(condition *Condition) {
+	e.buffer = append(e.buffer, byte(condition.Kind))
+	e.writeKey(condition.Key)
+	switch condition.Kind {
+	case ConditionVersion:
+		e.writeUvarint(condition.Version)
+	case ConditionValue:
+		e.buffer = AppendBytes(e.buffer, condition.Value)
+	}
+}
+
+func (e *bodyEncoder) writeMutation(m *Mutation) {
+	tag := byte(m.Kind)
+	if m.Kind == MutationAdd {
+		tag |= selectFlag(m.HasMin, flagMin) | selectFlag(m.HasMax, flagMax) | selectFlag(m.Clamp, flagClamp)
+	}
+	e.buffer = append(e.buffer, tag)
+	e.writeKey(m.Key)
+	switch m.Kind {
+	case MutationPut:
+		e.buffer = AppendBytes(e.buffer, m.Value)
+	case MutationDeleteRange:
+		e.writeKey(m.End)
+	case MutationAdd:
+		e.writeVarint(m.Delta)
+		if m.HasMin {
+			e.writeVarint(m.Min)
+		}
+		if m.HasMax {
+			e.writeVarint(m.Max)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package txn
+
+import "crypto/sha256"
+
+// digestBytes is one more than the longest value kept verbatim, so that a digest never equals
+// a short value and never parses as an integer.
+const digestBytes = maxIntegerBytes + 1
+
+// AppendValueSummary appends value if it has at most 20 bytes, and otherwise the first 21 bytes of
+// its SHA-256. Summaries are all that the sequencer needs to evaluate conditions and adds.
+func AppendValueSummary(buffer, value []byte) []byte {
+	if len(value) <= maxIntegerBytes {
+		return append(buffer, value...)
+	}
+	digest := sha256.Sum256(value)
+	return append(buffer, digest[:digestBytes]...)
+}
+
+// Summarizer converts entries to summary form, in which each value of a put or a condition is
+// replaced by its summary. The zero Summarizer is ready to use. It is not safe for concurrent use.
+type Summarizer struct {
+	decoder     Decoder
+	transaction Transaction
+	summaries   []byte
+}
+
+// AppendSummary appends the summary form of entry, which must not be in summary form already.
+func (s *Summarizer) AppendSummary(buffer []byte, entry Entry) ([]byte, error) {
+	s.decoder.Reset()
+	s.summaries = s.summaries[:0]
+	t := &s.transaction
+	if err := s.decoder.Decode(entry, t); err != nil {
+		return buffer, err
+	}
+	for index := range t.Conditions {
+		s.replaceValue(&t.Conditions[index].Value)
+	}
+	for index := range t.Mutations {
+		s.replaceValue(&t.Mutations[index].Value)
+	}
+	return entry.AppendWithBody(buffer, t), nil
+}
+
+func (s *Summarizer) replaceValue(value *[]byte) {
+	start := len(s.summaries)
+	s.summaries = AppendValueSummary(s.summaries, *value)
+	*value = s.summaries[start:]
+}

@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	readBufferBytes = 32 << 10
+	// maxRetainedBufferBytes is the largest write buffer that a connection keeps for reuse.
+	maxRetainedBufferBytes = 1 << 20
+)
+
+var (
+	malformedFrames = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_malformed_frames_total", Help: "Frames whose body could not be parsed.",
+	}, []string{"service"})
+	malformedFrameLog = rate.Sometimes{Interval: time.Second}
+)
+
+// Conn is an established link. One goroutine at a time may call Receive. The other methods are
+// safe for concurrent use, and only WaitWritable blocks on the peer.
+type Conn struct {
+	// Peer is the handshake of the other side.
+	Peer *pb.Hello
+	// Version is the highest protocol version that both sides speak.
+	Version uint8
+
+	service string
+	socket  *socket
+	stream  net.Conn // socket, or TLS over it.
+	reader  *bufio.Reader
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	mutex      sync.Mutex
+	pending    []byte
+	spare      []byte
+	isFlushing bool
+}
+
+// Context ends when the connection closes. Its cause is the first error.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// Close closes the connection without sending buffered frames.
+func (c *Conn) Close() { c.closeWithError(net.ErrClosed) }
+
+func (c *Conn) closeWithError(err error) {
+	c.cancel(err)
+	_ = c.socket.Close()
+}
+
+// RemoteAddr returns the address of the peer.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// SetReadDeadline makes Receive fail, and close the connection, at deadline.
+func (c *Conn) SetReadDeadline(deadline time.Time) { _ = c.socket.SetReadDeadline(deadline) }
+
+// Receive returns the next frame, answering pings on the way. An error closes the connection.
+func (c *Conn) Receive() (Frame, error) {
+	for {
+		frame, err := ReadFrame(c.reader, MaxFrameBytes)
+		if err != nil {
+			c.closeWithError(err)
+			return frame, context.Cause(c.ctx)
+		}
+		if frame.Type != TypePing {
+			return frame, nil
+		}
+		c.Send(Frame{Type: TypeReply, RequestID: frame.RequestID}, nil)
+	}
+}
+
+// HasBufferedInput reports whether bytes of a further frame have been read from the socket.
+func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
+
+// Write copies frame, and message if it is not nil, to the write buffer. Flush sends it.
+func (c *Conn) Write(frame Frame, message Message) {
+	frame.Version = c.Version
+	c.mutex.Lock()
+	c.pending = AppendFrame(c.pending, frame, message)
+	c.mutex.Unlock()
+}
+
+// Flush sends the buffered frames in order. If another goroutine is flushing, that one sends
+// them. A failure closes the connection.
+func (c *Conn) Flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFlushing {
+		return
+	}
+	c.isFlushing = true
+	for len(c.pending) > 0 {
+		data := c.pending
+		c.pending, c.spare = c.spare[:0], nil
+		c.mutex.Unlock()
+		if _, err := c.stream.Write(data); err != nil {
+			c.closeWithError(err)
+		}
+		c.mutex.Lock()
+		if cap(data) <= maxRetainedBufferBytes {
+			c.spare = data
+		}
+	}
+	c.isFlushing = false
+}
+
+// Send is Write followed by Flush.
+func (c *Conn) Send(frame Frame, message Message) {
+	c.Write(frame, message)
+	c.Flush()
+}
+
+// Reply answers request with err if that is not nil, and otherwise with message, which may be nil.
+func (c *Conn) Reply(request Frame, message Message, err error) {
+	if err != nil {
+		c.Send(Frame{Type: TypeError, RequestID: request.RequestID, IDs: request.IDs}, EncodeError(err))
+		return
+	}
+	c.Send(Frame{Type: TypeReply, RequestID: request.RequestID}, message)
+}
+
+// GetBacklogBytes returns the number of flushed bytes that the kernel has not accepted yet.
+func (c *Conn) GetBacklogBytes() int { return c.socket.getBacklogBytes() }
+
+// WaitWritable blocks while the send backlog is large. Streams call it for flow control.
+func (c *Conn) WaitWritable(ctx context.Context) error {
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	return c.socket.waitForBacklog(ctx, writableBacklogBytes)
+}
+
+// ReportMalformed counts a frame whose body could not be parsed, logs it with a rate limit, and
+// returns the error with which to answer it.
+func (c *Conn) ReportMalformed(frame Frame, cause error) error {
+	malformedFrames.WithLabelValues(c.service).Inc()
+	malformedFrameLog.Do(func() {
+		slog.Warn("cannot parse frame", "service", c.service, "peer", c.Peer.Name, "type", frame.Type, "version", frame.Version, "error", cause)
+	})
+	return txn.ErrMalformed.Withf("cannot parse frame of type %d and version %d: %v", frame.Type, frame.Version, cause)
+}

@@ -1,0 +1,205 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	handshakeTimeout = 3 * time.Second
+	maxHelloBytes    = 4 << 10
+	// maxConnections limits the accepted connections of one listener, and maxHandshakes those
+	// among them that have not completed the handshake.
+	maxConnections   = 8192
+	maxHandshakes    = 2048
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+var refusalLog = rate.Sometimes{Interval: time.Second}
+
+// Endpoint is the identity of one process on internal links. Set the exported fields before use.
+type Endpoint struct {
+	// Name is the process name sent in handshakes.
+	Name string
+	// ClientTLS and ServerTLS, if set, secure dialed and accepted connections.
+	ClientTLS, ServerTLS *tls.Config
+
+	clusterID      atomic.Pointer[string]
+	clusterVersion atomic.Uint32
+	handlers       sync.Map // Service name to func(*Conn).
+}
+
+// SetClusterID makes handshakes refuse peers of other clusters. A peer that does not know its
+// cluster ID yet is accepted.
+func (e *Endpoint) SetClusterID(id string) { e.clusterID.Store(&id) }
+
+// GetClusterID returns the value given to SetClusterID, or "".
+func (e *Endpoint) GetClusterID() string {
+	if id := e.clusterID.Load(); id != nil {
+		return *id
+	}
+	return ""
+}
+
+// SetClusterVersion makes handshakes refuse peers whose highest version is below version.
+func (e *Endpoint) SetClusterVersion(version uint32) { e.clusterVersion.Store(version) }
+
+// Handle registers the handler of a service. It runs in its own goroutine for each accepted
+// connection, which is closed when the handler returns.
+func (e *Endpoint) Handle(service string, handler func(*Conn)) { e.handlers.Store(service, handler) }
+
+func (e *Endpoint) newHello(service string) *pb.Hello {
+	return &pb.Hello{
+		ClusterId: e.GetClusterID(), MinVersion: max(MinVersion, e.clusterVersion.Load()), MaxVersion: MaxVersion,
+		Service: service, Name: e.Name, Build: buildinfo.GetVersion(),
+	}
+}
+
+// negotiateVersion returns the highest protocol version common to both handshakes.
+func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
+	if local.ClusterId != "" && peer.ClusterId != "" && local.ClusterId != peer.ClusterId {
+		return 0, txn.ErrIncompatible.Withf("%q belongs to cluster %q, but %q belongs to cluster %q",
+			peer.Name, peer.ClusterId, local.Name, local.ClusterId)
+	}
+	version := min(local.MaxVersion, peer.MaxVersion)
+	if version < max(local.MinVersion, peer.MinVersion) {
+		return 0, txn.ErrIncompatible.Withf("%q speaks protocol versions %d to %d, but %q speaks %d to %d",
+			peer.Name, peer.MinVersion, peer.MaxVersion, local.Name, local.MinVersion, local.MaxVersion)
+	}
+	return uint8(version), nil
+}
+
+func newConn(socket *socket, stream net.Conn) *Conn {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	return &Conn{socket: socket, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), ctx: ctx, cancel: cancel}
+}
+
+func (c *Conn) receiveHello(local *pb.Hello) error {
+	frame, err := ReadFrame(c.reader, maxHelloBytes)
+	if err != nil {
+		return err
+	}
+	if err := frame.GetError(); err != nil {
+		return err
+	}
+	c.Peer = &pb.Hello{}
+	if frame.Type != TypeHello || c.Peer.UnmarshalVT(frame.Body) != nil {
+		return txn.ErrIncompatible.Withf("first frame has type %d and is not a handshake", frame.Type)
+	}
+	if c.Version, err = negotiateVersion(local, c.Peer); err != nil {
+		return err
+	}
+	return c.socket.SetDeadline(time.Time{})
+}
+
+// Dial connects to service at address. ctx limits the handshake, not the connection.
+func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, error) {
+	raw, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := newSocket(raw)
+	var stream net.Conn = socket
+	if e.ClientTLS != nil {
+		config := e.ClientTLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		stream = tls.Client(socket, config)
+	}
+	conn := newConn(socket, stream)
+	conn.service = service
+	stop := context.AfterFunc(ctx, conn.Close)
+	local := e.newHello(service)
+	conn.Send(Frame{Type: TypeHello}, local)
+	if err = context.Cause(conn.ctx); err == nil {
+		err = conn.receiveHello(local)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and every accepted
+// connection, and waits for the handlers.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	var connectionCount, handshakeCount atomic.Int32
+	for {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			refusalLog.Do(func() { slog.Warn("cannot accept connection", "error", err) })
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if connectionCount.Load() >= maxConnections || handshakeCount.Load() >= maxHandshakes {
+			refusalLog.Do(func() {
+				slog.Warn("refused connection", "connection_limit", maxConnections, "handshake_limit", maxHandshakes)
+			})
+			_ = raw.Close()
+			continue
+		}
+		connectionCount.Add(1)
+		handshakeCount.Add(1)
+		handlers.Go(func() {
+			defer connectionCount.Add(-1)
+			socket := newSocket(raw)
+			var stream net.Conn = socket
+			if e.ServerTLS != nil {
+				stream = tls.Server(socket, e.ServerTLS)
+			}
+			conn := newConn(socket, stream)
+			defer conn.Close()
+			defer context.AfterFunc(ctx, conn.Close)()
+			handler, err := e.acceptHello(conn)
+			handshakeCount.Add(-1)
+			if err != nil {
+				conn.Reply(Frame{}, nil, err)
+				if !errors.Is(err, txn.ErrUnavailable) {
+					refusalLog.Do(func() { slog.Warn("refused handshake", "address", raw.RemoteAddr().String(), "error", err) })
+				}
+				return
+			}
+			handler(conn)
+		})
+	}
+}
+
+func (e *Endpoint) acceptHello(conn *Conn) (func(*Conn), error) {
+	local := e.newHello("")
+	if err := conn.receiveHello(local); err != nil {
+		return nil, err
+	}
+	conn.service = conn.Peer.Service
+	handler, ok := e.handlers.Load(conn.service)
+	if !ok {
+		return nil, txn.ErrUnavailable.Withf("%q does not serve %.64q", e.Name, conn.service)
+	}
+	conn.Send(Frame{Type: TypeHello}, local)
+	return handler.(func(*Conn)), nil
+}

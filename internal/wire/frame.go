@@ -1,0 +1,151 @@
+// Package wire implements the internal links: frames, the handshake, and connections with
+// coalesced, non-blocking writes.
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// The range of protocol versions that this release speaks.
+const (
+	MinVersion = 1
+	MaxVersion = 1
+)
+
+// Type identifies the body of a frame.
+type Type uint8
+
+// Frame types that every service shares. A service numbers its own from FirstServiceType.
+const (
+	TypeHello Type = iota + 1
+	// TypeError answers RequestID or IDs with a pb.Error.
+	TypeError
+	// TypeReply answers RequestID.
+	TypeReply
+	// TypePing is answered with an empty TypeReply by Conn.Receive.
+	TypePing
+
+	FirstServiceType Type = 16
+)
+
+const (
+	headerBytes = 16
+	idBytes     = len(txn.ID{})
+	// MaxFrameBytes limits the IDs and the body of one frame.
+	MaxFrameBytes = 64 << 20
+	// MaxFrameIDs limits the transaction IDs of one frame.
+	MaxFrameIDs = 1<<16 - 1
+	// allocationStep is the most memory that a length prefix reserves before its bytes arrive.
+	allocationStep = 1 << 20
+)
+
+// Frame is one message. Its envelope is frozen for all protocol versions, in little endian:
+//
+//	length of IDs and body (4) | type (1) | version (1) | ID count (2) | request ID (8) | IDs | body
+//
+// A receiver that cannot parse the body therefore still knows whom the frame was for.
+type Frame struct {
+	Type Type
+	// Version is the protocol version of Body. Conn.Write sets it.
+	Version   uint8
+	RequestID uint64
+	IDs       []txn.ID
+	Body      []byte
+}
+
+// Message is a protobuf message with generated marshalling code.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// AppendFrame appends the encoding of frame. A non-nil message is appended to the body.
+func AppendFrame(buffer []byte, frame Frame, message Message) []byte {
+	messageSize := 0
+	if message != nil {
+		messageSize = message.SizeVT()
+	}
+	length := len(frame.IDs)*idBytes + len(frame.Body) + messageSize
+	buffer = binary.LittleEndian.AppendUint32(slices.Grow(buffer, headerBytes+length), uint32(length))
+	buffer = append(buffer, byte(frame.Type), frame.Version)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(frame.IDs)))
+	buffer = binary.LittleEndian.AppendUint64(buffer, frame.RequestID)
+	for index := range frame.IDs {
+		buffer = append(buffer, frame.IDs[index][:]...)
+	}
+	buffer = append(buffer, frame.Body...)
+	if message != nil {
+		start := len(buffer)
+		buffer = buffer[:start+messageSize]
+		// Marshalling fails only for proto2 required fields, which no message has.
+		_, _ = message.MarshalToSizedBufferVT(buffer[start:])
+	}
+	return buffer
+}
+
+// ReadFrame reads one frame of at most maxBytes. The caller owns its IDs and Body.
+func ReadFrame(reader *bufio.Reader, maxBytes int) (Frame, error) {
+	header, err := reader.Peek(headerBytes)
+	if err != nil {
+		return Frame{}, err
+	}
+	length := int(binary.LittleEndian.Uint32(header))
+	idCount := int(binary.LittleEndian.Uint16(header[6:]))
+	frame := Frame{Type: Type(header[4]), Version: header[5], RequestID: binary.LittleEndian.Uint64(header[8:])}
+	if length > maxBytes || idCount*idBytes > length {
+		return frame, txn.ErrMalformed.Withf("frame has %d bytes and %d IDs, limit is %d bytes", length, idCount, maxBytes)
+	}
+	_, _ = reader.Discard(headerBytes)
+	if idCount > 0 {
+		frame.IDs = make([]txn.ID, idCount)
+	}
+	for index := range frame.IDs {
+		if _, err := io.ReadFull(reader, frame.IDs[index][:]); err != nil {
+			return frame, err
+		}
+	}
+	for bodySize := length - idCount*idBytes; len(frame.Body) < bodySize; {
+		start := len(frame.Body)
+		step := min(bodySize-start, max(allocationStep, 3*start))
+		frame.Body = slices.Grow(frame.Body, step)[:start+step]
+		if _, err := io.ReadFull(reader, frame.Body[start:]); err != nil {
+			return frame, err
+		}
+	}
+	return frame, nil
+}
+
+// EncodeError converts err to its wire form. It returns nil for nil.
+func EncodeError(err error) *pb.Error {
+	if err == nil {
+		return nil
+	}
+	classified := txn.AsError(err)
+	return &pb.Error{Code: uint32(classified.Code), Reason: classified.Reason, Message: classified.Message}
+}
+
+// DecodeError is the inverse of EncodeError.
+func DecodeError(encoded *pb.Error) error {
+	if encoded == nil {
+		return nil
+	}
+	return &txn.Error{Code: txn.Code(encoded.Code), Reason: encoded.Reason, Message: encoded.Message}
+}
+
+// GetError returns the error in a TypeError frame, and nil for other types.
+func (f *Frame) GetError() error {
+	if f.Type != TypeError {
+		return nil
+	}
+	var encoded pb.Error
+	if err := encoded.UnmarshalVT(f.Body); err != nil {
+		return txn.ErrMalformed.Withf("error frame: %w", err)
+	}
+	return DecodeError(&encoded)
+}

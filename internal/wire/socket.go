@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+)
+
+const (
+	// maxBacklogBytes is the unsent data at which a connection is closed as too slow.
+	maxBacklogBytes = 2 * MaxFrameBytes
+	// writableBacklogBytes is the unsent data below which Conn.WaitWritable returns.
+	writableBacklogBytes = 1 << 20
+)
+
+var errBacklogFull = errors.New("peer does not read: send backlog is full")
+
+// socket is a net.Conn whose Write never blocks, so that a paused peer cannot delay a goroutine
+// that serves many peers. Bytes that the kernel does not accept go to a bounded backlog, which a
+// temporary goroutine sends.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	mutex        sync.Mutex
+	backlog      []byte
+	backlogBytes int           // Includes the bytes being written by sendBacklog.
+	progress     chan struct{} // Closed when backlogBytes falls.
+	err          error
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn}
+	if provider, ok := conn.(syscall.Conn); ok {
+		// Without a raw connection every write takes the backlog path.
+		s.raw, _ = provider.SyscallConn()
+	}
+	return s
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remainder := data
+	if s.err == nil && s.backlogBytes == 0 && s.raw != nil {
+		remainder = data[writeNonblocking(s.raw, data):]
+	}
+	if s.err == nil && s.backlogBytes+len(remainder) > maxBacklogBytes {
+		s.err = errBacklogFull
+	}
+	if s.err != nil {
+		return 0, s.err
+	}
+	if len(remainder) > 0 {
+		if s.backlogBytes == 0 {
+			s.progress = make(chan struct{})
+			go s.sendBacklog()
+		}
+		s.backlog = append(s.backlog, remainder...)
+		s.backlogBytes += len(remainder)
+	}
+	return len(data), nil
+}
+
+func (s *socket) sendBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.backlogBytes > 0 {
+		data := s.backlog
+		s.backlog = nil
+		s.mutex.Unlock()
+		_, err := s.Conn.Write(data)
+		s.mutex.Lock()
+		s.backlogBytes -= len(data)
+		if err != nil {
+			s.err, s.backlog, s.backlogBytes = err, nil, 0
+			_ = s.Close()
+		}
+		close(s.progress)
+		s.progress = make(chan struct{})
+	}
+}
+
+func (s *socket) getBacklogBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.backlogBytes
+}
+
+// waitForBacklog blocks until at most limit bytes are unsent.
+func (s *socket) waitForBacklog(ctx context.Context, limit int) error {
+	for {
+		s.mutex.Lock()
+		size, progress, err := s.backlogBytes, s.progress, s.err
+		s.mutex.Unlock()
+		if err != nil || size <= limit {
+			return err
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
