@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/admin"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// newEndpoint returns the identity of this process on internal links, with mutual TLS if
+// --tls-dir is set.
+func (app *application) newEndpoint(name string) (*wire.Endpoint, error) {
+	endpoint := &wire.Endpoint{Name: name}
+	if app.tlsDirectory != "" {
+		identity, err := security.LoadIdentity(app.tlsDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-dir: %w", err)
+		}
+		endpoint.ClientTLS, endpoint.ServerTLS = identity.NewPeerClientConfig(), identity.NewPeerServerConfig()
+	}
+	return endpoint, nil
+}
+
+// listenInternal opens the listener for wire.Endpoint.Serve. It refuses an address beyond
+// loopback unless --tls-dir or --insecure is set. flagName, such as "--listen", appears in errors.
+func (app *application) listenInternal(flagName, address string) (net.Listener, error) {
+	if app.tlsDirectory == "" && !app.insecure {
+		if err := requireLoopback(flagName, address, "--tls-dir"); err != nil {
+			return nil, err
+		}
+	}
+	return listenTCP(flagName, address)
+}
+
+func requireLoopback(flagName, address, requiredFlags string) error {
+	if err := security.CheckLoopback(address); err != nil {
+		return newUsageError("%s: %w; set %s, or --insecure on a trusted network", flagName, err, requiredFlags)
+	}
+	return nil
+}
+
+func listenTCP(flagName, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	return listener, nil
+}
+
+// adminFlags are the flags of a long-running process that configure its admin listener.
+type adminFlags struct {
+	address     string
+	enablePprof bool
+	tokenFile   string
+}
+
+func addAdminFlags(command *cobra.Command) *adminFlags {
+	flags := &adminFlags{}
+	command.Flags().StringVar(&flags.address, "admin-listen", "", "address that serves /metrics, /healthz and /readyz")
+	command.Flags().BoolVar(&flags.enablePprof, "pprof", false, "serve /debug/pprof/ on --admin-listen")
+	command.Flags().StringVar(&flags.tokenFile, "tokens", "", "file of accepted bearer tokens (see 'seqkv token')")
+	return flags
+}
+
+// openHTTPListener opens a listener for the network API or the admin endpoints. It refuses an
+// address beyond loopback unless both --tls-dir and --tokens, or --insecure, are set.
+func (app *application) openHTTPListener(flagName, address string, flags *adminFlags) (net.Listener, security.Policy, error) {
+	policy := security.Policy{AllowAnyHost: app.insecure}
+	var err error
+	if !app.insecure && (app.tlsDirectory == "" || flags.tokenFile == "") {
+		if err = requireLoopback(flagName, address, "--tls-dir and --tokens"); err != nil {
+			return nil, policy, err
+		}
+	}
+	if app.tlsDirectory != "" {
+		if policy.Identity, err = security.LoadIdentity(app.tlsDirectory); err != nil {
+			return nil, policy, fmt.Errorf("--tls-dir: %w", err)
+		}
+	}
+	if flags.tokenFile != "" {
+		if policy.Tokens, err = security.LoadTokens(flags.tokenFile); err != nil {
+			return nil, policy, fmt.Errorf("--tokens: %w", err)
+		}
+	}
+	listener, err := listenTCP(flagName, address)
+	return listener, policy, err
+}
+
+// startAdmin serves --admin-listen, if set, until stop is called. /readyz reports checkReady.
+func (app *application) startAdmin(flags *adminFlags, checkReady func() error) (stop func(), err error) {
+	if flags.address == "" {
+		if flags.enablePprof {
+			return nil, newUsageError("--pprof requires --admin-listen")
+		}
+		return func() {}, nil
+	}
+	listener, policy, err := app.openHTTPListener("--admin-listen", flags.address, flags)
+	if err != nil {
+		return nil, err
+	}
+	server := policy.StartServer(listener, admin.NewHandler(policy, checkReady, flags.enablePprof))
+	return server.Close, nil
+}

@@ -1,0 +1,119 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+// File names in a TLS directory.
+const (
+	AuthorityFile   = "ca.crt"
+	CertificateFile = "tls.crt"
+	KeyFile         = "tls.key"
+)
+
+// PeerName is the DNS name that a certificate must contain to be accepted on internal links. Links
+// check this name instead of the dialed host because game servers have short-lived addresses.
+const PeerName = "peer.seqkv.internal"
+
+// Authority is the trusted certificate authorities of a TLS directory, reloaded when they change.
+type Authority struct{ pool *reloader[x509.CertPool] }
+
+// LoadAuthority reads AuthorityFile in directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	path := filepath.Join(directory, AuthorityFile)
+	pool, err := newReloader(func(contents [][]byte) (*x509.CertPool, error) {
+		pool := x509.NewCertPool()
+		if !pool.AppendCertsFromPEM(contents[0]) {
+			return nil, fmt.Errorf("%s contains no PEM certificate", path)
+		}
+		return pool, nil
+	}, path)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{pool: pool}, nil
+}
+
+// NewAPIClientConfig returns the configuration for one connection to the network API.
+func (a *Authority) NewAPIClientConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: a.pool.getValue()}
+}
+
+func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	if len(chain) == 0 {
+		return errors.New("peer sent no certificate")
+	}
+	options := x509.VerifyOptions{
+		DNSName: PeerName, Roots: a.pool.getValue(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+// Identity is the certificate, key and authorities of a TLS directory, reloaded when they change.
+type Identity struct {
+	authority   *Authority
+	certificate *reloader[tls.Certificate]
+}
+
+// LoadIdentity reads AuthorityFile, CertificateFile and KeyFile in directory.
+func LoadIdentity(directory string) (*Identity, error) {
+	authority, err := LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	certificatePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile)
+	certificate, err := newReloader(func(contents [][]byte) (*tls.Certificate, error) {
+		pair, err := tls.X509KeyPair(contents[0], contents[1])
+		if err != nil {
+			return nil, fmt.Errorf("%s and %s: %w", certificatePath, keyPath, err)
+		}
+		return &pair, nil
+	}, certificatePath, keyPath)
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{authority: authority, certificate: certificate}, nil
+}
+
+// NewPeerClientConfig returns the configuration for dialing internal links with mutual TLS.
+func (i *Identity) NewPeerClientConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: PeerName,
+		// VerifyConnection replaces the built-in verification, whose authorities cannot be reloaded.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return i.certificate.getValue(), nil
+		},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewPeerServerConfig returns the configuration for accepting internal links with mutual TLS.
+func (i *Identity) NewPeerServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: i.getCertificate,
+		ClientAuth:     tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (i *Identity) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return i.certificate.getValue(), nil
+}
