@@ -1,0 +1,146 @@
+package devcluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const logDirectoryName = "logs"
+
+func (c *Cluster) createProcesses() error {
+	// Every store's command names all peers, so all addresses are chosen first.
+	for range c.layout.StoreCount {
+		store, err := c.createProcess(RoleStore, len(c.Stores), 0)
+		if err != nil {
+			return err
+		}
+		c.Stores = append(c.Stores, store)
+		c.StoreAddresses = append(c.StoreAddresses, c.getAdvertisedAddress(store.Name, store.Address))
+	}
+	for index, store := range c.Stores {
+		c.setStoreCommand(store, c.StoreAddresses[index])
+	}
+	for range c.options.NodeCount {
+		if _, err := c.createNode(); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(c.getPath(logDirectoryName), 0o700); err != nil {
+		return err
+	}
+	return c.saveLayout()
+}
+
+// AddStore appends an empty store that is not started and not a member. It is not saved for the
+// next use of the directory.
+func (c *Cluster) AddStore() (*Process, error) {
+	store, err := c.createProcess(RoleStore, len(c.Stores), 0)
+	if err != nil {
+		return nil, err
+	}
+	c.setStoreCommand(store, c.getAdvertisedAddress(store.Name, store.Address))
+	c.Stores = append(c.Stores, store)
+	return store, nil
+}
+
+// AddNode appends a node that is not started.
+func (c *Cluster) AddNode() (*Process, error) { return c.createNode() }
+
+func (c *Cluster) createNode() (*Process, error) {
+	apiPort := 0
+	if c.layout.BasePort != 0 {
+		apiPort = c.layout.BasePort + len(c.Nodes)
+	}
+	node, err := c.createProcess(RoleNode, len(c.Nodes), apiPort)
+	if err != nil {
+		return nil, err
+	}
+	if node.VerdictAddress, err = c.reserveAddress(node.Name, "verdict", 0); err != nil {
+		return nil, err
+	}
+	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","), "--verdict-listen", node.VerdictAddress)
+	if advertised := c.getAdvertisedAddress(node.Name, node.VerdictAddress); advertised != node.VerdictAddress {
+		node.Command = append(node.Command, "--verdict-advertise", advertised)
+	}
+	node.Command = append(node.Command, c.options.NodeFlags...)
+	c.Nodes = append(c.Nodes, node)
+	return node, nil
+}
+
+// createProcess returns a process with the flags that both roles share. A zero port selects the
+// saved port or a free one.
+func (c *Cluster) createProcess(role Role, index, port int) (*Process, error) {
+	name := fmt.Sprintf("%s-%d", role, index+1)
+	address, err := c.reserveAddress(name, "listen", port)
+	if err != nil {
+		return nil, err
+	}
+	adminAddress, err := c.reserveAddress(name, "admin", 0)
+	if err != nil {
+		return nil, err
+	}
+	command := []string{c.options.Binary, string(role), "--name", name, "--listen", address, "--admin-listen", adminAddress}
+	return &Process{
+		Name:         name,
+		Role:         role,
+		Address:      address,
+		AdminAddress: adminAddress,
+		LogPath:      c.getPath(logDirectoryName, name+".log"),
+		Command:      append(command, c.getTLSFlags()...),
+		Environment:  slices.Clone(c.options.Environment),
+		cluster:      c,
+	}, nil
+}
+
+func (c *Cluster) setStoreCommand(store *Process, advertised string) {
+	if advertised != store.Address {
+		store.Command = append(store.Command, "--advertise", advertised)
+	}
+	if c.options.PostgresURL != "" {
+		store.Command = append(store.Command, "--backend", "postgres", "--postgres-url", c.options.PostgresURL)
+	} else {
+		store.DataDirectory = c.getPath(store.Name)
+		store.Command = append(store.Command, "--data-dir", store.DataDirectory, "--peers", strings.Join(c.StoreAddresses, ","))
+		if c.options.StoreMemoryBytes != 0 {
+			store.Command = append(store.Command, "--memory", strconv.FormatInt(c.options.StoreMemoryBytes>>20, 10)+"MiB")
+		}
+	}
+	store.Command = append(store.Command, c.options.StoreFlags...)
+}
+
+func (c *Cluster) getTLSFlags() []string {
+	if c.options.TLSDirectory == "" {
+		return nil
+	}
+	return []string{"--tls-dir", c.options.TLSDirectory}
+}
+
+func (c *Cluster) getAdvertisedAddress(name, listenAddress string) string {
+	if c.options.Advertise == nil {
+		return listenAddress
+	}
+	return c.options.Advertise(name, listenAddress)
+}
+
+func (c *Cluster) reserveAddress(name, listener string, number int) (string, error) {
+	key := name + "/" + listener
+	if number == 0 {
+		number = c.layout.Ports[key]
+	}
+	port, err := ReservePort(number)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", name, err)
+	}
+	c.ports = append(c.ports, port)
+	c.layout.Ports[key] = port.Number
+	return port.Address, nil
+}
+
+func (c *Cluster) releasePorts() {
+	for _, port := range c.ports {
+		port.Release()
+	}
+}

@@ -1,0 +1,73 @@
+package devcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	layoutFileName   = "layout.json"
+	manifestFileName = "cluster.json"
+)
+
+// layout is what a directory keeps between runs.
+type layout struct {
+	Backend    string `json:"backend"`
+	StoreCount int    `json:"store_count"`
+	BasePort   int    `json:"base_port,omitempty"`
+	// Ports maps "process name/listener" to a port number.
+	Ports map[string]int `json:"ports"`
+	// Initialized records that "seqkv init" succeeded. It never runs again, so that stores that
+	// lost their data do not form a new cluster.
+	Initialized bool `json:"initialized"`
+}
+
+// Exists reports whether directory has the layout of an earlier cluster.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, layoutFileName))
+	return err == nil
+}
+
+// loadLayout returns the layout saved in options.Directory, or a new one.
+func loadLayout(options *Options) (*layout, error) {
+	result := &layout{
+		Backend:    options.getBackend(),
+		StoreCount: cmp.Or(options.StoreCount, defaultStoreCount),
+		Ports:      map[string]int{},
+	}
+	path := filepath.Join(options.Directory, layoutFileName)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, result)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	case result.Backend != options.getBackend():
+		return nil, fmt.Errorf("directory %s has a cluster with backend %s, not %s", options.Directory, result.Backend, options.getBackend())
+	case options.StoreCount != 0 && options.StoreCount != result.StoreCount:
+		return nil, fmt.Errorf("directory %s has a cluster of %d stores, not %d", options.Directory, result.StoreCount, options.StoreCount)
+	}
+	result.BasePort = cmp.Or(options.BasePort, result.BasePort)
+	return result, nil
+}
+
+// writeJSON replaces the file at path atomically and durably.
+func writeJSON(path string, value any) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	if err := errors.Join(encoder.Encode(value), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

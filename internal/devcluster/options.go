@@ -1,0 +1,91 @@
+// Package devcluster runs a seqkv binary as store and node processes on loopback.
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+const (
+	defaultStoreCount = 3
+	maxStoreCount     = 64
+	maxNodeCount      = 2000
+	maxPort           = 65535
+
+	// storeMemoryPercent is the share of physical memory that GetStoreMemoryShare divides.
+	storeMemoryPercent = 60
+)
+
+// Options describes a cluster. Only Binary and Directory are required.
+type Options struct {
+	// Binary is the path of the seqkv executable.
+	Binary string
+	// Directory holds data, logs and cluster.json. An existing one keeps its data and addresses.
+	Directory string
+	// StoreCount defaults to the count saved in Directory, or 3.
+	StoreCount int
+	// NodeCount is the number of "seqkv node" processes. It may be zero.
+	NodeCount int
+	// BasePort is the API port of the first node. Zero selects the saved ports, or free ones.
+	BasePort int
+
+	// Replicas, QueuePartitions and SplitKeys are passed to "seqkv init" if they are set.
+	Replicas        int
+	QueuePartitions int
+	SplitKeys       []string
+
+	// PostgresURL, if set, makes the stores gateways to that database.
+	PostgresURL string
+	// TLSDirectory, if set, is passed to every process as --tls-dir.
+	TLSDirectory string
+	// StoreMemoryBytes is the memory budget of each bundled store. Zero keeps the store's default.
+	StoreMemoryBytes int64
+
+	// StoreFlags and NodeFlags are appended to each command of that role.
+	StoreFlags, NodeFlags []string
+	// Environment has NAME=VALUE entries that are added to the environment of every process.
+	Environment []string
+	// Advertise, if set, returns the address under which peers reach the internal listener of a
+	// process, such as that of a proxy. It is called once per process.
+	Advertise func(name, listenAddress string) string
+}
+
+// GetStoreMemoryShare returns the memory budget per store with which storeCount stores use 60% of
+// physical memory, or zero if the amount of physical memory is unknown.
+func GetStoreMemoryShare(storeCount int) int64 {
+	return getPhysicalMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, defaultStoreCount))
+}
+
+func (o *Options) getBackend() string {
+	if o.PostgresURL != "" {
+		return "postgres"
+	}
+	return "bundled"
+}
+
+// normalize validates o and makes its paths absolute, so that commands work from any directory.
+func (o *Options) normalize() error {
+	switch {
+	case o.Binary == "" || o.Directory == "":
+		return errors.New("binary and directory are required")
+	case o.StoreCount < 0 || o.StoreCount > maxStoreCount:
+		return fmt.Errorf("store count is %d, expected 1 to %d", o.StoreCount, maxStoreCount)
+	case o.NodeCount < 0 || o.NodeCount > maxNodeCount:
+		return fmt.Errorf("node count is %d, expected 0 to %d", o.NodeCount, maxNodeCount)
+	case o.BasePort < 0 || o.BasePort+o.NodeCount-1 > maxPort:
+		return fmt.Errorf("base port is %d, expected 1 to %d for %d nodes", o.BasePort, maxPort-o.NodeCount+1, o.NodeCount)
+	}
+	for _, path := range []*string{&o.Binary, &o.Directory, &o.TLSDirectory} {
+		if *path == "" {
+			continue
+		}
+		absolute, err := filepath.Abs(*path)
+		if err != nil {
+			return err
+		}
+		*path = absolute
+	}
+	return nil
+}

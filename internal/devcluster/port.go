@@ -1,0 +1,61 @@
+package devcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Free ports are chosen below the ephemeral ranges of Linux, macOS and Windows, so that no outgoing
+// connection takes the port of a stopped process.
+const (
+	firstFreePort   = 10000
+	freePortCount   = 22000
+	maxPortAttempts = 1000
+)
+
+// Port is a reserved loopback TCP port. The reservation is a UDP socket with the same number: it
+// excludes other users of this package in any process, leaves the TCP port free for a child, and
+// ends with the owning process.
+type Port struct {
+	Number int
+	// Address is "127.0.0.1:Number".
+	Address string
+
+	reservation net.PacketConn
+}
+
+// ReservePort reserves the port with the given number, or any free port if number is zero.
+func ReservePort(number int) (*Port, error) {
+	if number != 0 {
+		return reserveNumber(number)
+	}
+	var lastError error
+	for range maxPortAttempts {
+		port, err := reserveNumber(firstFreePort + rand.IntN(freePortCount))
+		if err == nil {
+			return port, nil
+		}
+		lastError = err
+	}
+	return nil, fmt.Errorf("no free port in %d attempts: %w", maxPortAttempts, lastError)
+}
+
+func reserveNumber(number int) (*Port, error) {
+	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(number))
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("port %d is in use, probably by another local cluster: %w", number, err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		_ = reservation.Close()
+		return nil, fmt.Errorf("port %d is not available: %w", number, err)
+	}
+	_ = listener.Close()
+	return &Port{Number: number, Address: address, reservation: reservation}, nil
+}
+
+// Release ends the reservation.
+func (p *Port) Release() { _ = p.reservation.Close() }
