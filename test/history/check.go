@@ -1,0 +1,292 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// Rule names the guarantee that a Violation breaks.
+type Rule string
+
+// Rules.
+const (
+	// RuleFinalOutcome: every report of an ID's outcome is equal in every field.
+	RuleFinalOutcome Rule = "final-outcome"
+	// RuleResolved: every ID that was sent has an outcome by the end of the history.
+	RuleResolved Rule = "resolved"
+	// RuleNoEffect: a refused or discarded request is not executed.
+	RuleNoEffect Rule = "no-effect"
+	// RuleContent: an ID belongs to one content, and only other content is answered already_exists.
+	RuleContent Rule = "content"
+	// RuleGapFree: the committed versions are 1, 2, 3 and so on, each used once.
+	RuleGapFree Rule = "gap-free"
+	// RuleSerializable: each commit is valid on the state that the previous version left.
+	RuleSerializable Rule = "serializable"
+	// RuleRealTime: a transaction sent after a version was reported gets a higher version.
+	RuleRealTime Rule = "real-time"
+	// RuleFreshRead: a read without a version sees every version reported before it began.
+	RuleFreshRead Rule = "fresh-read"
+	// RuleSnapshot: a read returns exactly the state at its read version.
+	RuleSnapshot Rule = "snapshot"
+	// RuleJustified: the details of a losing outcome were true while its request was in progress.
+	RuleJustified Rule = "justified"
+	// RuleValidRequest: a valid request gets only the errors that the API allows for it.
+	RuleValidRequest Rule = "valid-request"
+	// RuleBoundedCall: every call returns within Options.MaxCallDuration.
+	RuleBoundedCall Rule = "bounded-call"
+)
+
+const (
+	// maxViolationsPerRule limits the messages that a Report keeps.
+	maxViolationsPerRule = 5
+	maxFormattedBytes    = 1500
+	// minQueueWait is the documented 4 s after which a queued transaction is aborted, less the
+	// disagreement that the cluster clocks of two processes may have.
+	minQueueWait = 3500 * time.Millisecond
+	// minSnapshotAge is the documented 5 s of snapshots and of the conflict window, less the same.
+	minSnapshotAge = 4500 * time.Millisecond
+)
+
+// Options describes the conditions under which a history was recorded.
+type Options struct {
+	// MaxCallDuration, if not zero, limits every call other than RunTransaction.
+	MaxCallDuration time.Duration
+	// IsFaultFree requires snapshots and the conflict window to last their documented time. A
+	// restarted store or a cold sequencer may have less.
+	IsFaultFree bool
+}
+
+// Violation is one breach of a Rule.
+type Violation struct {
+	Rule    Rule
+	Message string
+}
+
+// Report is the result of Check.
+type Report struct {
+	// Violations has the first few violations of each rule, and ViolationCounts counts all.
+	Violations      []Violation
+	ViolationCounts map[Rule]int
+	OperationCount  int
+	// StatusCounts counts transaction IDs by outcome, and ErrorCounts failed calls by kind.
+	StatusCounts map[Status]int
+	ErrorCounts  map[ErrorKind]int
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d operations, outcomes %v, errors %v, violations %v", r.OperationCount, r.StatusCounts, r.ErrorCounts, r.ViolationCounts)
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&text, "\n%s: %s", violation.Rule, violation.Message)
+	}
+	return text.String()
+}
+
+// observation says that a call which ended at end proved that version was committed.
+type observation struct {
+	end     time.Duration
+	version uint64
+}
+
+type checker struct {
+	options Options
+	report  *Report
+	records map[string]*record
+	model   *model
+	// commits[v-1] is the transaction with version v, up to the first gap.
+	commits []*record
+	// latestStarts[v-1] is the latest time at which any of the versions 1 to v was first sent.
+	latestStarts []time.Duration
+	// observations ascend in both end and version.
+	observations []observation
+}
+
+// Check verifies operations, which must include every commit request that the cluster has ever
+// received and an outcome for each.
+func Check(operations []Operation, options Options) *Report {
+	c := &checker{options: options, report: &Report{
+		OperationCount: len(operations), ViolationCounts: map[Rule]int{}, StatusCounts: map[Status]int{}, ErrorCounts: map[ErrorKind]int{},
+	}}
+	sorted := make([]*Operation, len(operations))
+	for index := range operations {
+		sorted[index] = &operations[index]
+	}
+	slices.SortStableFunc(sorted, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
+
+	c.collectRecords(sorted)
+	ids := slices.Sorted(maps.Keys(c.records))
+	for _, id := range ids {
+		c.checkRecord(c.records[id])
+	}
+	c.orderCommits(ids)
+	c.replayCommits()
+	c.collectObservations(sorted)
+	for _, operation := range sorted {
+		c.checkOperation(operation)
+	}
+	for _, id := range ids {
+		c.checkLoser(c.records[id])
+	}
+	return c.report
+}
+
+// reportViolation formats each pointer and slice in arguments as JSON.
+func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
+	if c.report.ViolationCounts[rule]++; c.report.ViolationCounts[rule] > maxViolationsPerRule {
+		return
+	}
+	for index, argument := range arguments {
+		switch argument.(type) {
+		case *Operation, *Outcome, *Transaction, Item, []Item, []Failure, []AddResult:
+			encoded, _ := json.Marshal(argument) // These types have no value that JSON rejects.
+			arguments[index] = string(encoded[:min(len(encoded), maxFormattedBytes)])
+		}
+	}
+	c.report.Violations = append(c.report.Violations, Violation{Rule: rule, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (c *checker) orderCommits(ids []string) {
+	var commits []*record
+	for _, id := range ids {
+		if record := c.records[id]; record.transaction != nil && record.outcome != nil && record.outcome.Status == Committed {
+			commits = append(commits, record)
+		}
+	}
+	slices.SortStableFunc(commits, func(a, b *record) int { return cmp.Compare(a.outcome.Version, b.outcome.Version) })
+	previous := &Outcome{}
+	hasGap := false
+	for _, commit := range commits {
+		if commit.outcome.Version != previous.Version+1 {
+			c.reportViolation(RuleGapFree, "commit %s follows commit %s", commit.outcome, previous)
+			hasGap = true
+		}
+		if previous = commit.outcome; !hasGap {
+			c.commits = append(c.commits, commit)
+		}
+	}
+}
+
+func (c *checker) replayCommits() {
+	transactions := make([]*Transaction, len(c.commits))
+	for index, commit := range c.commits {
+		transactions[index] = commit.transaction
+	}
+	c.model = newModel(transactions)
+	var latestStart time.Duration
+	for index, commit := range c.commits {
+		previous, transaction := uint64(index), commit.transaction
+		latestStart = max(latestStart, commit.firstSent)
+		c.latestStarts = append(c.latestStarts, latestStart)
+
+		if c.isDuplicateAt(transaction, previous) {
+			c.reportViolation(RuleSerializable, "%s committed although its idempotency key %q existed", commit.outcome, transaction.IdempotencyKey)
+		}
+		if transaction.ReadVersion != nil && *transaction.ReadVersion > previous {
+			c.reportViolation(RuleSerializable, "%s committed with the future read version %d", commit.outcome, *transaction.ReadVersion)
+		}
+		if key, version, found := c.model.findOverwrite(transaction, previous); found {
+			c.reportViolation(RuleSerializable, "%s committed although version %d wrote %q after its read: %s", commit.outcome, version, key, transaction)
+		}
+		result := c.model.evaluate(transaction, previous)
+		if len(result.failures) > 0 {
+			c.reportViolation(RuleSerializable, "%s committed despite the failures %s: %s", commit.outcome, result.failures, transaction)
+		} else if !slices.Equal(result.addResults, commit.outcome.AddResults) {
+			c.reportViolation(RuleSerializable, "%s should have the add results %s: %s", commit.outcome, result.addResults, transaction)
+		}
+		if transaction.IdempotencyKey != "" {
+			result.writes[transaction.IdempotencyKey] = cell{value: commit.id, exists: true}
+		}
+		c.model.applyWrites(result.writes, previous+1)
+	}
+}
+
+func (c *checker) isDuplicateAt(transaction *Transaction, version uint64) bool {
+	return transaction.IdempotencyKey != "" && c.model.getItem(transaction.IdempotencyKey, version).Exists
+}
+
+// getObservedVersion returns the highest version whose commit the result of operation proves.
+func getObservedVersion(operation *Operation) uint64 {
+	if operation.Snapshot != nil {
+		return operation.Snapshot.Version
+	}
+	outcome := operation.Outcome
+	if outcome == nil {
+		return 0
+	}
+	version := outcome.Version
+	if outcome.Conflict.Reason == ConflictKey || outcome.Conflict.Reason == ConflictRange {
+		version = max(version, outcome.Conflict.Version)
+	}
+	for _, failure := range outcome.Failures {
+		version = max(version, failure.Version)
+	}
+	return version
+}
+
+func (c *checker) collectObservations(sorted []*Operation) {
+	var highest uint64
+	for _, operation := range sorted {
+		if version := getObservedVersion(operation); version > highest {
+			highest = version
+			c.observations = append(c.observations, observation{end: operation.End, version: version})
+		}
+	}
+}
+
+// getLowerBound returns the highest version that was reported to any client before instant.
+func (c *checker) getLowerBound(instant time.Duration) uint64 {
+	index := sort.Search(len(c.observations), func(index int) bool { return c.observations[index].end >= instant })
+	if index == 0 {
+		return 0
+	}
+	return c.observations[index-1].version
+}
+
+// getUpperBound returns the highest version that can have been committed at instant.
+func (c *checker) getUpperBound(instant time.Duration) uint64 {
+	return uint64(sort.Search(len(c.latestStarts), func(index int) bool { return c.latestStarts[index] > instant }))
+}
+
+// canBeExpired reports whether the snapshot at version may be gone at instant.
+func (c *checker) canBeExpired(version uint64, instant time.Duration) bool {
+	return !c.options.IsFaultFree || c.getUpperBound(instant-minSnapshotAge) > version
+}
+
+// isReplayed reports whether the model has the state at version. It does not after a gap.
+func (c *checker) isReplayed(version uint64) bool { return version <= uint64(len(c.commits)) }
+
+func (c *checker) checkOperation(operation *Operation) {
+	if operation.Error != "" {
+		c.report.ErrorCounts[operation.Error]++
+	}
+	if limit := c.options.MaxCallDuration; limit > 0 && !operation.IsManaged && operation.End-operation.Start > limit {
+		c.reportViolation(RuleBoundedCall, "call took %s, limit is %s: %s", operation.End-operation.Start, limit, operation)
+	}
+	isExpiredEarly := operation.Error == ErrorSnapshotExpired && (operation.AtVersion == nil || !c.canBeExpired(*operation.AtVersion, operation.End))
+	if operation.Error == ErrorUnexpected || isExpiredEarly {
+		c.reportViolation(RuleValidRequest, "error %q: %s", operation.ErrorText, operation)
+	}
+	version := getObservedVersion(operation)
+	if !c.isReplayed(version) {
+		if c.report.ViolationCounts[RuleGapFree] == 0 {
+			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %s", version, len(c.commits), operation)
+		}
+		return
+	}
+	if bound := c.getUpperBound(operation.End); version > bound {
+		late := c.commits[bound]
+		c.reportViolation(RuleRealTime, "%s was first sent at %d, after version %d was observed: %s", late.outcome, late.firstSent, version, operation)
+	}
+	switch {
+	case operation.Snapshot != nil:
+		c.checkSnapshot(operation)
+	case operation.Method == MethodLookupOutcome && operation.Error == "" && operation.Outcome == nil:
+		c.checkUndecided(operation)
+	}
+}
