@@ -163,7 +163,7 @@ func (c *checker) orderCommits(ids []string) {
 	hasGap := false
 	for _, commit := range commits {
 		if commit.outcome.Version != previous.Version+1 {
-			c.reportViolation(RuleGapFree, "commit %s follows commit %s", commit.outcome, previous)
+			c.reportViolation(RuleGapFree, "commit %v follows commit %v", commit.outcome, previous)
 			hasGap = true
 		}
 		if previous = commit.outcome; !hasGap {
@@ -185,19 +185,19 @@ func (c *checker) replayCommits() {
 		c.latestStarts = append(c.latestStarts, latestStart)
 
 		if c.isDuplicateAt(transaction, previous) {
-			c.reportViolation(RuleSerializable, "%s committed although its idempotency key %q existed", commit.outcome, transaction.IdempotencyKey)
+			c.reportViolation(RuleSerializable, "%v committed although its idempotency key %q existed", commit.outcome, transaction.IdempotencyKey)
 		}
 		if transaction.ReadVersion != nil && *transaction.ReadVersion > previous {
-			c.reportViolation(RuleSerializable, "%s committed with the future read version %d", commit.outcome, *transaction.ReadVersion)
+			c.reportViolation(RuleSerializable, "%v committed with the future read version %d", commit.outcome, *transaction.ReadVersion)
 		}
 		if key, version, found := c.model.findOverwrite(transaction, previous); found {
-			c.reportViolation(RuleSerializable, "%s committed although version %d wrote %q after its read: %s", commit.outcome, version, key, transaction)
+			c.reportViolation(RuleSerializable, "%v committed although version %d wrote %q after its read: %v", commit.outcome, version, key, transaction)
 		}
 		result := c.model.evaluate(transaction, previous)
 		if len(result.failures) > 0 {
-			c.reportViolation(RuleSerializable, "%s committed despite the failures %s: %s", commit.outcome, result.failures, transaction)
+			c.reportViolation(RuleSerializable, "%v committed despite the failures %v: %v", commit.outcome, result.failures, transaction)
 		} else if !slices.Equal(result.addResults, commit.outcome.AddResults) {
-			c.reportViolation(RuleSerializable, "%s should have the add results %s: %s", commit.outcome, result.addResults, transaction)
+			c.reportViolation(RuleSerializable, "%v should have the add results %v: %v", commit.outcome, result.addResults, transaction)
 		}
 		if transaction.IdempotencyKey != "" {
 			result.writes[transaction.IdempotencyKey] = cell{value: commit.id, exists: true}
@@ -266,22 +266,22 @@ func (c *checker) checkOperation(operation *Operation) {
 		c.report.ErrorCounts[operation.Error]++
 	}
 	if limit := c.options.MaxCallDuration; limit > 0 && !operation.IsManaged && operation.End-operation.Start > limit {
-		c.reportViolation(RuleBoundedCall, "call took %s, limit is %s: %s", operation.End-operation.Start, limit, operation)
+		c.reportViolation(RuleBoundedCall, "call took %v, limit is %v: %v", operation.End-operation.Start, limit, operation)
 	}
 	isExpiredEarly := operation.Error == ErrorSnapshotExpired && (operation.AtVersion == nil || !c.canBeExpired(*operation.AtVersion, operation.End))
 	if operation.Error == ErrorUnexpected || isExpiredEarly {
-		c.reportViolation(RuleValidRequest, "error %q: %s", operation.ErrorText, operation)
+		c.reportViolation(RuleValidRequest, "error %q: %v", operation.ErrorText, operation)
 	}
 	version := getObservedVersion(operation)
 	if !c.isReplayed(version) {
 		if c.report.ViolationCounts[RuleGapFree] == 0 {
-			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %s", version, len(c.commits), operation)
+			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version, len(c.commits), operation)
 		}
 		return
 	}
 	if bound := c.getUpperBound(operation.End); version > bound {
 		late := c.commits[bound]
-		c.reportViolation(RuleRealTime, "%s was first sent at %d, after version %d was observed: %s", late.outcome, late.firstSent, version, operation)
+		c.reportViolation(RuleRealTime, "%v was first sent at %d, after version %d was observed: %v", late.outcome, late.firstSent, version, operation)
 	}
 	switch {
 	case operation.Snapshot != nil:

@@ -17,7 +17,7 @@ func (c *checker) checkLoser(r *record) {
 			return
 		}
 	}
-	c.reportViolation(RuleJustified, "%s is wrong at every version from %d to %d; the failures at the first are %s: %s",
+	c.reportViolation(RuleJustified, "%v is wrong at every version from %d to %d; the failures at the first are %v: %v",
 		r.outcome, lower, upper, c.model.evaluate(r.transaction, lower).failures, r.transaction)
 }
 

@@ -45,12 +45,12 @@ func (c *checker) collectRecords(sorted []*Operation) {
 		switch {
 		case operation.Outcome == nil:
 		case operation.Outcome.ID != r.id:
-			c.reportViolation(RuleFinalOutcome, "outcome belongs to another ID: %s", operation)
+			c.reportViolation(RuleFinalOutcome, "outcome belongs to another ID: %v", operation)
 		case r.outcome == nil:
 			r.outcome, r.firstReported = operation.Outcome, operation.End
 			c.report.StatusCounts[r.outcome.Status]++
 		case !reflect.DeepEqual(r.outcome, operation.Outcome):
-			c.reportViolation(RuleFinalOutcome, "outcome %s at %d became %s: %s", r.outcome, r.firstReported, operation.Outcome, operation)
+			c.reportViolation(RuleFinalOutcome, "outcome %v at %d became %v: %v", r.outcome, r.firstReported, operation.Outcome, operation)
 		}
 	}
 }
@@ -59,7 +59,7 @@ func (c *checker) collectRecords(sorted []*Operation) {
 func (c *checker) checkRecord(r *record) {
 	if r.outcome == nil {
 		if len(r.commits) > 0 {
-			c.reportViolation(RuleResolved, "no outcome was recorded for %s", r.commits[0])
+			c.reportViolation(RuleResolved, "no outcome was recorded for %v", r.commits[0])
 		}
 		return
 	}
@@ -70,11 +70,11 @@ func (c *checker) checkRecord(r *record) {
 		isSame := reflect.DeepEqual(commit.Transaction, r.transaction)
 		switch {
 		case commit.Error == ErrorReused && (isSame || r.transaction == nil):
-			c.reportViolation(RuleContent, "already_exists for an ID without other decided content: %s", commit)
+			c.reportViolation(RuleContent, "already_exists for an ID without other decided content: %v", commit)
 		case commit.Outcome != nil && !isSame && !matchesAnyContent:
-			c.reportViolation(RuleContent, "outcome for content other than %s: %s", r.transaction, commit)
+			c.reportViolation(RuleContent, "outcome for content other than %v: %v", r.transaction, commit)
 		case commit.Error == ErrorNoEffect && r.outcome.Status == Committed:
-			c.reportViolation(RuleNoEffect, "%s was discarded by RunTransaction: %s", r.outcome, commit)
+			c.reportViolation(RuleNoEffect, "%v was discarded by RunTransaction: %v", r.outcome, commit)
 		}
 		if isSame && commit.Error != ErrorRefused {
 			r.firstSent = min(r.firstSent, commit.Start)
@@ -83,10 +83,10 @@ func (c *checker) checkRecord(r *record) {
 	switch {
 	case matchesAnyContent:
 	case r.firstSent > r.firstReported:
-		c.reportViolation(RuleNoEffect, "%s was reported at %d, when each request for it was refused or not yet sent", r.outcome, r.firstReported)
+		c.reportViolation(RuleNoEffect, "%v was reported at %d, when each request for it was refused or not yet sent", r.outcome, r.firstReported)
 		r.firstSent = 0 // Reported once, not again as a breach of real-time order.
 	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait:
-		c.reportViolation(RuleJustified, "%s was reported %s after it was sent, without a query", r.outcome, r.firstReported-r.firstSent)
+		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome, r.firstReported-r.firstSent)
 	}
 }
 
@@ -116,6 +116,6 @@ func (c *checker) checkUndecided(lookup *Operation) {
 	}
 	isVisible := r.outcome.Status == Committed && r.outcome.Version <= c.getLowerBound(lookup.Start)
 	if isVisible || r.firstReported < lookup.Start {
-		c.reportViolation(RuleFinalOutcome, "lookup found nothing after %s was decided: %s", r.outcome, lookup)
+		c.reportViolation(RuleFinalOutcome, "lookup found nothing after %v was decided: %v", r.outcome, lookup)
 	}
 }

@@ -1,0 +1,24 @@
+//go:build unix
+
+// Command faultseqkv is the seqkv binary with the disk and the wall clock of package faultfs.
+package main
+
+import (
+	"log"
+	"os"
+
+	"github.com/seqkv/seqkv/internal/cli"
+	"github.com/seqkv/seqkv/test/faultfs"
+)
+
+func main() {
+	var environment cli.Environment
+	if directory := os.Getenv(faultfs.DirectoryVariable); directory != "" {
+		disk, err := faultfs.New(directory)
+		if err != nil {
+			log.Fatal(err)
+		}
+		environment = cli.Environment{FS: disk, WallClock: disk.Now}
+	}
+	cli.Main(environment)
+}
