@@ -129,7 +129,7 @@ func TestCheck(t *testing.T) {
 		"refused resend":         {"", []Operation{newFailedCommit("3", put, ErrorUnknown), newFailedCommit("3", put, ErrorRefused), newQuery(third)}},
 		"retried but committed":  {RuleNoEffect, []Operation{newFailedCommit("3", put, ErrorNoEffect), newQuery(third)}},
 		"query before commit":    {"", []Operation{newQuery(aborted), newCommit(put, aborted)}},
-		"abort then commit":      {RuleFinalOutcome, []Operation{newQuery(aborted), newCommit(put, third)}},
+		"commit then abort":      {RuleFinalOutcome, []Operation{newCommit(put, third), newQuery(aborted)}},
 		"abort without cause":    {RuleJustified, []Operation{newCommit(put, aborted)}},
 		"aborted but visible":    {RuleSnapshot, []Operation{newQuery(aborted), newCommit(put, aborted), newRead(2, Item{"c", "", 2, true})}},
 		"commit time changes":    {RuleFinalOutcome, []Operation{newQuery(Outcome{ID: "2", Status: Committed, Version: 2, CommitTime: 1})}},
