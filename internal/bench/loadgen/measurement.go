@@ -1,0 +1,160 @@
+package loadgen
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// IntervalLength is the resolution of the time series.
+	IntervalLength = time.Second
+	// slowLatency is the stall that players notice.
+	slowLatency = 100 * time.Millisecond
+)
+
+// Measurement accumulates the records of one offered rate. Latencies cover the transactions whose
+// intended start is from Start up to End. Throughput covers those that finished in that time.
+type Measurement struct {
+	Rate  float64 `json:"rate"`
+	Start Time    `json:"start"`
+	End   Time    `json:"end"`
+
+	Latencies Latencies `json:"latencies"`
+	Lateness  Histogram `json:"lateness"`
+	// StateCounts is indexed by State.
+	StateCounts [StateDropped + 1]int64 `json:"state_counts"`
+	// FinishedCount counts successes by their end.
+	FinishedCount int64 `json:"finished_count"`
+	SlowCount     int64 `json:"slow_count"`
+	// ExcludedCount counts the transactions of workers that were killed, paused or partitioned.
+	ExcludedCount int64       `json:"excluded_count"`
+	AttemptCount  int64       `json:"attempt_count"`
+	ConflictCount int64       `json:"conflict_count"`
+	Intervals     []*Interval `json:"intervals"`
+
+	// Counters is the growth of the targets' metrics, warm-up included.
+	Counters map[string]float64 `json:"counters"`
+	// Errors has one example per State name, warm-up included.
+	Errors map[string]string `json:"errors"`
+
+	phases []*Phase
+}
+
+// Interval is one second of a Measurement.
+type Interval struct {
+	Latencies     Latencies `json:"latencies"`
+	FinishedCount int64     `json:"finished_count"`
+}
+
+// Phase has the transactions that finished from Start until the next phase began. Attribution by
+// the end makes a fault's phase include the transactions that were in flight at the fault.
+type Phase struct {
+	Start     Time
+	Latencies Latencies
+}
+
+func newMeasurement(rate float64, start, end Time) *Measurement {
+	return &Measurement{
+		Rate: rate, Start: start, End: end,
+		Latencies: newLatencies(fineDigits),
+		Lateness:  newHistogram(coarseDigits),
+		Counters:  map[string]float64{},
+		Errors:    map[string]string{},
+	}
+}
+
+// BeginPhase starts a phase at start, which must not be in the past.
+func (m *Measurement) BeginPhase(start Time) *Phase {
+	phase := &Phase{Start: start, Latencies: newLatencies(fineDigits)}
+	m.phases = append(m.phases, phase)
+	return phase
+}
+
+func (m *Measurement) contains(moment Time) bool { return m.Start <= moment && moment < m.End }
+
+// GetInterval returns the interval that includes moment, which must not be before Start.
+func (m *Measurement) GetInterval(moment Time) *Interval {
+	index := int(moment.Sub(m.Start) / IntervalLength)
+	for len(m.Intervals) <= index {
+		m.Intervals = append(m.Intervals, &Interval{Latencies: newLatencies(coarseDigits)})
+	}
+	return m.Intervals[index]
+}
+
+func (m *Measurement) add(record *Record, isExcluded bool) {
+	if record.State.IsSuccess() && m.contains(record.End) {
+		m.FinishedCount++
+		m.GetInterval(record.End).FinishedCount++
+	}
+	if !m.contains(record.Start) {
+		return
+	}
+	if isExcluded {
+		m.ExcludedCount++
+		return
+	}
+	m.StateCounts[min(record.State, StateDropped)]++
+	m.Latencies.add(record)
+	m.GetInterval(record.Start).Latencies.add(record)
+	for _, phase := range slices.Backward(m.phases) {
+		if phase.Start <= record.End {
+			phase.Latencies.add(record)
+			break
+		}
+	}
+	if !record.State.IsSuccess() || record.End.Sub(record.Start) > slowLatency {
+		m.SlowCount++
+	}
+	if record.State != StateDropped {
+		m.Lateness.add(time.Duration(record.LatenessMicroseconds) * time.Microsecond)
+	}
+	m.AttemptCount += int64(record.Attempts)
+	if record.State == StateGivenUp {
+		m.ConflictCount += int64(record.Attempts)
+	} else if record.Attempts > 1 {
+		m.ConflictCount += int64(record.Attempts - 1)
+	}
+}
+
+// Validate checks a Measurement that was decoded from JSON.
+func (m *Measurement) Validate() error {
+	if m == nil || m.Latencies.Successes.values == nil || m.Lateness.values == nil || m.Counters == nil || m.Errors == nil ||
+		slices.ContainsFunc(m.Intervals, func(i *Interval) bool { return i == nil || i.Latencies.Successes.values == nil }) {
+		return errors.New("measurement is incomplete")
+	}
+	if m.End <= m.Start {
+		return fmt.Errorf("measurement ends at %d, expected after its start at %d", m.End, m.Start)
+	}
+	return nil
+}
+
+// Merge adds the measurement that another fleet made over the same period.
+func (m *Measurement) Merge(other *Measurement) error {
+	if m.Start != other.Start || m.End != other.End {
+		return fmt.Errorf("measurement covers %d to %d, expected %d to %d", other.Start, other.End, m.Start, m.End)
+	}
+	m.Rate += other.Rate
+	m.Latencies.merge(&other.Latencies)
+	m.Lateness.values.Merge(other.Lateness.values)
+	for state, count := range other.StateCounts {
+		m.StateCounts[state] += count
+	}
+	m.FinishedCount += other.FinishedCount
+	m.SlowCount += other.SlowCount
+	m.ExcludedCount += other.ExcludedCount
+	m.AttemptCount += other.AttemptCount
+	m.ConflictCount += other.ConflictCount
+	for index, interval := range other.Intervals {
+		merged := m.GetInterval(m.Start.Add(time.Duration(index) * IntervalLength))
+		merged.Latencies.merge(&interval.Latencies)
+		merged.FinishedCount += interval.FinishedCount
+	}
+	for name, value := range other.Counters {
+		m.Counters[name] += value
+	}
+	maps.Copy(m.Errors, other.Errors)
+	return nil
+}
