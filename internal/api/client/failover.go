@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// callTimeout limits a call with all its attempts.
+	callTimeout = 5 * time.Second
+	// firstAttemptTimeout is how long a silent endpoint delays a call when there is another one.
+	// It doubles after every timeout, so that a slow, large request can still finish.
+	firstAttemptTimeout = 500 * time.Millisecond
+	// dialRetryTimeout is how long Dial retries endpoints that all fail at once.
+	dialRetryTimeout = time.Second
+	// maxRetryDelay limits the pause after every endpoint has failed.
+	maxRetryDelay = 50 * time.Millisecond
+)
+
+type callKind int
+
+const (
+	callQuery callKind = iota
+	callCommit
+	callDial
+)
+
+// call runs method on the preferred endpoint and moves to the next one after a failure of the node
+// or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
+func call[Request, Response any](
+	ctx context.Context, c *Client, kind callKind,
+	method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	message *Request,
+) (*Response, error) {
+	startTime := time.Now()
+	attemptTimeout := firstAttemptTimeout
+	if len(c.endpoints) == 1 {
+		attemptTimeout = callTimeout
+	}
+	endpointCount := int64(len(c.endpoints))
+	firstIndex := c.preferredIndex.Load()
+	mayBeEnqueued := false
+	for attempt := int64(0); ; attempt++ {
+		if c.isClosed.Load() {
+			return nil, txn.ErrCanceled.Withf("client is closed")
+		}
+		index := (firstIndex + attempt) % endpointCount
+		request := connect.NewRequest(message)
+		if c.token != "" {
+			request.Header().Set("Authorization", "Bearer "+c.token)
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, min(attemptTimeout, callTimeout-time.Since(startTime)))
+		response, err := method(c.endpoints[index].service, attemptCtx, request)
+		if attemptCtx.Err() != nil {
+			attemptTimeout = min(2*attemptTimeout, callTimeout)
+		}
+		cancel()
+		if err == nil {
+			return response.Msg, nil
+		}
+
+		failure := convert.DecodeError(err)
+		if kind == callCommit && mayBeEnqueued && convert.IsRefusal(failure) && failure.Code != txn.CodeAlreadyExists {
+			// The refusal says nothing about the earlier attempt.
+			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.endpoints[index].address, failure.Message)
+		}
+		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded && failure.Code != txn.CodeCanceled {
+			return nil, failure
+		}
+		_, isConnectError := errors.AsType[*connectError](err)
+		mayBeEnqueued = mayBeEnqueued || !isConnectError
+		c.preferredIndex.CompareAndSwap(index, (index+1)%endpointCount)
+
+		elapsed := time.Since(startTime)
+		isLastOfRound := (attempt+1)%endpointCount == 0
+		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+		if elapsed >= callTimeout-maxRetryDelay || isLastOfRound && (isCertificateError || kind == callDial && elapsed >= dialRetryTimeout) {
+			return nil, txn.ErrUnavailable.Withf("endpoint %s: %s", c.endpoints[index].address, failure.Message)
+		}
+		if isLastOfRound {
+			select {
+			case <-time.After(rand.N(maxRetryDelay)):
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
+			return nil, txn.AsError(ctx.Err()).Withf("%w; endpoint %s: %s", ctx.Err(), c.endpoints[index].address, failure.Message)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package convert
+
+import (
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/pb"
+)
+
+// EncodeStatus joins the reports of the store and of the sequencer, which may be nil.
+func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1.ClusterStatus {
+	state := store.GetState()
+	status := &seqkvv1.ClusterStatus{
+		ClusterId:      store.ClusterId,
+		Backend:        store.Backend,
+		Sequencer:      state.GetHolder().GetCandidate().GetName(),
+		Standby:        state.GetStandby().GetCandidate().GetName(),
+		StoreLeader:    store.Leader,
+		Epoch:          state.GetEpoch(),
+		Version:        state.GetVersion(),
+		QueueDepth:     store.QueueDepth,
+		ClusterVersion: state.GetClusterVersion(),
+		Warnings:       store.Warnings,
+		Stores: mapSlice(store.Members, func(member *pb.Member) *seqkvv1.ClusterStatus_Store {
+			return &seqkvv1.ClusterStatus_Store{
+				Name: member.Name, Address: member.Address, Role: member.Role, Health: member.Health,
+				Sequence: member.Sequence, Build: member.Build, ProtocolVersion: member.MaxVersion,
+			}
+		}),
+		NodeVersions: mapSlice(sequencer.GetVersions(), func(version *pb.SequencerStatus_Version) *seqkvv1.ClusterStatus_NodeVersion {
+			return &seqkvv1.ClusterStatus_NodeVersion{Build: version.Build, ProtocolVersion: version.MaxVersion, NodeCount: version.NodeCount}
+		}),
+		HotKeys: mapSlice(sequencer.GetHotKeys(), func(hotKey *pb.SequencerStatus_HotKey) *seqkvv1.ClusterStatus_HotKey {
+			return &seqkvv1.ClusterStatus_HotKey{Key: hotKey.Key, ConflictCount: hotKey.ConflictCount}
+		}),
+	}
+	for _, version := range status.NodeVersions {
+		status.NodeCount += version.NodeCount
+	}
+	return status
+}

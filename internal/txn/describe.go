@@ -1,0 +1,49 @@
+package txn
+
+import "fmt"
+
+// String describes c with quoted keys.
+func (c Conflict) String() string {
+	switch c.Reason {
+	case ConflictKey:
+		return fmt.Sprintf("key %q was written at version %d", c.Key, c.Version)
+	case ConflictRange:
+		return fmt.Sprintf("range from %q to %q was written at version %d", c.Range.Start, c.Range.End, c.Version)
+	case ConflictTooOld:
+		return "read version is too old"
+	case ConflictFutureVersion:
+		return "read version is in the future"
+	default:
+		return fmt.Sprintf("conflict reason %d", c.Reason)
+	}
+}
+
+// String describes f with a quoted key.
+func (f Failure) String() string {
+	var problem string
+	switch f.Reason {
+	case FailureVersionMismatch:
+		problem = fmt.Sprintf("has version %d", f.Version)
+	case FailureKeyAbsent:
+		problem = "is absent"
+	case FailureKeyExists:
+		problem = fmt.Sprintf("exists at version %d", f.Version)
+	case FailureValueMismatch:
+		problem = fmt.Sprintf("has another value at version %d", f.Version)
+	case FailureNotInteger:
+		problem = "is not a decimal int64"
+	case FailureOverflow:
+		problem = fmt.Sprintf("is %d and the sum overflows int64", f.Number)
+	case FailureBelowMin:
+		problem = fmt.Sprintf("is %d and the sum is below min", f.Number)
+	case FailureAboveMax:
+		problem = fmt.Sprintf("is %d and the sum is above max", f.Number)
+	default:
+		problem = fmt.Sprintf("failed with reason %d", f.Reason)
+	}
+	field := "conditions"
+	if f.Reason.IsAdd() {
+		field = "mutations"
+	}
+	return fmt.Sprintf("%s[%d]: key %q %s", field, f.Index, f.Key, problem)
+}
