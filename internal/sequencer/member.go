@@ -1,10 +1,15 @@
-// Package sequencer runs the standby and the holder of the lease.
+// Package sequencer runs the standby and the holder of the lease in a node.
+//
+// Package resolver decides transactions, and package machine has the life cycle and the batch
+// pipeline. Both are deterministic. This package connects them to goroutines, a clock and a store.
 package sequencer
 
 import (
 	"context"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/store"
 )
 
@@ -14,7 +19,7 @@ type Log interface {
 	Close()
 }
 
-// Config configures a Member.
+// Config configures a Member. The functions are called by one goroutine at a time.
 type Config struct {
 	Candidate *pb.Candidate
 	// OpenLog is called once for each attempt to take a lease slot.
@@ -25,20 +30,89 @@ type Config struct {
 	OnSequencing func(active bool)
 }
 
-// Member is the sequencer role of one node. Its implementation follows in the next commit.
-type Member struct{ config Config }
+// Member is the sequencer role of one node. It has no goroutine, timer or large allocation while it
+// has no lease slot. It is safe for concurrent use.
+type Member struct {
+	config Config
+
+	mutex sync.Mutex
+	view  *pb.View
+	// driver is the current attempt, or nil.
+	driver *driver
+	// hasOffer says that an offer arrived before the first view or during an attempt.
+	hasOffer   bool
+	isShutDown bool
+}
 
 // New returns a Member without a lease slot.
 func New(config Config) *Member { return &Member{config: config} }
 
-// ObserveView reports a view. It does not block.
-func (m *Member) ObserveView(*pb.View) {}
+// ObserveView reports a view, which may be stale and must not be modified later. It does not block.
+func (m *Member) ObserveView(view *pb.View) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if view.GetState().GetUpdateCount() >= m.view.GetState().GetUpdateCount() {
+		m.view = view
+	}
+	if m.driver != nil {
+		m.driver.post(machine.ViewEvent{View: view})
+	}
+	m.startIfOffered()
+}
 
 // AcceptOffer tries to claim the standby slot. It does not block.
-func (m *Member) AcceptOffer() {}
+func (m *Member) AcceptOffer() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasOffer = true
+	m.startIfOffered()
+}
 
-// Shutdown hands over the lease and refuses later offers.
-func (m *Member) Shutdown(context.Context) {}
+func (m *Member) startIfOffered() {
+	if !m.hasOffer || m.driver != nil || m.view == nil || m.isShutDown {
+		return
+	}
+	d, view := newDriver(m.config), m.view
+	m.driver, m.hasOffer = d, false
+	go func() {
+		d.run(view)
+		m.mutex.Lock()
+		m.driver = nil
+		m.startIfOffered()
+		isIdle := m.driver == nil && !m.isShutDown
+		m.mutex.Unlock()
+		close(d.done)
+		if isIdle {
+			d.returnMemory()
+		}
+	}()
+}
 
-// GetHotKeys returns the keys that conflicted most in the recent past.
-func (m *Member) GetHotKeys() []*pb.SequencerStatus_HotKey { return nil }
+// Shutdown hands over the lease and refuses later offers. If ctx ends first, it abandons the
+// batches in flight, as a crash would. Publish is not called after Shutdown returns.
+func (m *Member) Shutdown(ctx context.Context) {
+	m.mutex.Lock()
+	m.isShutDown = true
+	d := m.driver
+	m.mutex.Unlock()
+	if d == nil {
+		return
+	}
+	d.post(machine.ShutdownEvent{})
+	defer context.AfterFunc(ctx, d.cancel)()
+	<-d.done
+}
+
+// GetHotKeys returns the keys that conflicted most in the recent past, in descending order.
+func (m *Member) GetHotKeys() []*pb.SequencerStatus_HotKey {
+	m.mutex.Lock()
+	d := m.driver
+	m.mutex.Unlock()
+	if d == nil {
+		return nil
+	}
+	if keys := d.hotKeys.Load(); keys != nil {
+		return *keys
+	}
+	return nil
+}

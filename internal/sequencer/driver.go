@@ -1,0 +1,210 @@
+package sequencer
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/machine"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/store"
+)
+
+// hotKeyInterval is the age after which the hot keys are copied again for GetHotKeys.
+const hotKeyInterval = 200 * time.Millisecond
+
+var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
+	Name: "seqkv_sequencer_busy_seconds_total",
+	Help: "Time in the serial stage: decode, resolve, replay and publish. A rate near 1 means that the sequencer is saturated.",
+})
+
+// driver runs one machine.Machine. It implements machine.Environment.
+type driver struct {
+	config Config
+	log    Log
+	ctx    context.Context
+	cancel context.CancelFunc
+	// requests counts the goroutines that are calling log.
+	requests sync.WaitGroup
+	// done is closed when the driver has made its last call to a function of config.
+	done    chan struct{}
+	hotKeys atomic.Pointer[[]*pb.SequencerStatus_HotKey]
+	hadSlot bool
+
+	// mutex guards inbox. The requests of the Machine and its flow control bound the inbox.
+	mutex  sync.Mutex
+	inbox  []machine.Event
+	wakeup chan struct{}
+}
+
+func newDriver(config Config) *driver {
+	d := &driver{config: config, done: make(chan struct{}), wakeup: make(chan struct{}, 1)}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d
+}
+
+// post queues event for the next step. It does not block.
+func (d *driver) post(event machine.Event) {
+	d.mutex.Lock()
+	d.inbox = append(d.inbox, event)
+	d.mutex.Unlock()
+	select {
+	case d.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// takeEvents returns the inbox and replaces it with the memory of spare.
+func (d *driver) takeEvents(spare []machine.Event) []machine.Event {
+	clear(spare)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	events := d.inbox
+	d.inbox = spare[:0]
+	return events
+}
+
+func (d *driver) run(view *pb.View) {
+	d.log = d.config.OpenLog()
+	start := time.Now()
+	getTime := func() resolver.Time { return resolver.Time{Monotonic: time.Since(start), Cluster: d.log.Now()} }
+	config := machine.Config{Candidate: d.config.Candidate, Limits: resolver.DefaultLimits, Depth: machine.DefaultDepth, Seed: rand.Uint64()}
+	m := machine.New(config, d, view, getTime())
+	timer := time.NewTimer(time.Hour)
+	var events []machine.Event
+	var timerDeadline, nextHotKeyCopy time.Duration
+	for d.ctx.Err() == nil {
+		events = d.takeEvents(events)
+		now := getTime()
+		deadline := m.Step(now, events)
+		if m.GetPhase() == machine.PhaseEnded {
+			break
+		}
+		if now.Monotonic >= nextHotKeyCopy {
+			d.hotKeys.Store(new(m.GetHotKeys()))
+			nextHotKeyCopy = now.Monotonic + hotKeyInterval
+		}
+		elapsed := time.Since(start)
+		busySeconds.Add((elapsed - now.Monotonic).Seconds())
+		if deadline <= elapsed {
+			continue
+		}
+		// An early step is harmless, so the timer is not moved for a later deadline.
+		if timerDeadline == 0 || deadline < timerDeadline {
+			timer.Reset(deadline - elapsed)
+			timerDeadline = deadline
+		}
+		select {
+		case <-d.wakeup:
+		case <-timer.C:
+			timerDeadline = 0
+		case <-d.ctx.Done():
+		}
+	}
+	timer.Stop()
+	d.cancel()
+	d.log.Close()
+	m.Close()
+	d.requests.Wait()
+	if d.hadSlot && d.config.OnSequencing != nil {
+		d.config.OnSequencing(false)
+	}
+}
+
+// returnMemory gives the heap that the Machine used back to the operating system. An idle node
+// would otherwise keep it until its next garbage collection.
+func (d *driver) returnMemory() {
+	if d.hadSlot {
+		d.takeEvents(nil)
+		debug.FreeOSMemory()
+	}
+}
+
+func (d *driver) Update(update *pb.Update) {
+	d.requests.Go(func() {
+		state, err := d.log.Update(d.ctx, update)
+		d.post(machine.UpdateEvent{Update: update, State: state, Err: err})
+	})
+}
+
+func (d *driver) Read(sequence uint64, requests []*pb.ReadRequest) {
+	d.requests.Go(func() {
+		d.post(machine.ReadEvent{Sequence: sequence, Results: d.log.Read(d.ctx, requests)})
+	})
+}
+
+func (d *driver) Commit(batch *pb.Batch) {
+	d.log.Commit(batch, func(err error) { d.post(machine.CommitEvent{Sequence: batch.Sequence, Err: err}) })
+}
+
+func (d *driver) Publish(verdicts []store.Verdict) { d.config.Publish(verdicts) }
+
+func (d *driver) ReportPhase(phase machine.Phase, epoch uint64, cause error) {
+	attributes := []any{"node", d.config.Candidate.Name, "phase", phase.String(), "epoch", epoch}
+	switch {
+	case cause != nil:
+		slog.Warn("sequencer phase", append(attributes, "cause", cause)...)
+	case phase == machine.PhaseStandby || phase == machine.PhaseHolding || (phase == machine.PhaseEnded && d.hadSlot):
+		slog.Info("sequencer phase", attributes...)
+	default:
+		slog.Debug("sequencer phase", attributes...)
+	}
+	if phase == machine.PhaseStandby && !d.hadSlot {
+		d.hadSlot = true
+		if d.config.OnSequencing != nil {
+			d.config.OnSequencing(true)
+		}
+	}
+}
+
+func (d *driver) Drain(request *pb.DrainRequest) machine.Stream {
+	return d.startStream(func(s *stream) error {
+		return d.log.Drain(s.ctx, request, func(chunk *pb.Chunk) error {
+			return s.deliver(machine.ChunkEvent{Stream: s, Chunk: chunk}, machine.GetChunkBytes(chunk))
+		})
+	})
+}
+
+func (d *driver) Follow(request *pb.FollowRequest) machine.Stream {
+	return d.startStream(func(s *stream) error {
+		return d.log.Follow(s.ctx, request, func(batch *pb.Batch) error {
+			return s.deliver(machine.BatchEvent{Stream: s, Batch: batch}, machine.GetBatchBytes(batch))
+		})
+	})
+}
+
+func (d *driver) startStream(receive func(*stream) error) *stream {
+	s := &stream{driver: d, credit: semaphore.NewWeighted(machine.MaxStreamBytes)}
+	s.ctx, s.cancel = context.WithCancel(d.ctx)
+	d.requests.Go(func() { d.post(machine.StreamErrorEvent{Stream: s, Err: receive(s)}) })
+	return s
+}
+
+// stream implements machine.Stream.
+type stream struct {
+	driver *driver
+	ctx    context.Context
+	cancel context.CancelFunc
+	credit *semaphore.Weighted
+}
+
+// deliver posts event once the buffer of the stream has room for size bytes.
+func (s *stream) deliver(event machine.Event, size int) error {
+	if err := s.credit.Acquire(s.ctx, int64(size)); err != nil {
+		return err
+	}
+	s.driver.post(event)
+	return nil
+}
+
+func (s *stream) Release(size int) { s.credit.Release(int64(size)) }
+func (s *stream) Stop()            { s.cancel() }

@@ -1,0 +1,196 @@
+package machine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	renewalsPerLease = 8
+	// handoffRenewalInterval is how often a holder that is shutting down looks at the standby slot.
+	handoffRenewalInterval = 20 * time.Millisecond
+	// standbyAppearanceTimeout and standbyReadyTimeout bound the wait of a holder that is shutting
+	// down, while the standby slot is vacant and while its occupant is not ready.
+	standbyAppearanceTimeout = 150 * time.Millisecond
+	standbyReadyTimeout      = time.Second
+	// vacateTimeout bounds the wait for the answer to KIND_VACATE. Closing the connection has the
+	// same effect.
+	vacateTimeout = 500 * time.Millisecond
+)
+
+// lease is the part of a Machine that takes, keeps and gives up a slot.
+type lease struct {
+	// state is the newest lease record seen.
+	state *pb.State
+	// epoch is the epoch that this Machine acquired, or 0.
+	epoch uint64
+
+	isRenewing     bool
+	lastRenewal    time.Duration
+	reportedReady  bool
+	nextAcquire    time.Duration
+	isShuttingDown bool
+	// handoffStart is the time of the shutdown request.
+	handoffStart time.Duration
+	// lastStandbyTime is the last time at which the standby slot was occupied.
+	lastStandbyTime time.Duration
+	// phaseDeadline ends PhaseClaiming, PhaseCatchingUp and PhaseVacating.
+	phaseDeadline time.Duration
+}
+
+func (m *Machine) isOwnSlot(slot *pb.Slot) bool {
+	return store.IsOccupiedBy(slot, m.config.Candidate.Origin)
+}
+
+func (m *Machine) observeState(state *pb.State) {
+	if state != nil && (m.state == nil || state.UpdateCount >= m.state.UpdateCount) {
+		m.state = state
+	}
+}
+
+func (m *Machine) sendUpdate(update *pb.Update) {
+	update.Candidate = m.config.Candidate
+	m.environment.Update(update)
+}
+
+func (m *Machine) claim() {
+	m.phaseDeadline = m.now.Monotonic + m.leaseDuration
+	m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_CLAIM_STANDBY})
+}
+
+// vacate discards all batches in flight and gives up the slot.
+func (m *Machine) vacate(cause error) {
+	if m.phase >= PhaseVacating {
+		return
+	}
+	m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_VACATE})
+	m.phaseDeadline = m.now.Monotonic + vacateTimeout
+	m.setPhase(PhaseVacating, cause)
+}
+
+func (ShutdownEvent) applyTo(m *Machine) {
+	if !m.isShuttingDown {
+		m.isShuttingDown, m.handoffStart, m.lastStandbyTime = true, m.now.Monotonic, m.now.Monotonic
+	}
+}
+
+func (e UpdateEvent) applyTo(m *Machine) {
+	m.observeState(e.State)
+	switch e.Update.Kind {
+	case pb.Update_KIND_CLAIM_STANDBY:
+		m.handleClaim(e)
+	case pb.Update_KIND_ACQUIRE:
+		m.handleAcquisition(e)
+	case pb.Update_KIND_RENEW:
+		m.isRenewing = false
+		if e.Err == nil && m.phase == PhaseStandby {
+			m.ensureFollowing(e.State)
+		}
+	case pb.Update_KIND_VACATE:
+		m.setPhase(PhaseEnded, nil)
+	}
+}
+
+func (m *Machine) handleClaim(e UpdateEvent) {
+	switch {
+	case errors.Is(e.Err, txn.ErrFenced):
+		m.setPhase(PhaseEnded, nil)
+	case e.Err != nil:
+		m.vacate(e.Err)
+	case m.phase == PhaseClaiming:
+		m.lastRenewal = m.now.Monotonic
+		m.setPhase(PhaseStandby, nil)
+		m.ensureFollowing(e.State)
+	}
+}
+
+func (m *Machine) handleAcquisition(e UpdateEvent) {
+	if m.phase != PhaseAcquiring {
+		return
+	}
+	// A retransmitted acquisition is refused, but its state shows that the first copy succeeded.
+	isDefinite := e.Err == nil || errors.Is(e.Err, txn.ErrFenced)
+	if !isDefinite || e.State.GetEpoch() != e.Update.Epoch+1 || !m.isOwnSlot(e.State.Holder) {
+		m.nextAcquire = m.now.Monotonic + retryDelay
+		m.setPhase(PhaseStandby, e.Err)
+		return
+	}
+	m.epoch, m.acquiredState = e.State.Epoch, e.State
+	m.phaseDeadline = m.now.Monotonic + catchUpTimeout
+	m.setPhase(PhaseCatchingUp, nil)
+}
+
+func (m *Machine) advanceLease() {
+	switch m.phase {
+	case PhaseClaiming:
+		if m.hasReached(m.phaseDeadline) {
+			m.vacate(txn.ErrDeadlineExceeded.Withf("claim of the standby slot had no answer within %s", m.leaseDuration))
+		}
+	case PhaseStandby:
+		m.advanceStandby()
+	case PhaseCatchingUp, PhaseHolding, PhaseFinishing:
+		m.advanceHolder()
+	}
+	switch m.phase {
+	case PhaseClaiming, PhaseEnded:
+	case PhaseVacating:
+		if m.hasReached(m.phaseDeadline) {
+			m.setPhase(PhaseEnded, nil)
+		}
+	default:
+		m.renewIfDue()
+	}
+}
+
+func (m *Machine) advanceStandby() {
+	// The holder slot can be this node's through a delayed acquisition of an earlier Machine.
+	hasHolderSlot := m.isOwnSlot(m.state.Holder)
+	switch {
+	case !hasHolderSlot && !m.isOwnSlot(m.state.Standby):
+		m.setPhase(PhaseEnded, nil)
+	case m.isShuttingDown:
+		m.vacate(nil)
+	case (m.state.Holder == nil || hasHolderSlot) && !m.state.Restoring && m.hasReached(m.nextAcquire):
+		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
+		m.setPhase(PhaseAcquiring, nil)
+	}
+}
+
+func (m *Machine) advanceHolder() {
+	switch {
+	case m.state.Epoch != m.epoch || !m.isOwnSlot(m.state.Holder):
+		m.setPhase(PhaseEnded, txn.ErrFenced.Withf("lease of epoch %d was revoked", m.epoch))
+	case m.phase == PhaseHolding && m.isHandoffDue():
+		m.setPhase(PhaseFinishing, nil)
+	}
+}
+
+func (m *Machine) isHandoffDue() bool {
+	standby := m.state.Standby
+	if !m.isShuttingDown {
+		return standby.GetReady() && standby.GetCandidate().GetPriority() > m.config.Candidate.Priority
+	}
+	if standby != nil {
+		m.lastStandbyTime = m.now.Monotonic
+	}
+	return standby.GetReady() || m.hasReached(m.handoffStart+standbyReadyTimeout) || m.hasReached(m.lastStandbyTime+standbyAppearanceTimeout)
+}
+
+func (m *Machine) renewIfDue() {
+	if m.isRenewing || m.isStuck() {
+		return
+	}
+	isReady := m.epoch != 0 || m.isWarm()
+	interval := m.leaseDuration / renewalsPerLease
+	if m.isShuttingDown {
+		interval = min(interval, handoffRenewalInterval)
+	}
+	if (m.phase == PhaseStandby && isReady != m.reportedReady) || m.hasReached(m.lastRenewal+interval) {
+		m.isRenewing, m.lastRenewal, m.reportedReady = true, m.now.Monotonic, isReady
+		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_RENEW, Ready: isReady})
+	}
+}

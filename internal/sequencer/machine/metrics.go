@@ -1,0 +1,57 @@
+package machine
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+var (
+	stageSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "seqkv_sequencer_stage_seconds",
+		Help:    "Time of a batch in each stage: queue (its oldest entry, from enqueue to cut), prefetch, and commit (including resolve).",
+		Buckets: metrics.LatencyBuckets,
+	}, []string{"stage"})
+	queueSeconds    = stageSeconds.WithLabelValues("queue")
+	prefetchSeconds = stageSeconds.WithLabelValues("prefetch")
+	commitSeconds   = stageSeconds.WithLabelValues("commit")
+
+	batchEntries = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "seqkv_sequencer_batch_entries", Help: "Queue entries per batch.", Buckets: prometheus.ExponentialBuckets(1, 2, 12),
+	})
+	queueDepth = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "seqkv_sequencer_queue_depth", Help: "Entries that the lease holder has drained and not yet put into a batch.",
+	})
+	windowBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "seqkv_sequencer_window_bytes", Help: "Size of the lease holder's conflict window.",
+	})
+	phaseChanges = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_phase_changes_total", Help: "Entries of this node into each phase of the lease life cycle.",
+	}, []string{"phase"})
+	prefetchFailures = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_prefetch_failures_total", Help: "Prefetches that failed and were repeated.",
+	})
+	malformedEntries = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_malformed_entries_total", Help: "Queue entries that could not be decoded and had no effect.",
+	})
+	entries = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_entries_total", Help: "Queue entries in durable batches, by result. Skipped entries are resends and expired IDs.",
+	}, []string{"result"})
+	entriesByStatus = [...]prometheus.Counter{
+		store.StatusSkipped:       entries.WithLabelValues("skipped"),
+		txn.StatusCommitted:       entries.WithLabelValues("committed"),
+		txn.StatusConflict:        entries.WithLabelValues("conflict"),
+		txn.StatusConditionFailed: entries.WithLabelValues("condition_failed"),
+		txn.StatusDuplicate:       entries.WithLabelValues("duplicate"),
+		txn.StatusAborted:         entries.WithLabelValues("aborted"),
+	}
+)
+
+func countEntries(b *resolver.Batch) {
+	for status, count := range b.Counts {
+		entriesByStatus[status].Add(float64(count))
+	}
+}

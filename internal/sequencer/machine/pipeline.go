@@ -1,0 +1,193 @@
+package machine
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+)
+
+const (
+	// maxDepth bounds the batches between cut and acknowledgement under a backlog.
+	maxDepth = 8
+	// idleBatchInterval is the period of the empty batches that move the horizon of an idle cluster.
+	idleBatchInterval = time.Second
+)
+
+// prefetchState is the progress of the reads of one batch.
+type prefetchState uint8
+
+const (
+	prefetchDone prefetchState = iota
+	prefetchPending
+	prefetchFailed
+)
+
+// pendingBatch is a batch that is cut and not acknowledged.
+type pendingBatch struct {
+	*resolver.Batch
+	spans    []*pb.Span
+	prefetch prefetchState
+	// stageStart is when the prefetch was sent or failed, or when the commit was sent.
+	stageStart time.Duration
+}
+
+// pipeline is the part of a Machine that cuts, resolves, commits and publishes batches.
+type pipeline struct {
+	// batches[i] has sequence acknowledgedSequence+1+i. The first resolvedCount are in flight.
+	batches              []pendingBatch
+	resolvedCount        int
+	acknowledgedSequence uint64
+	// lastProgress is the time of the last acknowledgement or of the last cut into an empty pipeline.
+	lastProgress time.Duration
+	nextIdleCut  time.Duration
+	// isBacklogged says that the last cut left entries in the queue.
+	isBacklogged bool
+	// horizon was the retention horizon at the monotonic time horizonTime.
+	horizon     int64
+	horizonTime time.Duration
+	commitTime  int64
+}
+
+func (m *Machine) startPipeline(cause error) {
+	m.acknowledgedSequence = m.acquiredState.Sequence
+	m.horizon, m.horizonTime = m.acquiredState.Horizon, m.now.Monotonic
+	m.nextIdleCut = m.now.Monotonic + idleBatchInterval
+	m.setPhase(PhaseHolding, cause)
+}
+
+// isStuck reports whether work has waited for a lease duration without any batch committing.
+func (m *Machine) isStuck() bool {
+	return len(m.batches) > 0 && m.now.Monotonic-m.lastProgress > m.leaseDuration
+}
+
+func (m *Machine) advancePipeline() {
+	if m.phase == PhaseHolding && m.shouldCut() {
+		m.cutBatch()
+		m.requestStep()
+	}
+	for index := m.resolvedCount; index < len(m.batches); index++ {
+		if b := &m.batches[index]; b.prefetch == prefetchFailed && m.hasReached(b.stageStart+retryDelay) {
+			m.startPrefetch(index, m.resolver.PlanPrefetch(b.Batch))
+		}
+	}
+	if m.resolvedCount < len(m.batches) && m.batches[m.resolvedCount].prefetch == prefetchDone {
+		m.resolveBatch()
+		m.requestStep()
+	}
+	// A batch that is not resolved has had no effect, and the successor drains its entries again.
+	if m.phase == PhaseFinishing && (m.resolvedCount == 0 || m.hasReached(m.lastProgress+m.leaseDuration)) {
+		m.vacate(nil)
+	}
+	queueDepth.Set(float64(m.queue.entryCount))
+}
+
+// shouldCut never waits for a batch to fill. Entries accumulate only while Config.Depth batches are
+// in flight, so the batch size follows the load and the latency of the store.
+func (m *Machine) shouldCut() bool {
+	switch {
+	case m.queue.entryCount == 0:
+		return len(m.batches) == 0 && m.hasReached(m.nextIdleCut)
+	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
+		return len(m.batches) < max(maxDepth, m.config.Depth)
+	}
+	return m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth
+}
+
+func (m *Machine) cutBatch() {
+	if len(m.batches) == 0 {
+		m.lastProgress = m.now.Monotonic
+	}
+	m.nextIdleCut = m.now.Monotonic + idleBatchInterval
+	b := m.resolver.NewBatch()
+	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
+	m.isBacklogged = m.queue.entryCount > 0
+	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans})
+	m.startPrefetch(len(m.batches)-1, m.resolver.Prepare(b))
+	if b.Len() > 0 {
+		batchEntries.Observe(float64(b.Len()))
+		queueSeconds.Observe(float64(m.now.Cluster-oldestTime) / 1e6)
+	}
+	if b.MalformedCount > 0 {
+		malformedEntries.Add(float64(b.MalformedCount))
+		slog.Error("queue entries cannot be decoded and have no effect", "count", b.MalformedCount, "epoch", m.epoch)
+	}
+}
+
+func (m *Machine) startPrefetch(index int, requests []*pb.ReadRequest) {
+	b := &m.batches[index]
+	b.prefetch, b.stageStart = prefetchDone, m.now.Monotonic
+	if requests != nil {
+		b.prefetch = prefetchPending
+		m.environment.Read(m.acknowledgedSequence+1+uint64(index), requests)
+	}
+}
+
+func (e ReadEvent) applyTo(m *Machine) {
+	index := e.Sequence - m.acknowledgedSequence - 1
+	if index >= uint64(len(m.batches)) || m.batches[index].prefetch != prefetchPending {
+		return
+	}
+	b := &m.batches[index]
+	prefetchSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
+	b.prefetch, b.stageStart = prefetchDone, m.now.Monotonic
+	if err := m.resolver.Supply(b.Batch, e.Results); err != nil {
+		b.prefetch = prefetchFailed
+		prefetchFailures.Inc()
+		slog.Debug("prefetch failed", "sequence", e.Sequence, "error", err)
+	}
+}
+
+func (m *Machine) resolveBatch() {
+	b := &m.batches[m.resolvedCount]
+	if m.resolver.IsStale(b.Batch) {
+		m.startPrefetch(m.resolvedCount, m.resolver.PlanPrefetch(b.Batch))
+		return
+	}
+	m.commitTime = max(m.commitTime, m.now.Cluster)
+	write := m.resolver.Resolve(resolver.Time{Monotonic: m.now.Monotonic, Cluster: m.commitTime}, m.advanceHorizon())
+	write.Epoch, write.Spans = m.epoch, b.spans
+	b.stageStart = m.now.Monotonic
+	m.resolvedCount++
+	m.environment.Commit(write)
+	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
+}
+
+// advanceHorizon moves the horizon toward cluster time minus retention, by at most the monotonic
+// time that has passed. Only the first batch of a cluster sets it from cluster time alone.
+func (m *Machine) advanceHorizon() int64 {
+	target := m.now.Cluster - m.outcomeRetention.Microseconds()
+	elapsed := (m.now.Monotonic - m.horizonTime).Truncate(time.Microsecond)
+	if m.horizon != 0 {
+		target = min(target, m.horizon+elapsed.Microseconds())
+	}
+	m.horizon, m.horizonTime = max(m.horizon, target), m.horizonTime+elapsed
+	return m.horizon
+}
+
+func (e CommitEvent) applyTo(m *Machine) {
+	if m.phase >= PhaseVacating || e.Sequence <= m.acknowledgedSequence {
+		return
+	}
+	if e.Err != nil {
+		m.vacate(fmt.Errorf("commit of batch %d: %w", e.Sequence, e.Err))
+		return
+	}
+	// The store applies batches in order, so the earlier ones are durable too.
+	for m.acknowledgedSequence < e.Sequence {
+		b := m.batches[0]
+		if len(b.Verdicts) > 0 {
+			m.environment.Publish(b.Verdicts)
+			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
+			countEntries(b.Batch)
+		}
+		m.resolver.Acknowledge()
+		m.batches = slices.Delete(m.batches, 0, 1)
+		m.resolvedCount--
+		m.acknowledgedSequence++
+	}
+	m.lastProgress = m.now.Monotonic
+}

@@ -1,0 +1,130 @@
+package machine
+
+import (
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// partition buffers the drained entries at positions [cursor, end) of one queue partition.
+type partition struct {
+	stream      Stream
+	chunks      []*pb.Chunk
+	cursor, end uint64
+}
+
+// queue buffers the drained entries of all partitions.
+type queue struct {
+	partitions   []*partition
+	startCursors []uint64
+	entryCount   int
+	// nextPartition is the first partition of the next batch. It rotates so that the byte limit
+	// of a batch does not favor any partition.
+	nextPartition int
+}
+
+// openPartitions drains each of the first count partitions that is not being drained.
+func (q *queue) openPartitions(environment Environment, count int) {
+	for index := len(q.partitions); index < count; index++ {
+		var cursor uint64
+		if index < len(q.startCursors) {
+			cursor = q.startCursors[index]
+		}
+		stream := environment.Drain(&pb.DrainRequest{Partition: uint32(index), Start: cursor})
+		q.partitions = append(q.partitions, &partition{stream: stream, cursor: cursor, end: cursor})
+	}
+}
+
+func (q *queue) close() {
+	for _, p := range q.partitions {
+		p.stream.Stop()
+	}
+	*q = queue{}
+}
+
+// findPartition returns nil for a stream that was stopped.
+func (q *queue) findPartition(stream Stream) *partition {
+	for _, p := range q.partitions {
+		if p.stream == stream {
+			return p
+		}
+	}
+	return nil
+}
+
+func (q *queue) push(p *partition, chunk *pb.Chunk) error {
+	if chunk.Start != p.end || len(chunk.Times) != len(chunk.Entries) {
+		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times from position %d, expected position %d",
+			chunk.Partition, len(chunk.Entries), len(chunk.Times), chunk.Start, p.end)
+	}
+	if len(chunk.Entries) == 0 {
+		p.stream.Release(GetChunkBytes(chunk))
+		return nil
+	}
+	p.chunks = append(p.chunks, chunk)
+	p.end += uint64(len(chunk.Entries))
+	q.entryCount += len(chunk.Entries)
+	return nil
+}
+
+// pop removes the next entry of p, which must have one.
+func (q *queue) pop(p *partition) (entry txn.Entry, enqueueTime int64) {
+	chunk := p.chunks[0]
+	index := int(p.cursor - chunk.Start)
+	p.cursor++
+	q.entryCount--
+	if index == len(chunk.Entries)-1 {
+		p.chunks[0], p.chunks = nil, p.chunks[1:]
+		p.stream.Release(GetChunkBytes(chunk))
+	}
+	return chunk.Entries[index], chunk.Times[index]
+}
+
+// hasEntries reports whether the drains have reached the end of each span.
+func (q *queue) hasEntries(spans []*pb.Span) bool {
+	for _, span := range spans {
+		if int(span.Partition) >= len(q.partitions) || q.partitions[span.Partition].end < span.Start+uint64(span.Count) {
+			return false
+		}
+	}
+	return true
+}
+
+// getFairShare returns the highest count such that taking up to that many entries from each
+// partition yields at most maxEntries. It is at least 1.
+func (q *queue) getFairShare(maxEntries int) uint64 {
+	low, high := 1, maxEntries
+	for low < high && q.entryCount > maxEntries {
+		share, total := (low+high+1)/2, 0
+		for _, p := range q.partitions {
+			total += min(share, int(p.end-p.cursor))
+		}
+		if total <= maxEntries {
+			low = share
+		} else {
+			high = share - 1
+		}
+	}
+	return uint64(high)
+}
+
+// fill moves entries to b until it is full. It returns their spans and the oldest enqueue time.
+func (q *queue) fill(b *resolver.Batch, maxEntries int, clusterTime int64) (spans []*pb.Span, oldestTime int64) {
+	share := q.getFairShare(maxEntries)
+	oldestTime = clusterTime
+	for offset := range q.partitions {
+		index := (q.nextPartition + offset) % len(q.partitions)
+		p := q.partitions[index]
+		start := p.cursor
+		for end := min(p.end, start+share); p.cursor < end && !b.IsFull(); {
+			entry, enqueueTime := q.pop(p)
+			b.Add(entry, enqueueTime)
+			oldestTime = min(oldestTime, enqueueTime)
+		}
+		if p.cursor > start {
+			spans = append(spans, &pb.Span{Partition: uint32(index), Start: start, Count: uint32(p.cursor - start)})
+		}
+	}
+	q.nextPartition = (q.nextPartition + 1) % len(q.partitions)
+	return spans, oldestTime
+}

@@ -1,0 +1,97 @@
+package resolver
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// execute runs the transaction of it, whose ID has no outcome, against the last version. It leaves
+// the result in r.outcome and changes the window only if the transaction commits.
+func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
+	outcome, t := &r.outcome, &it.transaction
+	if it.isAborted || clusterTime-it.enqueueTime > txn.MaxQueueWait.Microseconds() {
+		outcome.Status = txn.StatusAborted
+		return
+	}
+	operandIndex := it.firstOperand
+	if len(t.IdempotencyKey) > 0 {
+		if current := r.getCurrentValue(b, operandIndex); current.exists() {
+			outcome.Status, outcome.Version = txn.StatusDuplicate, current.version
+			return
+		}
+		operandIndex++
+	}
+	readHashes, mutationHashes := b.getHashes(it)
+	if r.window.findConflict(t, readHashes, outcome.Conflict) {
+		outcome.Status = txn.StatusConflict
+		switch conflict := outcome.Conflict; conflict.Reason {
+		case txn.ConflictKey:
+			r.hotKeys.countConflict(conflict.Key)
+		case txn.ConflictRange:
+			r.hotKeys.countConflict(conflict.Range.Start)
+		}
+		return
+	}
+	outcome.Failures, outcome.AddResults = outcome.Failures[:0], outcome.AddResults[:0]
+	for index := range t.Conditions {
+		condition, current := &t.Conditions[index], r.getCurrentValue(b, operandIndex+index)
+		if reason := evaluateCondition(condition, &current); reason != txn.FailureNone {
+			outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
+		}
+	}
+	r.evaluateAdds(b, t, mutationHashes, operandIndex+len(t.Conditions))
+	if len(outcome.Failures) > 0 {
+		outcome.Status = txn.StatusConditionFailed
+		return
+	}
+	outcome.Status = txn.StatusCommitted
+	r.window.commit(t, mutationHashes, outcome.AddResults)
+}
+
+func evaluateCondition(condition *txn.Condition, current *value) txn.FailureReason {
+	switch kind := condition.Kind; {
+	case kind == txn.ConditionVersion && current.version != condition.Version:
+		return txn.FailureVersionMismatch
+	case kind == txn.ConditionAbsent && current.exists():
+		return txn.FailureKeyExists
+	case (kind == txn.ConditionExists || kind == txn.ConditionValue) && !current.exists():
+		return txn.FailureKeyAbsent
+	case kind == txn.ConditionValue && !bytes.Equal(current.getSummary(), condition.Value):
+		return txn.FailureValueMismatch
+	}
+	return txn.FailureNone
+}
+
+// evaluateAdds appends the result or the failure of each add of t to r.outcome. An add sees the
+// earlier mutations of t, which go to r.scratch so that a loser leaves no trace in the window.
+func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, operandIndex int) {
+	end := len(t.Mutations)
+	for end > 0 && t.Mutations[end-1].Kind != txn.MutationAdd {
+		end--
+	}
+	if end == 0 {
+		return
+	}
+	scratch, outcome := &r.scratch, &r.outcome
+	scratch.truncate(scratch.end)
+	var buffer [maxSummaryBytes]byte
+	for index := range t.Mutations[:end] {
+		mutation := &t.Mutations[index]
+		summary := mutation.Value
+		if mutation.Kind == txn.MutationAdd {
+			before := r.getCurrentValue(b, operandIndex)
+			operandIndex++
+			current := scratch.overlay(hashes[index], mutation.Key, scratch.start, before)
+			number, reason := mutation.EvaluateAdd(current.getSummary(), current.exists())
+			if reason != txn.FailureNone {
+				outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: mutation.Key, Version: before.version, Number: number})
+				continue
+			}
+			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
+			summary = strconv.AppendInt(buffer[:0], number, 10)
+		}
+		scratch.appendMutation(mutation, hashes[index], summary, r.window.version+1)
+	}
+}

@@ -1,0 +1,217 @@
+// Package resolver decides queue entries: it detects duplicates and conflicts, evaluates conditions
+// and adds, and assigns versions. It does no I/O and reads no clock.
+//
+// A batch passes through NewBatch, Add, Prepare, Supply (if Prepare returned reads), Resolve and
+// Acknowledge. Any number of batches may be between Prepare and Acknowledge, and each step takes
+// them in the same order. The verdicts equal those of running the entries one at a time.
+package resolver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Limits bounds the batches and the memory of a Resolver. Fields in bits are base-2 logarithms.
+type Limits struct {
+	// BatchEntries and BatchBytes end a batch. The bytes are counted after decoding.
+	BatchEntries, BatchBytes int
+	// WindowBytes and half of 1<<VersionBits bound the conflict window. Beyond either, it covers
+	// less than txn.SnapshotAge. The other half of the versions must exceed BatchEntries.
+	WindowBytes, VersionBits int
+	// BucketBits is the size of the hash index of the window.
+	BucketBits int
+	// PageBits is the unit of allocation. A page must hold the largest write.
+	PageBits int
+	// LeafRecords is the size of the smallest sorted run.
+	LeafRecords int
+	// IDBits is the number of transaction IDs that the duplicate filter holds. The minimum is 3.
+	IDBits int
+	// CacheBytes bounds the cache of prefetched values.
+	CacheBytes int
+}
+
+// DefaultLimits covers txn.SnapshotAge at 400,000 transactions or 1.8 million writes per second.
+var DefaultLimits = Limits{
+	BatchEntries: 2048, BatchBytes: 2 << 20,
+	WindowBytes: 512 << 20, VersionBits: 22, BucketBits: 22, PageBits: 21, LeafRecords: 64,
+	IDBits: 21, CacheBytes: 8 << 20,
+}
+
+const (
+	// smallIndexShift is how many bits smaller than the window's the other hash indexes are.
+	smallIndexShift = 6
+	// loadGroupEntries is the number of entries whose hash buckets are loaded together.
+	loadGroupEntries = 32
+)
+
+// Time is one reading of both clocks.
+type Time struct {
+	// Monotonic is local time since an arbitrary instant.
+	Monotonic time.Duration
+	// Cluster is store.Log.Now.
+	Cluster int64
+}
+
+// Resolver is the state of a sequencer after some batch. It is not safe for concurrent use.
+type Resolver struct {
+	limits      Limits
+	sequence    uint64
+	horizon     int64
+	restoreTime int64
+
+	window  window
+	ids     idFilter
+	cache   recordLog
+	scratch writeLog
+	hotKeys hotKeys
+
+	prepared, unacknowledged, spareBatches []*Batch
+
+	outcome       txn.Outcome
+	detail        []byte
+	operandByHash map[uint64]int
+	// loadSink keeps the compiler from removing loads that only warm the CPU cache.
+	loadSink uint64
+}
+
+// New returns a Resolver that continues from state with an empty conflict window. seed keys the
+// hash of transaction IDs. The caller must call Close.
+func New(limits Limits, state *pb.State, seed uint64) *Resolver {
+	smallBits := max(limits.BucketBits-smallIndexShift, 0)
+	return &Resolver{
+		limits:        limits,
+		sequence:      state.Sequence,
+		horizon:       state.Horizon,
+		restoreTime:   state.RestoreTime,
+		window:        newWindow(limits, state.Version),
+		ids:           idFilter{tags: allocateTable(limits.IDBits), seed: seed, floor: state.MaxIdTime},
+		cache:         newRecordLog(smallBits, min(limits.PageBits, 18)),
+		scratch:       newWriteLog(min(smallBits, 13), min(limits.PageBits, 14), limits.LeafRecords),
+		outcome:       txn.Outcome{Conflict: &txn.Conflict{}},
+		operandByHash: map[uint64]int{},
+	}
+}
+
+// Close frees the memory of r.
+func (r *Resolver) Close() {
+	r.window.free()
+	r.ids.tags.free()
+	r.cache.free()
+	r.scratch.free()
+}
+
+// GetSequence returns the sequence number of the last batch resolved or replayed.
+func (r *Resolver) GetSequence() uint64 { return r.sequence }
+
+// GetWindowBytes returns the size of the writes in the conflict window.
+func (r *Resolver) GetWindowBytes() uint64 { return r.window.end - r.window.start }
+
+// NewBatch returns an empty batch, which must be passed to Prepare.
+func (r *Resolver) NewBatch() *Batch {
+	if last := len(r.spareBatches) - 1; last >= 0 {
+		b := r.spareBatches[last]
+		r.spareBatches = r.spareBatches[:last]
+		return b
+	}
+	return &Batch{maxEntries: r.limits.BatchEntries, maxBytes: r.limits.BatchBytes, earlierOutcomes: map[txn.ID]txn.Record{}}
+}
+
+func (r *Resolver) releaseBatch(b *Batch) {
+	b.reset()
+	r.spareBatches = append(r.spareBatches, b)
+}
+
+// Resolve decides the oldest prepared batch, which must be supplied and not stale. It returns the
+// write for the store, in which the caller sets Epoch and Spans. IDs dated before horizon expire.
+func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
+	b := r.prepared[0]
+	if b.requests != nil {
+		panic("resolver: Resolve was called before Supply")
+	}
+	r.prepared = slices.Delete(r.prepared, 0, 1)
+	r.sequence++
+	r.horizon = max(r.horizon, horizon)
+	write := &pb.Batch{
+		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: now.Cluster, Horizon: r.horizon,
+		Results: make([]byte, 0, len(b.items)*2),
+	}
+	for index := range b.items {
+		if index%loadGroupEntries == 0 {
+			r.loadKeyBuckets(b, index)
+		}
+		status := r.decide(b, &b.items[index], write)
+		write.Results = store.AppendResult(write.Results, status, r.detail)
+		b.Counts[status]++
+	}
+	write.LastVersion = r.window.version
+	for _, later := range r.prepared {
+		later.copyOutcomes(b)
+	}
+	r.unacknowledged = append(r.unacknowledged, b)
+	r.window.expire(now.Monotonic)
+	r.hotKeys.decay(now.Monotonic)
+	return write
+}
+
+// decide appends the verdict of it to b and returns its result, whose detail is in r.detail.
+func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
+	r.detail = r.detail[:0]
+	if it.entry == nil {
+		return store.StatusSkipped
+	}
+	id := it.transaction.ID
+	var record txn.Record
+	if !it.isNew {
+		record = b.earlierOutcomes[id]
+	}
+	status := store.StatusSkipped
+	if record = store.SelectOutcome(id, record, r.horizon, r.restoreTime); record == nil {
+		r.execute(b, it, write.Time)
+		status, r.detail = r.outcome.Status, txn.AppendDetail(r.detail, &r.outcome)
+		start := len(b.records)
+		b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, write.Time, r.detail)
+		record = b.records[start:]
+		write.MaxIdTime = max(write.MaxIdTime, id.Time())
+		if len(b.earlierOutcomes) > 0 {
+			b.rememberOutcome(record)
+		}
+	}
+	b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
+	return status
+}
+
+// loadKeyBuckets loads the hash buckets of the loadGroupEntries entries from first. The loads are
+// independent, so the CPU overlaps their cache misses.
+func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
+	hashes := b.hashes
+	if next := first + loadGroupEntries; next < len(b.items) {
+		hashes = hashes[:b.items[next].firstHash]
+	}
+	heads, sum := r.window.heads, uint64(0)
+	for _, hash := range hashes[b.items[first].firstHash:] {
+		sum += *heads.getSlot(hash)
+	}
+	r.loadSink += sum
+}
+
+// loadIDBuckets hashes the IDs of b and loads their buckets, as loadKeyBuckets does.
+func (r *Resolver) loadIDBuckets(b *Batch) {
+	for index := range b.items {
+		b.items[index].idHash = r.ids.hashID(b.items[index].transaction.ID)
+	}
+	var sum uint64
+	for index := range b.items {
+		sum += r.ids.getBucket(b.items[index].idHash)[0]
+	}
+	r.loadSink += sum
+}
+
+// Acknowledge records that the oldest resolved batch is durable, and reuses its memory.
+func (r *Resolver) Acknowledge() {
+	r.releaseBatch(r.unacknowledged[0])
+	r.unacknowledged = slices.Delete(r.unacknowledged, 0, 1)
+}

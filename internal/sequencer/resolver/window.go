@@ -1,0 +1,140 @@
+package resolver
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// markInterval is the resolution of expiry by age.
+const markInterval = 20 * time.Millisecond
+
+// mark says that the versions up to version were written before time.
+type mark struct {
+	version uint64
+	time    time.Duration
+}
+
+// window is the conflict window: every write of the versions in (floor, version]. It holds keys
+// and value summaries, so it is also the overlay for prefetched values.
+type window struct {
+	writeLog
+	points rangeIndex
+	// ends has, for each version from floor to version, the position after its last write.
+	ends           table
+	floor, version uint64
+	marks          []mark
+	maxBytes       uint64
+	// maxVersions leaves room in ends for one more batch.
+	maxVersions uint64
+}
+
+func newWindow(limits Limits, version uint64) window {
+	w := window{
+		writeLog:    newWriteLog(limits.BucketBits, limits.PageBits, limits.LeafRecords),
+		points:      rangeIndex{leafRecords: limits.LeafRecords},
+		ends:        allocateTable(limits.VersionBits),
+		floor:       version,
+		version:     version,
+		maxBytes:    uint64(limits.WindowBytes),
+		maxVersions: 1 << (limits.VersionBits - 1),
+	}
+	*w.ends.getSlot(version) = w.end
+	return w
+}
+
+// getPositionAfter returns the position of the first write after version, which is at least floor.
+func (w *window) getPositionAfter(version uint64) uint64 {
+	return *w.ends.getSlot(min(version, w.version))
+}
+
+// commit gives t the next version and appends its writes. hashes has the hashKey of each mutation,
+// and addResults the result of each add.
+func (w *window) commit(t *txn.Transaction, hashes []uint64, addResults []txn.AddResult) {
+	w.version++
+	var buffer [maxSummaryBytes]byte
+	for index := range t.Mutations {
+		mutation := &t.Mutations[index]
+		summary := mutation.Value
+		if mutation.Kind == txn.MutationAdd {
+			summary, addResults = strconv.AppendInt(buffer[:0], addResults[0].Number, 10), addResults[1:]
+		}
+		if position := w.appendMutation(mutation, hashes[index], summary, w.version); position != 0 {
+			w.points.add(&w.recordLog, position)
+		}
+	}
+	if key := t.IdempotencyKey; len(key) > 0 {
+		summary := txn.AppendValueSummary(buffer[:0], []byte(t.ID.String()))
+		w.points.add(&w.recordLog, w.append(hashKey(key), key, summary, w.version, false))
+	}
+	*w.ends.getSlot(w.version) = w.end
+}
+
+// findConflict reports whether a read of t is invalid, and if so fills conflict. hashes has the
+// hashKey of each read key.
+func (w *window) findConflict(t *txn.Transaction, hashes []uint64, conflict *txn.Conflict) bool {
+	switch {
+	case len(t.ReadKeys) == 0 && len(t.ReadRanges) == 0, t.ReadVersion == w.version:
+		return false
+	case t.ReadVersion < w.floor:
+		*conflict = txn.Conflict{Reason: txn.ConflictTooOld}
+		return true
+	case t.ReadVersion > w.version:
+		*conflict = txn.Conflict{Reason: txn.ConflictFutureVersion}
+		return true
+	}
+	from := w.getPositionAfter(t.ReadVersion)
+	hasRangeDeletes := w.rangeDeletes.hasRecordsFrom(from)
+	for index, hash := range hashes {
+		if *w.heads.getSlot(hash) < from && !hasRangeDeletes {
+			continue
+		}
+		if position := w.findWrite(hash, t.ReadKeys[index], from); position != 0 {
+			*conflict = txn.Conflict{Reason: txn.ConflictKey, Key: t.ReadKeys[index], Version: w.getRecord(position).getVersion()}
+			return true
+		}
+	}
+	for _, keyRange := range t.ReadRanges {
+		if position := w.findWriteInRange(keyRange, from); position != 0 {
+			*conflict = txn.Conflict{Reason: txn.ConflictRange, Range: keyRange, Version: w.getRecord(position).getVersion()}
+			return true
+		}
+	}
+	return false
+}
+
+func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
+	if len(keyRange.End) > 0 && bytes.Compare(keyRange.Start, keyRange.End) >= 0 {
+		return 0
+	}
+	q := query{log: &w.recordLog, from: from, start: keyRange.Start, end: keyRange.End}
+	if position := w.points.find(&q); position != 0 {
+		return position
+	}
+	return w.rangeDeletes.find(&q)
+}
+
+// expire raises the floor over the writes that are older than txn.SnapshotAge at the monotonic time
+// now, and further if the window is over its limits. It is called after each batch.
+func (w *window) expire(now time.Duration) {
+	if last := len(w.marks) - 1; last >= 0 && now < w.marks[last].time {
+		w.marks[last].version = w.version
+	} else {
+		w.marks = append(w.marks, mark{version: w.version, time: now + markInterval})
+	}
+	for ; now-w.marks[0].time > txn.SnapshotAge; w.marks = w.marks[1:] {
+		w.floor = max(w.floor, w.marks[0].version)
+	}
+	for w.version-w.floor > w.maxVersions || w.end-w.getPositionAfter(w.floor) > w.maxBytes {
+		w.floor++
+	}
+	w.truncate(w.getPositionAfter(w.floor))
+	w.points.truncate(w.start)
+}
+
+func (w *window) free() {
+	w.recordLog.free()
+	w.ends.free()
+}
