@@ -1751,6 +1751,59 @@ func (x *Subscription) GetOrigin() uint64 {
 	return 0
 }
 
+// UpdateResult answers an Update. A refused update has both fields.
+type UpdateResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateResult) Reset() {
+	*x = UpdateResult{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateResult) ProtoMessage() {}
+
+func (x *UpdateResult) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
+func (*UpdateResult) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpdateResult) GetState() *State {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *UpdateResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type SequencerStatus_Version struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -1762,7 +1815,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1827,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1874,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1886,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2077,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"&\n" +
 	"\fSubscription\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\x06R\x06originB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\"f\n" +
+	"\fUpdateResult\x12*\n" +
+	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12*\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05errorB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
 
 var (
 	file_seqkv_wire_v1_wire_proto_rawDescOnce sync.Once
@@ -2039,7 +2095,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Update_Kind)(0),                // 0: seqkv.wire.v1.Update.Kind
 	(*Hello)(nil),                   // 1: seqkv.wire.v1.Hello
@@ -2063,8 +2119,9 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*StoreStatus)(nil),             // 19: seqkv.wire.v1.StoreStatus
 	(*SequencerStatus)(nil),         // 20: seqkv.wire.v1.SequencerStatus
 	(*Subscription)(nil),            // 21: seqkv.wire.v1.Subscription
-	(*SequencerStatus_Version)(nil), // 22: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 23: seqkv.wire.v1.SequencerStatus.HotKey
+	(*UpdateResult)(nil),            // 22: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 23: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 24: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	3,  // 0: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
@@ -2081,13 +2138,15 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	10, // 11: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
 	5,  // 12: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
 	18, // 13: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	22, // 14: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	23, // 15: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 14: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	24, // 15: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	5,  // 16: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	2,  // 17: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -2102,7 +2161,7 @@ func file_seqkv_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

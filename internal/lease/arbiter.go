@@ -1,0 +1,128 @@
+// Package lease times the sequencer lease and chooses the nodes that are offered it.
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+)
+
+const (
+	// TickInterval is how often the driver calls Tick.
+	TickInterval = 10 * time.Millisecond
+	// acquireTimeout is the time that a standby has to acquire a vacant lease.
+	acquireTimeout = 200 * time.Millisecond
+	// vacateRetryInterval separates repeated attempts to vacate a slot.
+	vacateRetryInterval = 50 * time.Millisecond
+	// offerInterval is the time that a candidate has before the next one gets an offer too.
+	offerInterval = 20 * time.Millisecond
+	// offerCooldown keeps a candidate that ignored an offer from getting every later one.
+	offerCooldown = 500 * time.Millisecond
+)
+
+// Arbiter is the lease timer of one store process, as a deterministic state machine. All times
+// are readings of that process's monotonic clock.
+//
+// Arbiters need no coordination. Each of their actions is conditional on the replicated state, so
+// an arbiter that was paused or cut off changes nothing. The zero Arbiter is ready to use.
+type Arbiter struct {
+	state         *pb.State
+	leaseDuration time.Duration
+
+	holderRenewed, standbyRenewed time.Duration
+	// vacancyStart is when the current standby could first have seen the lease vacant.
+	vacancyStart          time.Duration
+	nextVacate, nextOffer time.Duration
+	// candidates is in order of registration.
+	candidates []registration
+}
+
+type registration struct {
+	candidate *pb.Candidate
+	nextOffer time.Duration
+}
+
+// Observe records a view from the backend. It ignores a view older than the last one.
+func (a *Arbiter) Observe(now time.Duration, view *pb.View) {
+	previous, state := a.state, view.State
+	if state == nil || state.UpdateCount < previous.GetUpdateCount() {
+		return
+	}
+	if state.Holder.GetRenewal() != previous.GetHolder().GetRenewal() {
+		a.holderRenewed = now
+	}
+	if state.Standby.GetRenewal() != previous.GetStandby().GetRenewal() {
+		a.standbyRenewed = now
+	}
+	hasSameStandby := store.IsOccupiedBy(previous.GetStandby(), state.Standby.GetCandidate().GetOrigin())
+	if previous.GetHolder() != nil || previous.GetRestoring() || !hasSameStandby {
+		a.vacancyStart = now
+	}
+	a.state, a.leaseDuration = state, time.Duration(view.LeaseDuration)*time.Microsecond
+}
+
+// AddCandidate registers a node that is connected to this process.
+func (a *Arbiter) AddCandidate(candidate *pb.Candidate) {
+	if candidate.Priority > 0 {
+		a.candidates = append(a.candidates, registration{candidate: candidate})
+	}
+}
+
+// RemoveCandidate removes the registration made with the same pointer.
+func (a *Arbiter) RemoveCandidate(candidate *pb.Candidate) {
+	a.candidates = slices.DeleteFunc(a.candidates, func(r registration) bool { return r.candidate == candidate })
+}
+
+// Tick returns the updates to apply and the candidate, if any, to offer the standby slot.
+func (a *Arbiter) Tick(now time.Duration) (updates []*pb.Update, offer *pb.Candidate) {
+	if a.state == nil {
+		return nil, nil
+	}
+	return a.expireSlots(now), a.selectCandidate(now)
+}
+
+// NewVacateUpdate returns the update that vacates slot unless it has been renewed since.
+func NewVacateUpdate(slot *pb.Slot) *pb.Update {
+	return &pb.Update{Kind: pb.Update_KIND_VACATE, Candidate: slot.Candidate, Renewal: slot.Renewal}
+}
+
+func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
+	if now < a.nextVacate {
+		return nil
+	}
+	holder, standby := a.state.Holder, a.state.Standby
+	if holder != nil && now-a.holderRenewed >= a.leaseDuration {
+		updates = append(updates, NewVacateUpdate(holder))
+	}
+	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= acquireTimeout
+	if standby != nil && (isAcquireLate || now-a.standbyRenewed >= a.leaseDuration/2) {
+		updates = append(updates, NewVacateUpdate(standby))
+	}
+	if len(updates) > 0 {
+		a.nextVacate = now + vacateRetryInterval
+	}
+	return updates
+}
+
+// selectCandidate prefers the highest priority and then the latest registration: in a rolling
+// restart that node has been restarted already.
+func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
+	if now < a.nextOffer {
+		return nil
+	}
+	var selected *registration
+	minPriority := uint64(a.state.Standby.GetCandidate().GetPriority()) + 1
+	for index := range a.candidates {
+		r := &a.candidates[index]
+		if uint64(r.candidate.Priority) >= minPriority && now >= r.nextOffer && !store.IsOccupiedBy(a.state.Holder, r.candidate.Origin) {
+			selected, minPriority = r, uint64(r.candidate.Priority)
+		}
+	}
+	if selected == nil {
+		return nil
+	}
+	selected.nextOffer, a.nextOffer = now+offerCooldown, now+offerInterval
+	return selected.candidate
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
+)
+
+// fallbackInterval is the period of the last-resort timer, which looks up and resends an entry
+// that has no verdict although no failure was noticed.
+const fallbackInterval = time.Second
+
+// Commit enqueues transaction and waits for its outcome.
+func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	if err := transaction.Validate(); err != nil {
+		return nil, err
+	}
+	return n.decideEntry(ctx, txn.EncodeEntry(transaction, n.origin))
+}
+
+// GetOutcome returns the final outcome of id, aborting it if it is undecided.
+func (n *Node) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	defer cancel()
+	// A decided ID needs no sequencer.
+	if outcome, err := n.LookupOutcome(ctx, id); outcome != nil || err != nil {
+		return outcome, err
+	}
+	return n.decideEntry(ctx, txn.EncodeQuery(id, n.origin))
+}
+
+// LookupOutcome returns the outcome of id, or nil while it is undecided.
+func (n *Node) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	if err := id.Validate(); err != nil {
+		return nil, err
+	}
+	results, err := n.lookUpResults(ctx, []txn.ID{id})
+	if err != nil {
+		return nil, txn.AsError(err).WithID(id)
+	}
+	if len(results) == 0 {
+		return nil, nil
+	}
+	return checkResult(results[0], txn.Hash{})
+}
+
+// lookUpResults returns the results of the decided and the expired IDs among ids.
+func (n *Node) lookUpResults(ctx context.Context, ids []txn.ID) ([]verdict.Result, error) {
+	request := &pb.ReadRequest{OutcomeIds: make([][]byte, len(ids))}
+	for index := range ids {
+		request.OutcomeIds[index] = ids[index][:]
+	}
+	answer, err := n.store.Read(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var results []verdict.Result
+	for _, record := range answer.Outcomes {
+		if len(record) > 0 {
+			result, err := verdict.DecodeRecord(record)
+			if err != nil {
+				return nil, err
+			}
+			results = append(results, result)
+		}
+	}
+	return results, nil
+}
+
+// checkResult returns the outcome for a caller whose content has hash. A zero hash, on either
+// side, belongs to a query and matches any content.
+func checkResult(result verdict.Result, hash txn.Hash) (*txn.Outcome, error) {
+	switch {
+	case result.Outcome.Status == txn.StatusExpired:
+		return nil, txn.ErrIDExpired.WithID(result.Outcome.ID)
+	case hash != result.Hash && hash != txn.Hash{} && result.Hash != txn.Hash{}:
+		return nil, txn.ErrIDReused.WithID(result.Outcome.ID)
+	}
+	return result.Outcome, nil
+}
+
+func (n *Node) decideEntry(ctx context.Context, entry txn.Entry) (*txn.Outcome, error) {
+	id := entry.ID()
+	if lead := id.Time() - n.store.Now(); lead > txn.MaxIDLead.Microseconds() {
+		return nil, txn.ErrInvalidArgument.Withf("transaction_id %s is dated %d s ahead of cluster time, limit is %s", id, lead/1e6, txn.MaxIDLead)
+	}
+	if ctx.Err() != nil {
+		return nil, txn.AsError(ctx.Err()).WithID(id)
+	}
+	result, err := n.submitEntry(ctx, entry)
+	if err != nil {
+		return nil, err.WithID(id)
+	}
+	return checkResult(result, entry.Hash())
+}
+
+// isRefusal reports whether err means that the request that it answers appended nothing.
+func isRefusal(err error) bool {
+	return errors.Is(err, txn.ErrOverloaded) || errors.Is(err, txn.ErrDiskFull) ||
+		errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrMalformed)
+}
+
+// submitEntry sends entry, again after each failure, until it has a result or time runs out.
+func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result, *txn.Error) {
+	start := time.Now()
+	w := n.waiters.add(entry.ID())
+	sent := n.store.Enqueue(entry, w.deliverFailure)
+	defer func() { n.waiters.remove(w, sent.Forget()) }()
+	n.requestStoreWait()
+
+	nextFallback := fallbackInterval
+	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
+	var lastErr error
+	var retry <-chan struct{}
+	for w.timer.Reset(client.CheckInterval); ; {
+		select {
+		case event := <-w.events:
+			if event.err == nil {
+				latency := time.Since(start)
+				commitSeconds.Observe(latency.Seconds())
+				n.admission.observeLatency(stageCommit, latency)
+				return event.result, nil
+			}
+			if lastErr == nil && isRefusal(event.err) {
+				return verdict.Result{}, txn.AsError(event.err)
+			}
+			lastErr, retry = event.err, n.store.RequestRetry(sent)
+		case <-retry:
+			resends.Inc()
+			retry, sent = nil, n.store.Enqueue(entry, w.deliverFailure)
+		case <-w.timer.C:
+			age := time.Since(start)
+			if age >= client.CallTimeout || n.store.IsClosed() {
+				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
+			}
+			sent.ReportLate()
+			n.verdicts.ReportLate()
+			n.requestStoreWait()
+			// While the link is down, the cause of the delay is known and waitOnStore covers it.
+			if !n.verdicts.IsLinked() {
+				nextFallback = age + fallbackInterval
+			} else if age >= nextFallback && sent.Forget() {
+				fallbackLookups.Inc()
+				n.lookups.add([]txn.ID{entry.ID()})
+				nextFallback, lastErr, retry = age+2*fallbackInterval, errNoVerdict, n.store.RequestRetry(sent)
+			}
+			w.timer.Reset(client.GetCheckDelay(age))
+		case <-ctx.Done():
+			return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
+		}
+	}
+}
+
+var errNoVerdict = errors.New("the sequencer sent no verdict")

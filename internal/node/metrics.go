@@ -1,0 +1,25 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+)
+
+func newCounter(name, help string) prometheus.Counter {
+	return metrics.Factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+}
+
+var (
+	fallbackLookups     = newCounter("seqkv_fallback_lookups_total", "Outcome lookups started by the last-resort timer.")
+	unparseableVerdicts = newCounter("seqkv_unparseable_verdicts_total", "Verdicts that could not be parsed and were looked up instead.")
+	lookupVerdicts      = newCounter("seqkv_lookup_verdicts_total", "Verdicts that arrived by a lookup instead of a push.")
+	resends             = newCounter("seqkv_resends_total", "Queue entries sent again after a failure.")
+	admissionRefusals   = newCounter("seqkv_admission_refusals_total", "Transactions refused by the node's admission control.")
+
+	requestSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "seqkv_node_request_seconds", Help: "Time from sending a read or commit to its answer.", Buckets: metrics.LatencyBuckets,
+	}, []string{"stage"})
+	readSeconds   = requestSeconds.WithLabelValues("read")
+	commitSeconds = requestSeconds.WithLabelValues("commit")
+)

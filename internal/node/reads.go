@@ -1,0 +1,83 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+	start := time.Now()
+	result, err := n.store.Read(ctx, request)
+	if err == nil {
+		latency := time.Since(start)
+		readSeconds.Observe(latency.Seconds())
+		n.admission.observeLatency(stageRead, latency)
+	}
+	return result, err
+}
+
+// Read returns the requested keys from one snapshot. Each Item.Key aliases the request.
+func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if err := txn.ValidateKeys(request.Keys); err != nil {
+		return nil, err
+	}
+	storeRequest := &pb.ReadRequest{Keys: request.Keys}
+	if request.HasReadVersion {
+		storeRequest.Version = new(request.ReadVersion)
+	}
+	result, err := n.readStore(ctx, storeRequest)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]txn.Item, len(request.Keys))
+	values := txn.NewReader(result.Values)
+	for index, key := range request.Keys {
+		version, value := store.ReadValue(&values)
+		entries[index] = txn.Item{Key: key, Value: value, Version: version, Exists: version != 0}
+	}
+	if values.Failed() || values.Len() > 0 {
+		return nil, txn.ErrMalformed.Withf("read result does not have %d values", len(entries))
+	}
+	return &txn.ReadResponse{ReadVersion: result.Version, TransactionID: n.NewID(), Entries: entries}, nil
+}
+
+// Scan returns one page of a range from one snapshot.
+func (n *Node) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
+	keyRange, err := request.GetRange()
+	if err != nil {
+		return nil, err
+	}
+	storeRequest := &pb.ReadRequest{Scan: &pb.ScanRange{
+		Start: keyRange.Start, End: keyRange.End, Limit: uint32(cmp.Or(request.Limit, txn.MaxScanRows)), Reverse: request.Reverse,
+	}}
+	if request.HasReadVersion {
+		storeRequest.Version = new(request.ReadVersion)
+	}
+	result, err := n.readStore(ctx, storeRequest)
+	if err != nil {
+		return nil, err
+	}
+	response := &txn.ScanResponse{Covered: keyRange, More: result.More && len(result.Rows) > 0}
+	response.ReadResponse = txn.ReadResponse{ReadVersion: result.Version, TransactionID: n.NewID(), Entries: make([]txn.Item, len(result.Rows))}
+	for index, row := range result.Rows {
+		// The rows share one buffer, so a caller's append must not extend into the next row.
+		response.Entries[index] = txn.Item{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Version: row.Version, Exists: true}
+	}
+	if response.More {
+		response.ContinueKey = bytes.Clone(result.Rows[len(result.Rows)-1].Key)
+		if request.Reverse {
+			response.Covered.Start = response.ContinueKey
+		} else {
+			response.ContinueKey = append(response.ContinueKey, 0)
+			response.Covered.End = response.ContinueKey
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// event is a result, or the failure of the waiter's latest enqueue.
+type event struct {
+	result verdict.Result
+	err    error
+}
+
+// waiter is one call that waits for the outcome of an ID.
+type waiter struct {
+	id txn.ID
+	// events has room for the one result and the one failure that can be outstanding.
+	events         chan event
+	deliverFailure func(wire.Frame, error)
+	timer          *time.Timer
+	// next is another waiter for the same ID. Guarded by waiterTable.mutex.
+	next *waiter
+}
+
+var idleWaiters = sync.Pool{New: func() any {
+	w := &waiter{events: make(chan event, 2), timer: time.NewTimer(time.Hour)}
+	w.deliverFailure = func(_ wire.Frame, err error) {
+		if err != nil {
+			w.events <- event{err: err}
+		}
+	}
+	return w
+}}
+
+// waiterTable has the waiters that have not been given a result.
+type waiterTable struct {
+	mutex sync.Mutex
+	byID  map[txn.ID]*waiter
+}
+
+func (t *waiterTable) add(id txn.ID) *waiter {
+	w := idleWaiters.Get().(*waiter)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byID == nil {
+		t.byID = make(map[txn.ID]*waiter)
+	}
+	w.id, w.next = id, t.byID[id]
+	t.byID[id] = w
+	return w
+}
+
+// remove ends the wait of w. isReusable means that deliverFailure will not be called any more.
+func (t *waiterTable) remove(w *waiter, isReusable bool) {
+	w.timer.Stop()
+	t.mutex.Lock()
+	if head := t.byID[w.id]; head != nil {
+		for pointer := &head; *pointer != nil; pointer = &(*pointer).next {
+			if *pointer == w {
+				*pointer = w.next
+				break
+			}
+		}
+		if t.byID[w.id] = head; head == nil {
+			delete(t.byID, w.id)
+		}
+	}
+	t.mutex.Unlock()
+	if isReusable && len(w.events) == 0 {
+		idleWaiters.Put(w)
+	}
+}
+
+// deliver gives result to every waiter for its ID, and reports whether there was one.
+func (t *waiterTable) deliver(result verdict.Result) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	head := t.byID[result.Outcome.ID]
+	delete(t.byID, result.Outcome.ID)
+	for w := head; w != nil; w = w.next {
+		w.events <- event{result: result}
+	}
+	return head != nil
+}
+
+func (t *waiterTable) getCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byID)
+}
+
+func (t *waiterTable) listIDs() []txn.ID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.byID))
+}

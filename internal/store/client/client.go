@@ -1,0 +1,178 @@
+// Package client connects a node to the store processes and hides their failures.
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// Config configures a Client.
+type Config struct {
+	Endpoint *wire.Endpoint
+	// Addresses has at least one store process. The others are discovered.
+	Addresses []string
+	// Candidate is registered with the store. It may be nil.
+	Candidate *pb.Candidate
+	// OnView gets each view that is not equivalent to the previous one, in order, and OnOffer each
+	// offer of the standby slot. They may be nil, must not block, and are first called after Start.
+	OnView  func(*pb.View)
+	OnOffer func()
+}
+
+// Client keeps one connection, the home link, to a store process that can serve.
+type Client struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	start time.Time
+	// clockOffset is cluster time minus the time since start, in microseconds.
+	clockOffset atomic.Int64
+
+	home atomic.Pointer[link]
+	// checkRequests asks maintainHome to verify the home link now.
+	checkRequests chan struct{}
+	// verified is closed and replaced each time a home link has proved that it can serve.
+	verified  atomic.Pointer[chan struct{}]
+	lastError atomic.Pointer[error]
+	// preference selects this client's store process, which spreads the clients evenly.
+	preference  uint64
+	isWithdrawn atomic.Bool
+
+	viewMutex sync.Mutex
+	view      atomic.Pointer[viewState]
+}
+
+type viewState struct {
+	*pb.View
+	// changed is closed when a view that is not equivalent arrives.
+	changed chan struct{}
+}
+
+// maxClockCorrection is the most that one heartbeat moves the clock backward, in microseconds.
+const maxClockCorrection = 200
+
+// Open returns a client that is connected to a store process.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	c := New(config)
+	if err := c.Start(ctx); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// New returns a client that is not connected yet.
+func New(config Config) *Client {
+	c := &Client{config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.verified.Store(new(make(chan struct{})))
+	c.view.Store(&viewState{View: &pb.View{}, changed: make(chan struct{})})
+	return c
+}
+
+// Start connects to a store process, retrying until ctx ends. After an error the client is closed.
+func (c *Client) Start(ctx context.Context) error {
+	if len(c.config.Addresses) == 0 {
+		return txn.ErrInvalidArgument.Withf("no store address is configured")
+	}
+	home, view, err := c.findHome(ctx, nil)
+	if err != nil {
+		c.Close()
+		return err
+	}
+	c.config.Endpoint.SetClusterID(home.Peer.ClusterId)
+	c.adoptHome(home, view)
+	c.tasks.Go(c.maintainHome)
+	return nil
+}
+
+// Close closes every connection, including those of open Log values.
+func (c *Client) Close() {
+	c.cancel()
+	c.tasks.Wait()
+}
+
+// Now returns cluster time in Unix microseconds.
+func (c *Client) Now() int64 { return c.clockOffset.Load() + time.Since(c.start).Microseconds() }
+
+// GetView returns the latest view.
+func (c *Client) GetView() *pb.View { return c.view.Load().View }
+
+// CheckConnected returns the reason why no store process can serve, or nil.
+func (c *Client) CheckConnected() error {
+	if err := c.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Withdraw ends the candidacy of this node.
+func (c *Client) Withdraw() {
+	c.isWithdrawn.Store(true)
+	c.register(c.home.Load())
+}
+
+func (c *Client) register(home *link) {
+	candidate := c.config.Candidate
+	if candidate == nil || c.isWithdrawn.Load() {
+		candidate = &pb.Candidate{Origin: candidate.GetOrigin()}
+	}
+	home.Send(wire.Frame{Type: store.TypeRegister}, candidate)
+}
+
+func (c *Client) observeView(view *pb.View) {
+	c.viewMutex.Lock()
+	defer c.viewMutex.Unlock()
+	// Transit time makes every sample too low, so the highest one is the best.
+	c.clockOffset.Store(max(view.Time-time.Since(c.start).Microseconds(), c.clockOffset.Load()-maxClockCorrection))
+	previous := c.view.Load()
+	if view.State.GetUpdateCount() < previous.State.GetUpdateCount() {
+		view.State = previous.State
+	}
+	if previous.State != nil && store.IsEquivalentView(previous.View, view) {
+		c.view.Store(&viewState{View: view, changed: previous.changed})
+		return
+	}
+	c.view.Store(&viewState{View: view, changed: make(chan struct{})})
+	close(previous.changed)
+	c.config.Endpoint.SetClusterVersion(view.State.GetClusterVersion())
+	if c.config.OnView != nil {
+		c.config.OnView(view)
+	}
+}
+
+// listAddresses returns the known store addresses, starting with the preferred one.
+func (c *Client) listAddresses() []string {
+	addresses := slices.Sorted(slices.Values(c.GetView().StoreAddresses))
+	if len(addresses) == 0 {
+		addresses = slices.Clone(c.config.Addresses)
+	}
+	random := rand.New(rand.NewPCG(c.preference, 0))
+	random.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	for _, address := range c.config.Addresses {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

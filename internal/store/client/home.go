@@ -1,0 +1,276 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// CheckInterval is how long a request waits before it has its link verified, and how long
+	// that verification has before other store processes are tried too.
+	CheckInterval = 20 * time.Millisecond
+	// heartbeatInterval is the period of verification when no request is late.
+	heartbeatInterval = 500 * time.Millisecond
+	// rebalanceHeartbeats is the number of heartbeats between attempts to return to the preferred
+	// store process.
+	rebalanceHeartbeats = 4
+	// proberCount is the number of store processes that are tried concurrently.
+	proberCount = 3
+	// probeTimeout limits the attempt on one store process.
+	probeTimeout = 500 * time.Millisecond
+	// maxRetryDelay limits the backoff between failed attempts.
+	maxRetryDelay = 200 * time.Millisecond
+	// retireDelay is how long a healthy former home link stays open for its pending requests.
+	retireDelay = 200 * time.Millisecond
+)
+
+var (
+	homeChanges = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_store_reconnects_total", Help: "Times that the node moved to another store connection.",
+	})
+	unreachableLog = rate.Sometimes{Interval: 5 * time.Second}
+)
+
+// link is a connection to one store process.
+type link struct {
+	*wire.Caller
+	address string
+	// isLeaving is set once the process has announced its shutdown.
+	isLeaving atomic.Bool
+}
+
+// dial opens a link that is closed with the client.
+func (c *Client) dial(ctx context.Context, address string) (*link, error) {
+	conn, err := c.config.Endpoint.Dial(ctx, address, store.Service)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(c.ctx, conn.Close)
+	context.AfterFunc(conn.Context(), func() { stop() })
+	l := &link{address: address}
+	l.Caller = wire.NewCaller(conn, func(frame wire.Frame) { c.handlePush(l, conn, frame) })
+	return l, nil
+}
+
+func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
+	isHome := c.home.Load() == l
+	switch frame.Type {
+	case store.TypeView:
+		if view := (&pb.View{}); conn.Parse(frame, view) == nil && isHome {
+			c.observeView(view)
+		}
+	case store.TypeOffer:
+		if c.config.OnOffer != nil {
+			c.config.OnOffer()
+		}
+	case store.TypeGoAway:
+		l.isLeaving.Store(true)
+		if isHome {
+			c.requestCheck()
+		}
+	default:
+		_ = conn.ReportMalformed(frame, errors.Join(errors.New("unexpected frame"), frame.GetError()))
+	}
+}
+
+func (c *Client) requestCheck() {
+	select {
+	case c.checkRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) maintainHome() {
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for heartbeatCount := 0; ; {
+		current := c.home.Load()
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.checkRequests:
+		case <-current.Context().Done():
+		case <-heartbeat.C:
+			if heartbeatCount++; heartbeatCount%rebalanceHeartbeats == 0 {
+				c.returnToPreferred(current)
+				current = c.home.Load()
+			}
+		}
+		start := time.Now()
+		home, view, err := c.findHome(c.ctx, current)
+		if err != nil {
+			return
+		}
+		c.adoptHome(home, view)
+		if home == current {
+			// This bounds the rate of verifications while many requests are late.
+			sleep(current.Context(), CheckInterval-time.Since(start))
+		} else if current.isLeaving.Load() {
+			time.AfterFunc(retireDelay, current.Close)
+		} else {
+			// Closing makes every pending request start again on the new link.
+			current.Close()
+		}
+	}
+}
+
+// returnToPreferred spreads the clients again after their store process has restarted.
+func (c *Client) returnToPreferred(current *link) {
+	preferred := c.listAddresses()[0]
+	if preferred == current.address {
+		return
+	}
+	// The preferred process may be paused, and nothing verifies the current link meanwhile.
+	ctx, cancel := context.WithTimeout(c.ctx, 2*CheckInterval)
+	defer cancel()
+	home, err := c.dial(ctx, preferred)
+	if err != nil {
+		return
+	}
+	view := &pb.View{}
+	if home.Call(ctx, store.TypeHeartbeat, nil, view) != nil {
+		home.Close()
+		return
+	}
+	c.adoptHome(home, view)
+	time.AfterFunc(retireDelay, current.Close)
+}
+
+func (c *Client) adoptHome(home *link, view *pb.View) {
+	previous := c.home.Swap(home)
+	c.lastError.Store(nil)
+	c.observeView(view)
+	if previous != home {
+		c.register(home)
+		if previous != nil {
+			homeChanges.Inc()
+		}
+	}
+	close(*c.verified.Swap(new(make(chan struct{}))))
+}
+
+// search is one run of findHome.
+type search struct {
+	client    *Client
+	ctx       context.Context
+	finish    context.CancelCauseFunc
+	addresses []string
+	next      atomic.Uint64
+	// failures lets the next prober start early.
+	failures chan struct{}
+
+	mutex   sync.Mutex
+	home    *link
+	view    *pb.View
+	lastErr error
+}
+
+// findHome returns the first link that answers a heartbeat. current, which may be nil, is tried
+// first and is never closed here. It fails only when ctx ends or, for the first connection, when
+// a store refuses the handshake.
+func (c *Client) findHome(ctx context.Context, current *link) (*link, *pb.View, error) {
+	s := &search{client: c, addresses: c.listAddresses(), failures: make(chan struct{}, 1)}
+	s.ctx, s.finish = context.WithCancelCause(ctx)
+	defer s.finish(nil)
+	if current != nil {
+		s.addresses = append(slices.DeleteFunc(s.addresses, func(address string) bool { return address == current.address }), current.address)
+	}
+	var probers sync.WaitGroup
+	for range proberCount {
+		existing := current
+		probers.Go(func() { s.runProber(existing) })
+		current = nil
+		select {
+		case <-s.ctx.Done():
+		case <-s.failures:
+		case <-time.After(CheckInterval):
+		}
+		if s.ctx.Err() != nil {
+			break
+		}
+	}
+	probers.Wait()
+	if s.home != nil {
+		return s.home, s.view, nil
+	}
+	if cause := context.Cause(s.ctx); errors.Is(cause, txn.ErrIncompatible) {
+		return nil, nil, cause
+	}
+	return nil, nil, txn.ErrUnavailable.Withf("no store process at %v can serve: %w", s.addresses, errors.Join(s.lastErr, ctx.Err()))
+}
+
+func (s *search) runProber(existing *link) {
+	if existing != nil && s.probeLink(existing) {
+		return
+	}
+	for delay := time.Millisecond; s.ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		address := s.addresses[(s.next.Add(1)-1)%uint64(len(s.addresses))]
+		ctx, cancel := context.WithTimeout(s.ctx, probeTimeout+4*delay)
+		l, err := s.client.dial(ctx, address)
+		cancel()
+		if err != nil {
+			s.recordFailure(err)
+			sleep(s.ctx, delay)
+		} else if !s.probeLink(l) {
+			l.Close()
+		}
+	}
+}
+
+// probeLink sends heartbeats until one succeeds, and reports whether l became the result.
+func (s *search) probeLink(l *link) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*probeTimeout)
+	defer cancel()
+	view := &pb.View{}
+	for {
+		err := l.Call(ctx, store.TypeHeartbeat, nil, view)
+		if err == nil {
+			break
+		}
+		s.recordFailure(err)
+		if l.Context().Err() != nil || l.isLeaving.Load() || !sleep(ctx, CheckInterval) {
+			return false
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.home == nil {
+		s.home, s.view = l, view
+		s.finish(nil)
+	}
+	return s.home == l
+}
+
+func (s *search) recordFailure(err error) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	if errors.Is(err, txn.ErrIncompatible) && s.client.home.Load() == nil {
+		s.finish(err)
+	}
+	s.mutex.Lock()
+	s.lastErr = err
+	s.mutex.Unlock()
+	if s.next.Load() > uint64(len(s.addresses)) {
+		s.client.lastError.Store(&err)
+		unreachableLog.Do(func() { slog.Warn("no store process can serve", "addresses", s.addresses, "error", err) })
+	}
+	select {
+	case s.failures <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// updateAttemptTimeout is the time after which an update is tried on another store process.
+	// It leaves room for several attempts within one lease.
+	updateAttemptTimeout = 600 * time.Millisecond
+	// maxLeaseLinks limits the connections that a Log keeps for updates.
+	maxLeaseLinks = 8
+)
+
+// Log is the store.Log of one standby or holder. Updates, batches and each stream have their own
+// connections, so a renewal never waits behind the drain.
+type Log struct {
+	client *Client
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// updateTurn admits one update at a time, and guards the fields below it.
+	updateTurn  chan struct{}
+	updateRoute route
+	// leaseLinks stay open until Close, because closing one vacates the slot that it renewed.
+	leaseLinks map[string]*link
+
+	commitOnce sync.Once
+	commits    commitQueue
+}
+
+var _ store.Log = (*Log)(nil)
+
+// OpenLog returns a Log, which connects on first use.
+func (c *Client) OpenLog() *Log {
+	l := &Log{client: c, updateTurn: make(chan struct{}, 1), updateRoute: route{client: c}, leaseLinks: make(map[string]*link)}
+	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	return l
+}
+
+// Close ends every call in progress and makes the store vacate this node's lease slot.
+func (l *Log) Close() { l.cancel() }
+
+// Now implements store.Log.
+func (l *Log) Now() int64 { return l.client.Now() }
+
+// bindContext returns a child of ctx that also ends at Close.
+func (l *Log) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(l.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// Read implements store.Log. It retries until ctx ends.
+func (l *Log) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	results := make([]*pb.ReadResult, len(requests))
+	for index, request := range requests {
+		result, err := l.client.Read(ctx, request)
+		for isRetryable(err) && ctx.Err() == nil && l.ctx.Err() == nil {
+			result, err = l.client.Read(ctx, request)
+		}
+		if err != nil {
+			result = store.NewFailedResult(err)
+		}
+		results[index] = result
+	}
+	return results
+}
+
+// Update implements store.Log. It retries until ctx ends, so an update may be refused because an
+// earlier attempt applied it.
+func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) {
+	ctx, cancel := l.bindContext(ctx)
+	defer cancel()
+	select {
+	case l.updateTurn <- struct{}{}:
+		defer func() { <-l.updateTurn }()
+	case <-ctx.Done():
+		return nil, txn.AsError(ctx.Err())
+	}
+	var answer *pb.UpdateResult
+	l.updateRoute.run(ctx, func(ctx context.Context, address string) bool {
+		ctx, cancel := context.WithTimeout(ctx, updateAttemptTimeout)
+		defer cancel()
+		leaseLink, err := l.getLeaseLink(ctx, address)
+		result := &pb.UpdateResult{}
+		if err != nil || leaseLink.Call(ctx, store.TypeUpdate, update, result) != nil {
+			return false
+		}
+		err = wire.DecodeError(result.Error)
+		if err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) || errors.Is(err, txn.ErrMalformed) {
+			answer = result
+			l.updateRoute.recordSuccess()
+		}
+		return answer != nil
+	})
+	if answer == nil {
+		return nil, txn.AsError(ctx.Err())
+	}
+	return answer.State, wire.DecodeError(answer.Error)
+}
+
+func (l *Log) getLeaseLink(ctx context.Context, address string) (*link, error) {
+	if existing := l.leaseLinks[address]; existing != nil && existing.Context().Err() == nil {
+		return existing, nil
+	}
+	if len(l.leaseLinks) >= maxLeaseLinks {
+		l.closeIdlestLeaseLink()
+	}
+	leaseLink, err := l.client.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(l.ctx, leaseLink.Close)
+	context.AfterFunc(leaseLink.Context(), func() { stop() })
+	l.leaseLinks[address] = leaseLink
+	return leaseLink, nil
+}
+
+func (l *Log) closeIdlestLeaseLink() {
+	var idlest *link
+	for _, leaseLink := range l.leaseLinks {
+		if idlest == nil || leaseLink.GetSilence() > idlest.GetSilence() {
+			idlest = leaseLink
+		}
+	}
+	idlest.Close()
+	delete(l.leaseLinks, idlest.address)
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// CallTimeout keeps every call within the 5 s that the API promises.
+const CallTimeout = 4900 * time.Millisecond
+
+// ErrClosed is returned by calls on a closed client.
+var ErrClosed = txn.ErrUnavailable.Withf("node is closed")
+
+// Request is a request that was sent on one link.
+type Request struct {
+	client *Client
+	link   *link
+	id     uint64
+}
+
+// Forget discards the reply. It returns false if the callback has been or is being called.
+func (r Request) Forget() bool { return r.link != nil && r.link.Forget(r.id) != nil }
+
+// ReportLate has the link of r verified. If it fails, the request ends with an error.
+func (r Request) ReportLate() { r.client.requestCheck() }
+
+func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Frame, error)) Request {
+	home := c.home.Load()
+	request := Request{client: c, link: home, id: home.Start(frame, message, done)}
+	home.Flush()
+	return request
+}
+
+// Enqueue sends entry once. done is called only if that fails, and must not block. The caller
+// calls Forget when it has the verdict.
+func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {
+	return c.send(wire.Frame{Type: store.TypeEnqueue, Body: entry}, nil, done)
+}
+
+// RequestRetry returns a channel that is closed when the failed request r should be sent again:
+// at once if the home link has changed, and otherwise after the next successful verification.
+func (c *Client) RequestRetry(r Request) <-chan struct{} {
+	verified := *c.verified.Load()
+	if c.home.Load() != r.link {
+		verified = make(chan struct{})
+		close(verified)
+	} else {
+		c.requestCheck()
+	}
+	return verified
+}
+
+// GetCheckDelay returns the time until a request of the given age reports itself late again.
+func GetCheckDelay(age time.Duration) time.Duration {
+	return min(max(CheckInterval, age/4), CallTimeout-age)
+}
+
+// NewTimeoutError returns the error of a call that has used up CallTimeout or whose ctx ended.
+func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error {
+	switch {
+	case ctx.Err() != nil:
+		return txn.AsError(ctx.Err())
+	case c.ctx.Err() != nil:
+		return ErrClosed
+	case c.CheckConnected() != nil:
+		lastErr = c.CheckConnected()
+	case lastErr == nil:
+		return txn.ErrDeadlineExceeded.Withf("no answer within %s", CallTimeout)
+	}
+	return txn.ErrUnavailable.Withf("no answer within %s: %v", CallTimeout, lastErr)
+}
+
+// IsClosed reports whether Close was called.
+func (c *Client) IsClosed() bool { return c.ctx.Err() != nil }
+
+type reply struct {
+	frame wire.Frame
+	err   error
+}
+
+// pendingCall is the reusable state of one call.
+type pendingCall struct {
+	replies chan reply
+	timer   *time.Timer
+	deliver func(wire.Frame, error)
+}
+
+var pendingCalls = sync.Pool{New: func() any {
+	call := &pendingCall{replies: make(chan reply, 1), timer: time.NewTimer(CallTimeout)}
+	call.deliver = func(frame wire.Frame, err error) { call.replies <- reply{frame, err} }
+	return call
+}}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) || errors.Is(err, txn.ErrCanceled)
+}
+
+// Read sends request on the home link, and again after failures, for at most CallTimeout.
+func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+	call := pendingCalls.Get().(*pendingCall)
+	call.timer.Reset(CheckInterval)
+	start := time.Now()
+	frame := wire.Frame{Type: store.TypeRead}
+	sent := c.send(frame, request, call.deliver)
+	var retry <-chan struct{}
+	var lastErr error
+	for {
+		select {
+		case answer := <-call.replies:
+			result, err := parseReadResult(sent.link, answer)
+			if !isRetryable(err) {
+				// Only here is it certain that no callback is pending, so other exits drop the call.
+				call.timer.Stop()
+				pendingCalls.Put(call)
+				return result, err
+			}
+			lastErr, retry = err, c.RequestRetry(sent)
+		case <-retry:
+			retry, sent = nil, c.send(frame, request, call.deliver)
+		case <-call.timer.C:
+			age := time.Since(start)
+			if age >= CallTimeout || c.IsClosed() {
+				sent.Forget()
+				return nil, c.NewTimeoutError(ctx, lastErr)
+			}
+			sent.ReportLate()
+			call.timer.Reset(GetCheckDelay(age))
+		case <-ctx.Done():
+			sent.Forget()
+			return nil, c.NewTimeoutError(ctx, lastErr)
+		}
+	}
+}
+
+func parseReadResult(l *link, answer reply) (*pb.ReadResult, error) {
+	if answer.err != nil {
+		return nil, answer.err
+	}
+	result := &pb.ReadResult{}
+	if err := l.Parse(answer.frame, result); err != nil {
+		return nil, err
+	}
+	return result, wire.DecodeError(result.Error)
+}
+
+// WaitForBatch returns the sequence number of the last batch once that is at least sequence. It
+// makes one attempt.
+func (c *Client) WaitForBatch(ctx context.Context, sequence uint64) (uint64, error) {
+	result := &pb.ReadResult{}
+	if err := c.home.Load().Call(ctx, store.TypeRead, &pb.ReadRequest{MinSequence: &sequence}, result); err != nil {
+		return 0, err
+	}
+	return result.Sequence, wire.DecodeError(result.Error)
+}
+
+// GetStatus returns the status from any store process that answers, even one without a quorum.
+func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
+	var err error
+	for _, address := range append([]string{c.home.Load().address}, c.listAddresses()...) {
+		var status *pb.StoreStatus
+		if status, err = c.getStatusAt(ctx, address); err == nil {
+			return status, nil
+		}
+	}
+	return nil, txn.AsError(err)
+}
+
+func (c *Client) getStatusAt(ctx context.Context, address string) (*pb.StoreStatus, error) {
+	dialContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	l, err := c.dial(dialContext, address)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	ctx, cancel = context.WithTimeout(ctx, CallTimeout/2)
+	defer cancel()
+	status := &pb.StoreStatus{}
+	return status, l.Call(ctx, store.TypeStatus, nil, status)
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+)
+
+// avoidDuration is how long a route prefers other addresses after one has failed.
+const avoidDuration = time.Second
+
+// route chooses the store process for a dedicated connection: the leader of a partition, or else
+// the home store, or else any other. It is not safe for concurrent use.
+type route struct {
+	client    *Client
+	partition uint32
+	failures  map[string]time.Time
+	delay     time.Duration
+}
+
+func (r *route) getLeader(view *pb.View) string {
+	if int(r.partition) < len(view.LeaderAddresses) {
+		return view.LeaderAddresses[r.partition]
+	}
+	return ""
+}
+
+func (r *route) selectAddress() string {
+	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.home.Load().address}, r.client.listAddresses()...)
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
+	for _, address := range addresses {
+		if time.Since(r.failures[address]) > avoidDuration {
+			return address
+		}
+	}
+	return slices.MinFunc(addresses, func(left, right string) int { return r.failures[left].Compare(r.failures[right]) })
+}
+
+// recordFailure avoids address for a while, and backs off if failures repeat.
+func (r *route) recordFailure(ctx context.Context, address string) {
+	if r.failures == nil {
+		r.failures = make(map[string]time.Time)
+	}
+	r.failures[address] = time.Now()
+	r.client.requestCheck()
+	sleep(ctx, r.delay)
+	r.delay = min(2*r.delay+time.Millisecond, CheckInterval)
+}
+
+func (r *route) recordSuccess() { r.delay = 0 }
+
+// watchLeader returns a context that ends when a view names a new leader other than address.
+func (r *route) watchLeader(ctx context.Context, address string, view *viewState) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for leader := r.getLeader(view.View); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-view.changed:
+			}
+			view = r.client.view.Load()
+			previous := leader
+			if leader = r.getLeader(view.View); leader != previous && leader != "" && leader != address {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// run calls attempt on one store process after another until it reports that it is finished or
+// ctx ends. The context of an attempt ends when the partition gets a new leader.
+func (r *route) run(ctx context.Context, attempt func(ctx context.Context, address string) (isFinished bool)) {
+	for ctx.Err() == nil {
+		view := r.client.view.Load()
+		address := r.selectAddress()
+		attemptContext, cancel := r.watchLeader(ctx, address, view)
+		isFinished := attempt(attemptContext, address)
+		hasNewLeader := attemptContext.Err() != nil
+		cancel()
+		switch {
+		case isFinished:
+			return
+		case hasNewLeader:
+			delete(r.failures, r.getLeader(r.client.GetView()))
+		default:
+			r.recordFailure(ctx, address)
+		}
+	}
+}

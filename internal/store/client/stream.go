@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// streamTimeout is the silence after which a stream that can resume moves to another process.
+	streamTimeout = 5 * store.KeepaliveInterval
+	// backupTimeout is the silence after which a backup fails.
+	backupTimeout = 30 * time.Second
+)
+
+var errLastMessage = errors.New("end of stream")
+
+// receiveStream sends request on a new connection and passes each reply to handle until an error.
+// A slow handle stops the reading, which is the flow control.
+func (c *Client) receiveStream(ctx context.Context, address string, frameType wire.Type, request wire.Message,
+	timeout time.Duration, handle func(*wire.Conn, wire.Frame) error,
+) error {
+	dialContext, cancel := context.WithTimeout(ctx, timeout)
+	conn, err := c.config.Endpoint.Dial(dialContext, address, store.Service)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	conn.Send(wire.Frame{Type: frameType, RequestID: 1}, request)
+	for err == nil {
+		conn.SetReadDeadline(time.Now().Add(timeout))
+		var frame wire.Frame
+		if frame, err = conn.Receive(); err != nil {
+			break
+		}
+		switch frame.Type {
+		case wire.TypeReply:
+			err = handle(conn, frame)
+		case wire.TypeError:
+			err = frame.GetError()
+		case store.TypeKeepalive:
+		case store.TypeGoAway:
+			err = txn.ErrUnavailable.Withf("store %q is shutting down", conn.Peer.Name)
+		default:
+			err = conn.ReportMalformed(frame, errors.New("unexpected frame"))
+		}
+	}
+	return err
+}
+
+// followStream is receiveStream with reconnection. emit advances request.
+func followStream[T any, M interface {
+	*T
+	wire.Unmarshaler
+}](ctx context.Context, l *Log, partition uint32, frameType wire.Type, request wire.Message, emit func(M) error) error {
+	ctx, cancel := l.bindContext(ctx)
+	defer cancel()
+	var finalErr error
+	r := route{client: l.client, partition: partition}
+	r.run(ctx, func(ctx context.Context, address string) bool {
+		err := l.client.receiveStream(ctx, address, frameType, request, streamTimeout, func(conn *wire.Conn, frame wire.Frame) error {
+			message := M(new(T))
+			if err := conn.Parse(frame, message); err != nil {
+				return err
+			}
+			r.recordSuccess()
+			finalErr = emit(message)
+			return finalErr
+		})
+		if errors.Is(err, txn.ErrTruncated) {
+			finalErr = err
+		}
+		return finalErr != nil
+	})
+	if finalErr == nil {
+		return txn.AsError(ctx.Err())
+	}
+	return finalErr
+}
+
+// Drain implements store.Log.
+func (l *Log) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
+	request = request.CloneVT()
+	return followStream(ctx, l, request.Partition, store.TypeDrain, request, func(chunk *pb.Chunk) error {
+		request.Start = chunk.Start + uint64(len(chunk.Entries))
+		return emit(chunk)
+	})
+}
+
+// Follow implements store.Log.
+func (l *Log) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
+	request = request.CloneVT()
+	return followStream(ctx, l, 0, store.TypeFollow, request, func(batch *pb.Batch) error {
+		request.AfterSequence = batch.Sequence
+		return emit(batch)
+	})
+}
+
+// Backup emits the chunks of one snapshot. It does not resume after a failure.
+func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
+	err := c.receiveStream(ctx, c.home.Load().address, store.TypeBackup, nil, backupTimeout, func(conn *wire.Conn, frame wire.Frame) error {
+		dump := &pb.Dump{}
+		if err := conn.Parse(frame, dump); err != nil {
+			return err
+		}
+		if err := emit(dump); err != nil || !dump.Last {
+			return err
+		}
+		return errLastMessage
+	})
+	if errors.Is(err, errLastMessage) {
+		return nil
+	}
+	return errors.Join(ctx.Err(), err)
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// Service is the name under which a store process serves nodes.
+const Service = "store"
+
+// Frame types of Service, with their bodies and replies.
+const (
+	// TypeRead is a pb.ReadRequest, answered with a pb.ReadResult.
+	TypeRead = wire.FirstServiceType + iota
+	// TypeEnqueue is a txn.Entry. It is answered only if it fails; success is the verdict.
+	TypeEnqueue
+	// TypeHeartbeat is answered with a pb.View after a freshness barrier, which proves that the
+	// process can serve.
+	TypeHeartbeat
+	// TypeRegister is a pb.Candidate. It subscribes the connection to TypeView and TypeOffer.
+	TypeRegister
+	// TypeUpdate is a pb.Update, answered with a pb.UpdateResult. When the connection closes, the
+	// slot that it claimed or renewed last is vacated.
+	TypeUpdate
+	// TypeCommit is a pb.Batch, answered with an empty reply.
+	TypeCommit
+	// TypeStatus is answered with a pb.StoreStatus.
+	TypeStatus
+	// TypeDrain is a pb.DrainRequest, answered with a stream of pb.Chunk.
+	TypeDrain
+	// TypeFollow is a pb.FollowRequest, answered with a stream of pb.Batch.
+	TypeFollow
+	// TypeBackup is answered with a stream of pb.Dump.
+	TypeBackup
+
+	// TypeView pushes a pb.View.
+	TypeView
+	// TypeOffer invites the node to claim the standby slot.
+	TypeOffer
+	// TypeGoAway asks the client to use another store process.
+	TypeGoAway
+	// TypeKeepalive is sent on each stream every KeepaliveInterval.
+	TypeKeepalive
+)
+
+// KeepaliveInterval is the period of TypeKeepalive.
+const KeepaliveInterval = 100 * time.Millisecond

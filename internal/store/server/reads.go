@@ -1,0 +1,155 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxReadWorkers limits the concurrent backend calls of one connection. More than one keeps a
+	// slow read from delaying the others.
+	maxReadWorkers = 4
+	// maxQueuedReads limits the reads of one connection that wait for a worker.
+	maxQueuedReads = 16384
+	// maxReadCost limits one backend call to the values that this many keys can have.
+	maxReadCost = 1024
+	scanCost    = txn.MaxScanBytes / txn.MaxValueBytes
+	// flushBytes is the size of buffered replies at which a worker waits for the peer.
+	flushBytes = 1 << 20
+)
+
+var errRestoring = txn.ErrUnavailable.Withf("the cluster is being restored from a backup")
+
+// readQueue groups the reads of one connection, so that they share a freshness barrier and a write.
+type readQueue struct {
+	session *session
+
+	mutex                  sync.Mutex
+	available              sync.Cond
+	requests               []*pb.ReadRequest
+	requestIDs             []uint64
+	workerCount, idleCount int
+	isClosed               bool
+}
+
+func (s *session) handleRead(frame wire.Frame) error {
+	request := &pb.ReadRequest{}
+	if err := s.conn.Parse(frame, request); err != nil {
+		return err
+	}
+	if err := validateRead(request); err != nil {
+		return err
+	}
+	if request.MinSequence != nil {
+		// It may wait for a future batch, which must not delay other reads.
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
+			return s.server.backend.Read(ctx, []*pb.ReadRequest{request})[0], nil
+		})
+	}
+	return s.reads.add(frame.RequestID, request)
+}
+
+func validateRead(request *pb.ReadRequest) error {
+	for _, id := range request.OutcomeIds {
+		if len(id) != len(txn.ID{}) || request.Version != nil {
+			return txn.ErrInvalidArgument.Withf("outcome_ids requires IDs of %d bytes and no version", len(txn.ID{}))
+		}
+	}
+	if scan := request.Scan; scan != nil {
+		if scan.Limit == 0 || scan.Limit > txn.MaxScanRows {
+			return txn.ErrInvalidArgument.Withf("scan limit is %d, expected 1 to %d", scan.Limit, txn.MaxScanRows)
+		}
+		return txn.Range{Start: scan.Start, End: scan.End}.Validate()
+	}
+	return nil
+}
+
+func (q *readQueue) initialize(session *session) { q.session, q.available.L = session, &q.mutex }
+
+func (q *readQueue) add(requestID uint64, request *pb.ReadRequest) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.requests) >= maxQueuedReads {
+		return txn.ErrOverloaded.Withf("connection has %d reads waiting", maxQueuedReads)
+	}
+	q.requests, q.requestIDs = append(q.requests, request), append(q.requestIDs, requestID)
+	return nil
+}
+
+// dispatch hands the queued reads to a worker.
+func (q *readQueue) dispatch() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case len(q.requests) == 0:
+	case q.idleCount > 0:
+		q.available.Signal()
+	case q.workerCount < maxReadWorkers:
+		q.workerCount++
+		q.session.tasks.Go(q.serveReads)
+	}
+}
+
+func (q *readQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	q.available.Broadcast()
+}
+
+// take waits for reads and appends a group of them to the given slices. It appends none after close.
+func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb.ReadRequest, []uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.requests) == 0 && !q.isClosed {
+		q.idleCount++
+		q.available.Wait()
+		q.idleCount--
+	}
+	count := 0
+	for cost := 0; !q.isClosed && count < len(q.requests) && cost < maxReadCost; count++ {
+		cost += len(q.requests[count].Keys) + len(q.requests[count].OutcomeIds)
+		if q.requests[count].Scan != nil {
+			cost += scanCost
+		}
+	}
+	requests, requestIDs = append(requests, q.requests[:count]...), append(requestIDs, q.requestIDs[:count]...)
+	q.requests, q.requestIDs = slices.Delete(q.requests, 0, count), slices.Delete(q.requestIDs, 0, count)
+	if len(q.requests) > 0 {
+		q.available.Signal()
+	}
+	return requests, requestIDs
+}
+
+func (q *readQueue) serveReads() {
+	server, conn := q.session.server, q.session.conn
+	var requests []*pb.ReadRequest
+	var requestIDs []uint64
+	for {
+		if requests, requestIDs = q.take(requests[:0], requestIDs[:0]); len(requests) == 0 {
+			return
+		}
+		results := server.backend.Read(conn.Context(), requests)
+		isRestoring := server.view.Load().GetState().GetRestoring()
+		bufferedBytes := 0
+		for index, result := range results {
+			if isRestoring {
+				result = store.NewFailedResult(errRestoring)
+			}
+			conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestIDs[index]}, result)
+			if bufferedBytes += result.SizeVT(); bufferedBytes >= flushBytes || index == len(results)-1 {
+				conn.Flush()
+				if bufferedBytes = 0; conn.WaitWritable(conn.Context()) != nil {
+					return
+				}
+			}
+		}
+		clear(requests)
+	}
+}

@@ -1,0 +1,217 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/lease"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxSessionTasks limits the requests of one connection that run in their own goroutines.
+	maxSessionTasks = 256
+	// taskTimeout limits such a request, unless it is a stream.
+	taskTimeout = 2 * time.Second
+)
+
+// session is one client connection.
+type session struct {
+	server    *Server
+	conn      *wire.Conn
+	reads     readQueue
+	tasks     sync.WaitGroup
+	taskSlots chan struct{}
+	candidate *pb.Candidate // Guarded by server.mutex.
+
+	// decoder and transaction validate entries on the receiving goroutine.
+	decoder     txn.Decoder
+	transaction txn.Transaction
+
+	slotMutex sync.Mutex
+	// slot is the lease slot as this connection last wrote it.
+	slot *pb.Slot
+}
+
+func (s *Server) serveConnection(conn *wire.Conn) {
+	session := &session{server: s, conn: conn, taskSlots: make(chan struct{}, maxSessionTasks)}
+	session.reads.initialize(session)
+	s.addSession(session)
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			break
+		}
+		if err := session.handleFrame(frame); err != nil {
+			conn.Reply(frame, nil, err)
+		}
+		if !conn.HasBufferedInput() {
+			session.reads.dispatch()
+		}
+	}
+	s.removeSession(session)
+	session.reads.close()
+	session.tasks.Wait()
+	// A closed connection is the fastest sign of a crashed sequencer. The update has no effect if
+	// the node has renewed through another connection since.
+	if session.slot != nil && !s.isDraining.Load() {
+		s.vacateSlot(context.Background(), lease.NewVacateUpdate(session.slot), "connection closed")
+	}
+}
+
+func (s *session) handleFrame(frame wire.Frame) error {
+	backend := s.server.backend
+	switch frame.Type {
+	case store.TypeRead:
+		return s.handleRead(frame)
+	case store.TypeEnqueue:
+		return s.handleEnqueue(frame)
+	case store.TypeHeartbeat:
+		return s.startCall(frame, s.answerHeartbeat)
+	case store.TypeRegister:
+		candidate := &pb.Candidate{}
+		if err := s.conn.Parse(frame, candidate); err != nil {
+			return err
+		}
+		s.server.addSubscriber(s, candidate)
+		return nil
+	case store.TypeUpdate:
+		update := &pb.Update{}
+		if err := s.conn.Parse(frame, update); err != nil {
+			return err
+		}
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) { return s.applyUpdate(ctx, update), nil })
+	case store.TypeCommit:
+		batch := &pb.Batch{}
+		if err := s.conn.Parse(frame, batch); err != nil {
+			return err
+		}
+		request := wire.Frame{RequestID: frame.RequestID}
+		backend.Commit(batch, func(err error) { s.conn.Reply(request, nil, err) })
+		return nil
+	case store.TypeStatus:
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) { return backend.GetStatus(ctx), nil })
+	case store.TypeDrain:
+		return startRequestStream(s, frame, &pb.DrainRequest{}, backend.Drain)
+	case store.TypeFollow:
+		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
+	case store.TypeBackup:
+		return startStream(s, frame, backend.Backup)
+	default:
+		return s.conn.ReportMalformed(frame, errors.New("unknown frame type"))
+	}
+}
+
+// handleEnqueue validates the entry in full, because every replica and every future sequencer
+// would stop at an entry that it cannot decode.
+func (s *session) handleEnqueue(frame wire.Frame) error {
+	s.decoder.Reset()
+	if err := s.decoder.Decode(frame.Body, &s.transaction); err != nil {
+		return s.conn.ReportMalformed(frame, err)
+	}
+	if err := s.transaction.Validate(); err != nil {
+		return err
+	}
+	requestID := frame.RequestID
+	s.server.backend.Enqueue(frame.Body, func(err error) {
+		if err != nil {
+			s.conn.Reply(wire.Frame{RequestID: requestID}, nil, err)
+		}
+	})
+	return nil
+}
+
+func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
+	if err := s.server.checkServing(); err != nil {
+		return nil, err
+	}
+	if err := wire.DecodeError(s.server.backend.Read(ctx, []*pb.ReadRequest{{}})[0].Error); err != nil {
+		return nil, err
+	}
+	return s.server.stampView(), nil
+}
+
+func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.UpdateResult {
+	if update.Kind == pb.Update_KIND_FINALIZE && update.ClusterVersion > wire.MaxVersion {
+		return &pb.UpdateResult{Error: wire.EncodeError(txn.ErrIncompatible.Withf(
+			"cluster version %d is above protocol version %d of store %q", update.ClusterVersion, wire.MaxVersion, s.server.endpoint.Name))}
+	}
+	// The update outlives its connection so that the slot it writes is known and can be vacated.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
+	defer cancel()
+	state, err := s.server.backend.Update(ctx, update)
+	if err == nil {
+		s.slotMutex.Lock()
+		for _, slot := range []*pb.Slot{state.Holder, state.Standby} {
+			if slot.GetRenewal() == state.UpdateCount && slot.GetRenewal() > s.slot.GetRenewal() {
+				s.slot = slot
+			}
+		}
+		s.slotMutex.Unlock()
+	}
+	return &pb.UpdateResult{State: state, Error: wire.EncodeError(err)}
+}
+
+func (s *session) startTask(task func()) error {
+	select {
+	case s.taskSlots <- struct{}{}:
+	default:
+		return txn.ErrUnavailable.Withf("connection has %d requests in progress", maxSessionTasks)
+	}
+	s.tasks.Go(func() {
+		defer func() { <-s.taskSlots }()
+		task()
+	})
+	return nil
+}
+
+// startCall answers request with the result of call, which runs in its own goroutine.
+func (s *session) startCall(request wire.Frame, call func(context.Context) (wire.Message, error)) error {
+	return s.startTask(func() {
+		ctx, cancel := context.WithTimeout(s.conn.Context(), taskTimeout)
+		defer cancel()
+		reply, err := call(ctx)
+		s.conn.Reply(request, reply, err)
+	})
+}
+
+func startRequestStream[R wire.Unmarshaler, M wire.Message](s *session, frame wire.Frame, request R, run func(context.Context, R, func(M) error) error) error {
+	if err := s.conn.Parse(frame, request); err != nil {
+		return err
+	}
+	return startStream(s, frame, func(ctx context.Context, emit func(M) error) error { return run(ctx, request, emit) })
+}
+
+// startStream answers request with each message that run emits, and then with its error.
+func startStream[M wire.Message](s *session, request wire.Frame, run func(context.Context, func(M) error) error) error {
+	return s.startTask(func() {
+		ctx, cancel := context.WithCancel(s.conn.Context())
+		defer cancel()
+		s.tasks.Go(func() { s.sendKeepalives(ctx) })
+		err := run(ctx, func(message M) error {
+			s.conn.Reply(request, message, nil)
+			return s.conn.WaitWritable(ctx)
+		})
+		if err != nil {
+			s.conn.Reply(request, nil, err)
+		}
+	})
+}
+
+func (s *session) sendKeepalives(ctx context.Context) {
+	ticker := time.NewTicker(store.KeepaliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+)
+
+// IsEquivalentView reports whether a node would act on the two views in the same way. Renewals
+// and batches make no difference.
+func IsEquivalentView(left, right *pb.View) bool {
+	leftState, rightState := left.GetState(), right.GetState()
+	return leftState.GetEpoch() == rightState.GetEpoch() &&
+		leftState.GetHolder().GetCandidate().GetOrigin() == rightState.GetHolder().GetCandidate().GetOrigin() &&
+		leftState.GetStandby().GetCandidate().GetOrigin() == rightState.GetStandby().GetCandidate().GetOrigin() &&
+		leftState.GetClusterVersion() == rightState.GetClusterVersion() &&
+		leftState.GetRestoring() == rightState.GetRestoring() &&
+		slices.Equal(left.GetStoreAddresses(), right.GetStoreAddresses()) &&
+		slices.Equal(left.GetLeaderAddresses(), right.GetLeaderAddresses())
+}

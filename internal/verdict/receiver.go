@@ -1,0 +1,191 @@
+package verdict
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// pingTimeout is the silence after which a link is pinged, and the time that the ping has
+	// before the link counts as down.
+	pingTimeout = 20 * time.Millisecond
+	// linkTimeout is the time after which an unanswered ping or subscription closes the link.
+	linkTimeout = 2 * time.Second
+	// minRedialDelay and maxRedialDelay bound the backoff between connection attempts.
+	minRedialDelay = 5 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+	// retireDelay is how long the link to a former holder stays open for its last verdicts.
+	retireDelay = 100 * time.Millisecond
+)
+
+var unreachableLog = rate.Sometimes{Interval: 5 * time.Second}
+
+// Handler gets the events of a Receiver. Its methods must not block.
+type Handler interface {
+	// HandleResult gets a pushed outcome.
+	HandleResult(Result)
+	// HandleUnparseable gets the IDs of a verdict whose body could not be parsed.
+	HandleUnparseable([]txn.ID)
+	// HandleGap is called when verdicts may have been missed: a link opened or closed, or the
+	// holder changed.
+	HandleGap()
+}
+
+// Receiver is a node's side of the verdict links. It stays connected to the holder and to the
+// standby, so that a takeover needs no new connections.
+type Receiver struct {
+	endpoint *wire.Endpoint
+	origin   uint64
+	handler  Handler
+	ctx      context.Context
+	holder   atomic.Pointer[source]
+
+	mutex   sync.Mutex
+	epoch   uint64
+	sources map[uint64]*source
+}
+
+// source is a node that publishes verdicts, or soon may.
+type source struct {
+	cancel context.CancelFunc
+	// caller is nil while there is no subscription.
+	caller atomic.Pointer[wire.Caller]
+	// pingStart is nil unless a ping is unanswered.
+	pingStart atomic.Pointer[time.Time]
+}
+
+// NewReceiver returns a Receiver whose links close when ctx ends.
+func NewReceiver(ctx context.Context, endpoint *wire.Endpoint, origin uint64, handler Handler) *Receiver {
+	return &Receiver{ctx: ctx, endpoint: endpoint, origin: origin, handler: handler}
+}
+
+// ObserveState connects to the occupants of the lease slots.
+func (r *Receiver) ObserveState(state *pb.State) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sources := make(map[uint64]*source)
+	for _, slot := range []*pb.Slot{state.GetHolder(), state.GetStandby()} {
+		if candidate := slot.GetCandidate(); candidate != nil {
+			if sources[candidate.Origin] = r.sources[candidate.Origin]; sources[candidate.Origin] == nil {
+				sources[candidate.Origin] = r.startSource(candidate)
+			}
+			delete(r.sources, candidate.Origin)
+		}
+	}
+	for _, retired := range r.sources {
+		time.AfterFunc(retireDelay, retired.cancel)
+	}
+	holder := sources[state.GetHolder().GetCandidate().GetOrigin()]
+	hasChanged := r.holder.Swap(holder) != holder || r.epoch != state.GetEpoch()
+	r.sources, r.epoch = sources, state.GetEpoch()
+	if hasChanged {
+		r.handler.HandleGap()
+	}
+}
+
+func (r *Receiver) startSource(candidate *pb.Candidate) *source {
+	ctx, cancel := context.WithCancel(r.ctx)
+	s := &source{cancel: cancel}
+	go func() {
+		for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+			if err := r.subscribe(ctx, s, candidate.Address); err == nil {
+				delay = minRedialDelay
+			} else if delay == maxRedialDelay {
+				unreachableLog.Do(func() { slog.Warn("cannot open verdict link", "node", candidate.Name, "error", err) })
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+		}
+	}()
+	return s
+}
+
+// subscribe returns nil after an established link has closed.
+func (r *Receiver) subscribe(ctx context.Context, s *source, address string) error {
+	setupContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	conn, err := r.endpoint.Dial(setupContext, address, Service)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	var results []Result
+	caller := wire.NewCaller(conn, func(frame wire.Frame) {
+		var err error
+		if results, err = decodeFrame(frame, results[:0]); err != nil {
+			_ = conn.ReportMalformed(frame, err)
+			r.handler.HandleUnparseable(frame.IDs)
+		}
+		for _, result := range results {
+			r.handler.HandleResult(result)
+		}
+	})
+	if err := caller.Call(setupContext, TypeSubscribe, &pb.Subscription{Origin: r.origin}, nil); err != nil {
+		return err
+	}
+	cancel()
+	r.setCaller(s, caller)
+	<-conn.Context().Done()
+	r.setCaller(s, nil)
+	return nil
+}
+
+func (r *Receiver) setCaller(s *source, caller *wire.Caller) {
+	s.caller.Store(caller)
+	// A source that is not known to be the holder yet gets its gap from ObserveState.
+	if r.holder.Load() == s {
+		r.handler.HandleGap()
+	}
+}
+
+// IsLinked reports whether verdicts from the holder can be expected to arrive.
+func (r *Receiver) IsLinked() bool {
+	holder := r.holder.Load()
+	if holder == nil || holder.caller.Load() == nil {
+		return false
+	}
+	pingStart := holder.pingStart.Load()
+	return pingStart == nil || time.Since(*pingStart) < pingTimeout
+}
+
+// ReportLate pings the holder if its link is silent, so that IsLinked notices a pause or partition.
+func (r *Receiver) ReportLate() {
+	holder := r.holder.Load()
+	if holder == nil {
+		return
+	}
+	caller := holder.caller.Load()
+	if caller == nil || caller.GetSilence() < pingTimeout || !holder.pingStart.CompareAndSwap(nil, new(time.Now())) {
+		return
+	}
+	timeout := time.AfterFunc(linkTimeout, caller.Close)
+	caller.Start(wire.Frame{Type: wire.TypePing}, nil, func(wire.Frame, error) {
+		timeout.Stop()
+		holder.pingStart.Store(nil)
+	})
+	caller.Flush()
+}
+
+// GetStatus asks the holder for its status.
+func (r *Receiver) GetStatus(ctx context.Context) (*pb.SequencerStatus, error) {
+	if holder := r.holder.Load(); holder != nil {
+		if caller := holder.caller.Load(); caller != nil {
+			status := &pb.SequencerStatus{}
+			return status, caller.Call(ctx, TypeStatus, nil, status)
+		}
+	}
+	return nil, txn.ErrUnavailable.Withf("no link to a sequencer")
+}
