@@ -12,12 +12,16 @@ import (
 
 // Limits of an HTTP listener.
 const (
+	maxConnections       = 4096
 	maxHeaderBytes       = 16 << 10
 	maxConcurrentStreams = 1024
 	maxFrameBytes        = 64 << 10
 	// maxReceiveBufferBytes limits the request bytes that one HTTP/2 connection buffers unread.
 	maxReceiveBufferBytes = 512 << 10
 	headerTimeout         = 5 * time.Second
+	// requestTimeout limits receiving a request, and responseTimeout the whole call.
+	requestTimeout  = 10 * time.Second
+	responseTimeout = 25 * time.Second
 	// writeStallTimeout closes an HTTP/2 connection whose client has stopped reading.
 	writeStallTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
@@ -46,6 +50,9 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       requestTimeout,
+		WriteTimeout:      responseTimeout,
+		ConnState:         newConnectionLimiter(maxConnections).trackState,
 		IdleTimeout:       idleTimeout,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConcurrentStreams,

@@ -83,7 +83,7 @@ func call[Request, Response any](
 		isLastOfRound := (attempt+1)%endpointCount == 0
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
 		if elapsed >= callTimeout-maxRetryDelay || isLastOfRound && (isCertificateError || kind == callDial && elapsed >= dialRetryTimeout) {
-			return nil, txn.ErrUnavailable.Withf("endpoint %s: %s", c.endpoints[index].address, failure.Message)
+			return nil, failure.Withf("endpoint %s: %w", c.endpoints[index].address, failure.WithID(txn.ID{}))
 		}
 		if isLastOfRound {
 			select {
