@@ -28,12 +28,17 @@ func (app *application) newEndpoint(name string) (*wire.Endpoint, error) {
 // listenInternal opens the listener for wire.Endpoint.Serve. It refuses an address beyond
 // loopback unless --tls-dir or --insecure is set. flagName, such as "--listen", appears in errors.
 func (app *application) listenInternal(flagName, address string) (net.Listener, error) {
-	if app.tlsDirectory == "" && !app.insecure {
-		if err := requireLoopback(flagName, address, "--tls-dir"); err != nil {
-			return nil, err
-		}
+	if err := app.checkInternalAddress(flagName, address); err != nil {
+		return nil, err
 	}
 	return listenTCP(flagName, address)
+}
+
+func (app *application) checkInternalAddress(flagName, address string) error {
+	if app.tlsDirectory != "" || app.insecure {
+		return nil
+	}
+	return requireLoopback(flagName, address, "--tls-dir")
 }
 
 func requireLoopback(flagName, address, requiredFlags string) error {
@@ -101,6 +106,10 @@ func (app *application) startAdmin(flags *adminFlags, checkReady func() error) (
 	listener, policy, err := app.openHTTPListener("--admin-listen", flags.address, flags)
 	if err != nil {
 		return nil, err
+	}
+	if security.CheckLoopback(flags.address) == nil {
+		// Local probes and scrapers need no certificate authority.
+		policy.Identity = nil
 	}
 	server := policy.StartServer(listener, admin.NewHandler(policy, checkReady, flags.enablePprof))
 	return server.Close, nil

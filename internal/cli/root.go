@@ -69,7 +69,7 @@ func runCommand(ctx context.Context, environment Environment, arguments []string
 		environment.WallClock = time.Now
 	}
 	root := newRootCommand(&application{Environment: environment})
-	root.SetArgs(append([]string{}, arguments...))
+	root.SetArgs(escapeNegativeNumbers(root, arguments))
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -95,7 +95,7 @@ func markStart(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
-			return run(command, arguments)
+			return run(command, unescapeNegativeNumbers(arguments))
 		}
 	}
 	for _, subcommand := range command.Commands() {

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/api"
+	"github.com/seqkv/seqkv/internal/buildinfo"
+)
+
+const (
+	defaultEndpoint = "127.0.0.1:7400"
+	// apiDrainTimeout exceeds the 5 s within which every call returns.
+	apiDrainTimeout = 6 * time.Second
+	// openRetryDelay separates two attempts to reach a store.
+	openRetryDelay = 100 * time.Millisecond
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand(app *application) *cobra.Command {
+	var config seqkv.Config
+	var listenAddress string
+	command := &cobra.Command{
+		Use:     "node",
+		Short:   "Run a node that serves the gRPC and HTTP/JSON API",
+		Long:    "Run a node that serves the gRPC and HTTP/JSON API. It keeps no state on disk.\nSIGTERM finishes the calls in progress and hands over the sequencer lease.",
+		Example: "  seqkv node --stores 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502",
+		GroupID: groupProcess,
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "addresses of store processes (required)")
+	flags.StringVar(&config.Name, "name", "", "process name in status reports (default hostname-pid)")
+	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
+	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0", "address where other nodes connect while this node is the sequencer")
+	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
+	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
+	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 leaves it unchanged")
+	adminFlags := addAdminFlags(command)
+	_ = command.MarkFlagRequired("stores")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0, app.tlsDirectory, app.insecure
+		return app.runNode(command.Context(), config, listenAddress, adminFlags)
+	}
+	return command
+}
+
+func (app *application) runNode(ctx context.Context, config seqkv.Config, listenAddress string, adminFlags *adminFlags) error {
+	if err := app.checkInternalAddress("--verdict-listen", config.VerdictListenAddress); err != nil {
+		return err
+	}
+	listener, policy, err := app.openHTTPListener("--listen", listenAddress, adminFlags)
+	if err != nil {
+		return err
+	}
+	service := api.NewService(policy)
+	server := policy.StartServer(listener, service)
+	defer server.Close()
+	stopAdmin, err := app.startAdmin(adminFlags, func() error {
+		if ctx.Err() != nil {
+			return errors.New("node is shutting down")
+		}
+		return service.CheckReady()
+	})
+	if err != nil {
+		return err
+	}
+	defer stopAdmin()
+
+	db, err := openWithRetry(ctx, config)
+	if db == nil {
+		return err
+	}
+	service.SetDatabase(db)
+	slog.Info("node is serving", "name", config.Name, "address", listener.Addr().String(), "version", buildinfo.GetVersion(),
+		"tls", policy.Identity != nil, "tokens", policy.Tokens != nil)
+
+	<-ctx.Done()
+	slog.Info("node is draining")
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiDrainTimeout)
+	defer cancel()
+	server.Drain(drainCtx)
+	return db.Close()
+}
+
+// openWithRetry waits for a store, so that processes may start in any order. It returns nil, nil
+// if ctx ends first.
+func openWithRetry(ctx context.Context, config seqkv.Config) (*seqkv.DB, error) {
+	for ctx.Err() == nil {
+		db, err := seqkv.Open(ctx, config)
+		if !errors.Is(err, seqkv.ErrUnavailable) && !errors.Is(err, seqkv.ErrDeadlineExceeded) && (err == nil || ctx.Err() == nil) {
+			return db, err
+		}
+		if ctx.Err() == nil {
+			slog.Warn("waiting for a store", "stores", config.StoreAddresses, "error", err)
+			time.Sleep(openRetryDelay)
+		}
+	}
+	return nil, nil
+}

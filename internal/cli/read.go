@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv"
+)
+
+func init() {
+	registerCommand(newGetCommand)
+	registerCommand(newScanCommand)
+}
+
+func newGetCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "get KEY",
+		Short:   "Print the value of a key",
+		Long:    "Print the value of a key. A value that is not printable text is quoted. Exits with 3 if the key is absent.",
+		Example: "  seqkv get player/bob/gold",
+		GroupID: groupData,
+		Args:    cobra.ExactArgs(1),
+	}
+	client := app.addClientFlags(command)
+	isRaw := command.Flags().Bool("raw", false, "write exactly the bytes of the value, without quoting or a newline")
+	command.MarkFlagsMutuallyExclusive("raw", "json")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return client.runSession(command, func(ctx context.Context, s *session) error {
+			response, err := s.db.Read(ctx, seqkv.ReadRequest{Keys: [][]byte{[]byte(arguments[0])}})
+			if err != nil {
+				return err
+			}
+			item := response.Entries[0]
+			if *isRaw {
+				_, err = s.stdout.Write(item.Value)
+			} else if item.Exists || s.isJSON {
+				object := newItemJSON(item)
+				object["read_version"] = response.ReadVersion
+				err = printResult(s.stdout, s.isJSON, object, formatBytes(item.Value))
+			}
+			if err == nil && !item.Exists {
+				return &exitError{code: exitNotFound, cause: fmt.Errorf("key %q is absent", item.Key)}
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func newScanCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "scan [PREFIX]",
+		Short:   "Print the keys and values of a prefix or a range",
+		Long:    "Print the keys and values of a prefix or a range from one snapshot, one tab-separated pair per line.",
+		Example: "  seqkv scan player/alice/\n  seqkv scan --start match/100 --end match/200 --reverse --limit 10",
+		GroupID: groupData,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	client := app.addClientFlags(command)
+	flags := command.Flags()
+	prefix := flags.String("prefix", "", "the same as the argument PREFIX")
+	start := flags.String("start", "", "first key")
+	end := flags.String("end", "", "key after the last one")
+	limit := flags.Uint("limit", 0, "maximum row count; 0 prints all")
+	reverse := flags.Bool("reverse", false, "print in descending key order")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := seqkv.ScanRequest{Prefix: []byte(*prefix), Start: []byte(*start), End: []byte(*end), Reverse: *reverse}
+		if len(arguments) > 0 {
+			request.Prefix = []byte(arguments[0])
+		}
+		keyRange, err := request.GetRange()
+		if err != nil {
+			return err
+		}
+		request.Prefix, request.Start, request.End = nil, keyRange.Start, keyRange.End
+		return client.runSession(command, func(ctx context.Context, s *session) error {
+			return s.printScan(ctx, request, int(*limit))
+		})
+	}
+	return command
+}
+
+// printScan prints up to limit rows, or all for 0, page by page.
+func (s *session) printScan(ctx context.Context, request seqkv.ScanRequest, limit int) error {
+	output := bufio.NewWriter(s.stdout)
+	defer output.Flush()
+	for rowCount := 0; ; {
+		if limit > 0 {
+			request.Limit = min(limit-rowCount, seqkv.MaxScanRows)
+		}
+		page, err := s.db.Scan(ctx, request)
+		if errors.Is(err, seqkv.ErrSnapshotExpired) {
+			return fmt.Errorf("%w after %d rows; continue at a newer snapshot with --start %q --end %q", err, rowCount, request.Start, request.End)
+		}
+		if err != nil {
+			return err
+		}
+		if s.isJSON && !request.HasReadVersion {
+			fmt.Fprintf(output, `{"read_version":%d,"entries":[`, page.ReadVersion)
+		}
+		for _, item := range page.Entries {
+			switch {
+			case !s.isJSON:
+				fmt.Fprintln(output, formatItem(item))
+			case rowCount == 0:
+				fmt.Fprint(output, formatJSON(newItemJSON(item)))
+			default:
+				fmt.Fprint(output, ",\n", formatJSON(newItemJSON(item)))
+			}
+			rowCount++
+		}
+		if !page.More || rowCount == limit {
+			if s.isJSON {
+				fmt.Fprintf(output, "],\"more\":%t}\n", page.More)
+			}
+			return output.Flush()
+		}
+		request.ReadVersion, request.HasReadVersion = page.ReadVersion, true
+		if request.Reverse {
+			request.End = page.ContinueKey
+		} else {
+			request.Start = page.ContinueKey
+		}
+	}
+}

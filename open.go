@@ -1,0 +1,122 @@
+package seqkv
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/security"
+)
+
+// Config configures [Open]. Only StoreAddresses is required.
+type Config struct {
+	// StoreAddresses are host:port addresses of store processes. The node learns the others.
+	StoreAddresses []string
+	// Name identifies this node in status reports and logs. The default is hostname-pid.
+	Name string
+
+	// VerdictListenAddress is where other nodes connect while this node is the sequencer. The
+	// default is a free loopback port. An address beyond loopback needs TLSDirectory or Insecure.
+	VerdictListenAddress string
+	// VerdictAdvertiseAddress is that listener's address as other nodes dial it, if it differs.
+	VerdictAdvertiseAddress string
+
+	// Priority orders the candidates for the sequencer lease; higher is preferred. The default is 1.
+	Priority uint32
+	// ExcludeFromLease keeps this node from ever becoming the sequencer.
+	ExcludeFromLease bool
+
+	// TLSDirectory has ca.crt, tls.crt and tls.key (see `seqkv certs`) and turns mutual TLS on.
+	// The files are reloaded when they change.
+	TLSDirectory string
+	// Insecure allows a listener beyond loopback without TLS.
+	Insecure bool
+
+	// MaxProcs, if positive, is the GOMAXPROCS of this process while the node is neither the
+	// sequencer nor its standby; in those roles the previous value applies. With hundreds of node
+	// processes on one machine, 1 or 2 saves the CPU that idle scheduler threads spend spinning.
+	// It is off by default because GOMAXPROCS belongs to the application. Set it in a process that
+	// does little besides seqkv calls. See journal/go-api.md.
+	MaxProcs int
+	// OnSequencing, if set, is called with true when the node becomes the sequencer or its
+	// standby, and with false when it stops being either. It must not block.
+	OnSequencing func(active bool)
+}
+
+// Open makes this process a node of the cluster. It returns once a store process has answered.
+// ctx limits only the opening.
+func Open(ctx context.Context, config Config) (*DB, error) {
+	nodeConfig, err := config.newNodeConfig()
+	if err != nil {
+		return nil, err
+	}
+	embedded := &embeddedBackend{restoreMaxProcs: func() {}}
+	if config.MaxProcs > 0 {
+		original := runtime.GOMAXPROCS(config.MaxProcs)
+		embedded.restoreMaxProcs = func() { runtime.GOMAXPROCS(original) }
+	}
+	nodeConfig.OnSequencing = func(active bool) {
+		if active {
+			embedded.restoreMaxProcs()
+		} else if config.MaxProcs > 0 {
+			runtime.GOMAXPROCS(config.MaxProcs)
+		}
+		if config.OnSequencing != nil {
+			config.OnSequencing(active)
+		}
+	}
+	if embedded.Node, err = node.Open(ctx, nodeConfig); err != nil {
+		embedded.restoreMaxProcs()
+		return nil, err
+	}
+	return &DB{backend: embedded, node: embedded.Node}, nil
+}
+
+func (c *Config) newNodeConfig() (node.Config, error) {
+	config := node.Config{
+		Name: c.Name, StoreAddresses: c.StoreAddresses, Priority: cmp.Or(c.Priority, 1),
+		ListenAddress: cmp.Or(c.VerdictListenAddress, "127.0.0.1:0"), AdvertiseAddress: c.VerdictAdvertiseAddress,
+	}
+	if len(c.StoreAddresses) == 0 {
+		return config, ErrInvalidArgument.Withf("Config.StoreAddresses is empty")
+	}
+	if c.ExcludeFromLease {
+		config.Priority = 0
+	}
+	if c.Name == "" {
+		hostname, _ := os.Hostname()
+		config.Name = fmt.Sprintf("%s-%d", cmp.Or(hostname, "node"), os.Getpid())
+	}
+	if c.TLSDirectory != "" {
+		identity, err := security.LoadIdentity(c.TLSDirectory)
+		if err != nil {
+			return config, ErrInvalidArgument.Withf("cannot load TLS directory: %w", err)
+		}
+		config.ClientTLS, config.ServerTLS = identity.NewPeerClientConfig(), identity.NewPeerServerConfig()
+	} else if err := security.CheckLoopback(config.ListenAddress); err != nil && !c.Insecure {
+		return config, ErrInvalidArgument.Withf("Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
+	}
+	return config, nil
+}
+
+type embeddedBackend struct {
+	*node.Node
+	restoreMaxProcs func()
+}
+
+func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error) {
+	store, sequencer, err := b.Node.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return convert.EncodeStatus(store, sequencer), nil
+}
+
+func (b *embeddedBackend) Close() error {
+	defer b.restoreMaxProcs()
+	return b.Node.Close()
+}

@@ -1,0 +1,190 @@
+package seqkv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	defaultRetryTimeout = 10 * time.Second
+	// The delay before the second retry is random up to minBackoff. The bound doubles up to maxBackoff.
+	minBackoff = time.Millisecond
+	maxBackoff = 128 * time.Millisecond
+	// outcomeQueryTimeout limits the queries that follow one commit with an unknown outcome.
+	outcomeQueryTimeout = 30 * time.Second
+)
+
+// TransactionOption is an option of [DB.RunTransaction].
+type TransactionOption struct {
+	idempotencyKey []byte
+	maxAttempts    int
+	retryTimeout   time.Duration
+}
+
+// WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
+// Any later transaction with the same key has no effect and gets StatusDuplicate with the first
+// commit's version. An empty key is ignored.
+func WithIdempotencyKey(key []byte) TransactionOption { return TransactionOption{idempotencyKey: key} }
+
+// WithMaxAttempts limits how often the transaction function runs; 1 turns retries off. By default
+// only the retry timeout limits it.
+func WithMaxAttempts(count int) TransactionOption { return TransactionOption{maxAttempts: count} }
+
+// WithRetryTimeout limits how long after the first lost attempt another may start. The default is
+// 10 s. Unlike a context deadline, it never interrupts a commit and leaves no outcome unknown.
+func WithRetryTimeout(timeout time.Duration) TransactionOption {
+	return TransactionOption{retryTimeout: timeout}
+}
+
+func mergeOptions(options []TransactionOption) TransactionOption {
+	merged := TransactionOption{retryTimeout: defaultRetryTimeout}
+	for _, option := range options {
+		switch {
+		case len(option.idempotencyKey) > 0:
+			merged.idempotencyKey = option.idempotencyKey
+		case option.maxAttempts > 0:
+			merged.maxAttempts = option.maxAttempts
+		case option.retryTimeout != 0:
+			merged.retryTimeout = option.retryTimeout
+		}
+	}
+	return merged
+}
+
+// RunTransaction runs function and commits its writes as one serializable transaction.
+//
+// After a conflict, an abort or an expired snapshot it runs function again with a new Txn, so
+// function must have no other side effects. The first retry is immediate; later ones follow a
+// jittered backoff. If a commit gets no answer, RunTransaction queries its outcome for up to 30 s,
+// and runs function again only when that outcome is a final "no effect".
+//
+// The error is nil only for StatusCommitted and StatusDuplicate. Otherwise it is
+//   - the error of function or of a read, and nothing was written;
+//   - an [*OutcomeError], returned with its Outcome, and nothing was written;
+//   - an error that matches [ErrOutcomeUnknown]; or
+//   - another [*Error], such as [ErrOverloaded], and nothing was written.
+//
+// An Outcome has a zero ID if the reads decided it and no commit was sent. That is the case for a
+// duplicate found by a read, and for a transaction without mutations, conditions or idempotency
+// key, which gets StatusCommitted with its read version.
+func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, options ...TransactionOption) (*Outcome, error) {
+	if db.node != nil {
+		ticket, err := db.node.Admit(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer ticket.Release()
+	}
+	settings := mergeOptions(options)
+	var firstLossTime time.Time
+	for attempt := 1; ; attempt++ {
+		tx := newTxn(db, settings.idempotencyKey)
+		outcome, err := tx.runAttempt(ctx, function)
+		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
+		if outcome != nil {
+			if outcome.Status == StatusCommitted || outcome.Status == StatusDuplicate {
+				return outcome, nil
+			}
+			err, isRetryable = &OutcomeError{Outcome: outcome}, outcome.Status != StatusConditionFailed
+		}
+		if !isRetryable || attempt == settings.maxAttempts {
+			return outcome, err
+		}
+		var delay time.Duration
+		if attempt == 1 {
+			firstLossTime = time.Now()
+		} else {
+			delay = getBackoff(attempt - 2)
+		}
+		if time.Since(firstLossTime)+delay >= settings.retryTimeout {
+			return outcome, err
+		}
+		if waitErr := waitFor(ctx, delay); waitErr != nil {
+			return outcome, fmt.Errorf("%w after %w", waitErr, err)
+		}
+	}
+}
+
+// getBackoff returns the random delay after retryCount earlier delays.
+func getBackoff(retryCount int) time.Duration {
+	return rand.N(min(minBackoff<<min(retryCount, 20), maxBackoff))
+}
+
+func waitFor(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// runAttempt runs function once. It returns either a final outcome or an error.
+func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outcome, error) {
+	defer tx.releaseBuffers()
+	err := function(tx)
+	if err == nil && tx.err == nil {
+		return tx.commit(ctx)
+	}
+	// A function that has read may have failed only because the operation is already done.
+	if tx.isIdempotencyKeyUnread && tx.request.HasReadVersion && (tx.err == nil || tx.localOutcome != nil) {
+		response, readErr := tx.db.backend.Read(ctx, ReadRequest{Keys: [][]byte{tx.request.IdempotencyKey}})
+		if readErr != nil {
+			tx.mayBeInUse = true
+			return nil, readErr
+		}
+		tx.checkIdempotencyKey(response.Entries[0])
+	}
+	switch {
+	case tx.localOutcome != nil && (tx.localOutcome.Status == StatusDuplicate || err == nil || errors.Is(err, tx.err)):
+		return tx.localOutcome, nil
+	case err != nil:
+		return nil, err
+	default:
+		return nil, tx.err
+	}
+}
+
+func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
+	request := tx.request
+	if len(request.Mutations)+len(request.Conditions)+len(request.IdempotencyKey) == 0 {
+		return &Outcome{Status: StatusCommitted, Version: request.ReadVersion}, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	request.ID = tx.ID()
+	tx.compactReadKeys()
+	outcome, err := tx.db.commitAdmitted(ctx, request)
+	if err == nil || !errors.Is(err, ErrOutcomeUnknown) {
+		return outcome, err
+	}
+	tx.mayBeInUse = true
+	return tx.db.resolveOutcome(ctx, request.ID, err)
+}
+
+// resolveOutcome queries the outcome of a commit that failed with unknownErr. A query is used
+// instead of a resend because it is small and is admitted even under overload.
+func (db *DB) resolveOutcome(ctx context.Context, id ID, unknownErr error) (*Outcome, error) {
+	if ctx.Err() != nil {
+		return nil, unknownErr
+	}
+	queryCtx, cancel := context.WithTimeout(ctx, outcomeQueryTimeout)
+	defer cancel()
+	for retryCount := 0; ; retryCount++ {
+		outcome, err := db.backend.GetOutcome(queryCtx, id)
+		if err == nil {
+			return outcome, nil
+		}
+		isTransient := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDeadlineExceeded) ||
+			errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull)
+		if !isTransient || db.isClosed.Load() || waitFor(queryCtx, getBackoff(retryCount)) != nil {
+			return nil, newUnknownOutcomeError(id, cmp.Or(ctx.Err(), err))
+		}
+	}
+}

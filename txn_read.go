@@ -1,0 +1,126 @@
+package seqkv
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Get reads key. An absent key is not an error: check Item.Exists. An Item that this transaction
+// wrote has Version 0.
+func (tx *Txn) Get(ctx context.Context, key []byte) (Item, error) {
+	items, err := tx.GetMany(ctx, [][]byte{key})
+	if err != nil {
+		return Item{}, err
+	}
+	return items[0], nil
+}
+
+// GetMany reads keys in one round trip and returns their items in the same order. The transaction
+// conflicts if another one writes any of them first.
+func (tx *Txn) GetMany(ctx context.Context, keys [][]byte) ([]Item, error) {
+	if tx.err != nil {
+		return nil, tx.err
+	}
+	if err := txn.ValidateKeys(keys); err != nil {
+		return nil, tx.failAttempt(err)
+	}
+	if len(tx.request.Mutations) == 0 {
+		return tx.fetchItems(ctx, keys)
+	}
+
+	writes := tx.updateWriteIndex()
+	items := make([]Item, len(keys))
+	var storedKeys [][]byte
+	var storedIndexes []int
+	for index, key := range keys {
+		if writes.needsStoredValue(key) {
+			storedKeys, storedIndexes = append(storedKeys, key), append(storedIndexes, index)
+		} else {
+			items[index].Key = bytes.Clone(key)
+		}
+	}
+	storedItems, err := tx.fetchItems(ctx, storedKeys)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range storedIndexes {
+		items[index] = storedItems[position]
+	}
+	for index := range items {
+		if err := tx.applyOwnWrites(&items[index]); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+// fetchItems reads keys from the snapshot and adds them to the read set.
+func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	// The items refer to this copy of the keys, which belongs to the caller afterwards.
+	keyBytes := bytes.Join(keys, nil)
+	tx.fetchKeys = tx.fetchKeys[:0]
+	for _, key := range keys {
+		tx.fetchKeys = append(tx.fetchKeys, keyBytes[:len(key):len(key)])
+		keyBytes = keyBytes[len(key):]
+		tx.request.ReadKeys = append(tx.request.ReadKeys, tx.copyBytes(key))
+	}
+	readsIdempotencyKey := tx.isIdempotencyKeyUnread && len(keys) < MaxOperations
+	if readsIdempotencyKey {
+		tx.fetchKeys = append(tx.fetchKeys, tx.request.IdempotencyKey)
+	}
+	response, err := tx.db.backend.Read(ctx, ReadRequest{
+		Keys: tx.fetchKeys, ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion,
+	})
+	if err != nil {
+		return nil, tx.failAttempt(err)
+	}
+	tx.request.ReadVersion, tx.request.HasReadVersion = response.ReadVersion, true
+	if readsIdempotencyKey {
+		if tx.checkIdempotencyKey(response.Entries[len(keys)]); tx.err != nil {
+			return nil, tx.err
+		}
+	}
+	return slices.Clip(response.Entries[:len(keys)]), nil
+}
+
+// checkIdempotencyKey decides the transaction as a duplicate if item exists. The key stays out of
+// the read set because the commit checks it again.
+func (tx *Txn) checkIdempotencyKey(item Item) {
+	tx.isIdempotencyKeyUnread = false
+	if item.Exists {
+		_ = tx.decideLocally(&Outcome{Status: StatusDuplicate, Version: item.Version})
+	}
+}
+
+func (tx *Txn) decideLocally(outcome *Outcome) error {
+	tx.localOutcome, tx.err = outcome, &OutcomeError{Outcome: outcome}
+	return tx.err
+}
+
+func (tx *Txn) failAttempt(err error) error {
+	tx.err, tx.mayBeInUse = err, true
+	return err
+}
+
+func (tx *Txn) updateWriteIndex() *writeIndex {
+	if tx.writes == nil {
+		tx.writes = &writeIndex{}
+	}
+	tx.writes.indexMutations(tx.request.Mutations)
+	return tx.writes
+}
+
+// applyOwnWrites lays the transaction's mutations over item, the stored state of its key. If an
+// add fails on this snapshot, so does the transaction.
+func (tx *Txn) applyOwnWrites(item *Item) error {
+	if failure := tx.writes.applyTo(item, tx.request.Mutations); failure != nil {
+		return tx.decideLocally(&Outcome{Status: StatusConditionFailed, Failures: []Failure{*failure}})
+	}
+	return nil
+}

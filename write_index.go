@@ -1,0 +1,179 @@
+package seqkv
+
+import (
+	"bytes"
+	"iter"
+	"strconv"
+
+	"github.com/tidwall/btree"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// writeIndex lets a transaction read its own mutations. Each mutation is indexed once, so any mix
+// of n reads and writes takes O(n log n) time.
+type writeIndex struct {
+	indexedCount int
+	// keys has the point mutations that no later range deletion has overwritten.
+	keys btree.Map[string, *pendingWrite]
+	// deletedRanges maps the start of each maximal deleted range to its end.
+	deletedRanges btree.Map[string, string]
+}
+
+// pendingWrite is the state of one key: a base value followed by adds.
+type pendingWrite struct {
+	// hasBase is set once exists and value replace the stored state of the key.
+	hasBase, exists bool
+	value           []byte
+	// addIndexes are the adds that have not been applied to the base yet.
+	addIndexes []int
+}
+
+// indexMutations indexes the mutations that were appended since the last call.
+func (w *writeIndex) indexMutations(mutations []Mutation) {
+	for ; w.indexedCount < len(mutations); w.indexedCount++ {
+		mutation := &mutations[w.indexedCount]
+		key := string(mutation.Key)
+		switch mutation.Kind {
+		case MutationPut, MutationDelete:
+			w.keys.Set(key, &pendingWrite{hasBase: true, exists: mutation.Kind == MutationPut, value: mutation.Value})
+		case MutationDeleteRange:
+			w.deleteRange(key, string(mutation.End))
+		case MutationAdd:
+			write, ok := w.keys.Get(key)
+			if !ok {
+				write = &pendingWrite{hasBase: w.isDeleted(key)}
+				w.keys.Set(key, write)
+			}
+			write.addIndexes = append(write.addIndexes, w.indexedCount)
+		}
+	}
+}
+
+func (w *writeIndex) deleteRange(start, end string) {
+	if start >= end {
+		return
+	}
+	var overwrittenKeys []string
+	w.keys.Ascend(start, func(key string, _ *pendingWrite) bool {
+		if key < end {
+			overwrittenKeys = append(overwrittenKeys, key)
+		}
+		return key < end
+	})
+	for _, key := range overwrittenKeys {
+		w.keys.Delete(key)
+	}
+	for {
+		otherStart, otherEnd := w.findDeletedRange(end)
+		if otherEnd == "" || otherEnd < start {
+			break
+		}
+		w.deletedRanges.Delete(otherStart)
+		start, end = min(start, otherStart), max(end, otherEnd)
+	}
+	w.deletedRanges.Set(start, end)
+}
+
+// findDeletedRange returns the last deleted range that starts at or before key, or empty strings.
+func (w *writeIndex) findDeletedRange(key string) (start, end string) {
+	w.deletedRanges.Descend(key, func(foundStart, foundEnd string) bool {
+		start, end = foundStart, foundEnd
+		return false
+	})
+	return start, end
+}
+
+func (w *writeIndex) isDeleted(key string) bool {
+	_, end := w.findDeletedRange(key)
+	return key < end
+}
+
+// needsStoredValue reports whether the value of key depends on the snapshot.
+func (w *writeIndex) needsStoredValue(key []byte) bool {
+	if write, ok := w.keys.Get(string(key)); ok {
+		return !write.hasBase
+	}
+	return !w.isDeleted(string(key))
+}
+
+// applyTo turns item, the stored state of its key, into its state after the indexed mutations. It
+// returns the failure of the first add that fails.
+func (w *writeIndex) applyTo(item *Item, mutations []Mutation) *Failure {
+	write, ok := w.keys.Get(string(item.Key))
+	if !ok {
+		if w.isDeleted(string(item.Key)) {
+			*item = Item{Key: item.Key}
+		}
+		return nil
+	}
+	if !write.hasBase {
+		write.hasBase, write.exists, write.value = true, item.Exists, item.Value
+	}
+	for _, index := range write.addIndexes {
+		number, reason := mutations[index].EvaluateAdd(write.value, write.exists)
+		if reason != txn.FailureNone {
+			return &Failure{Reason: reason, Index: index, Key: item.Key, Version: item.Version, Number: number}
+		}
+		write.exists, write.value = true, strconv.AppendInt(nil, number, 10)
+	}
+	write.addIndexes = nil
+	*item = Item{Key: item.Key, Value: bytes.Clone(write.value), Exists: write.exists}
+	return nil
+}
+
+// splitRange divides keyRange at the continueKey of a stored page into the part that the page
+// answers and the rest. If the transaction deleted the stored rows that come next, the first part
+// extends over them, so that they are never fetched.
+func (w *writeIndex) splitRange(keyRange Range, continueKey []byte, reverse bool) (answered, rest Range, isExhausted bool) {
+	start, end := w.findDeletedRange(string(continueKey))
+	if string(continueKey) < end {
+		continueKey = []byte(end)
+		if reverse {
+			continueKey = []byte(start)
+		}
+	}
+	if !keyRange.Contains(continueKey) || reverse && bytes.Equal(continueKey, keyRange.Start) {
+		return keyRange, Range{}, true
+	}
+	lower, upper := Range{Start: keyRange.Start, End: continueKey}, Range{Start: continueKey, End: keyRange.End}
+	if reverse {
+		return upper, lower, false
+	}
+	return lower, upper, false
+}
+
+// mergeKeys yields, in scan order, storedItems and an absent Item for every other written key in keyRange.
+func (w *writeIndex) mergeKeys(storedItems []Item, keyRange Range, reverse bool) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		direction, isStopped := 1, false
+		visitKey := func(text string, _ *pendingWrite) bool {
+			key := []byte(text)
+			if !keyRange.Contains(key) {
+				// Descend starts at the exclusive end itself.
+				return reverse && bytes.Equal(key, keyRange.End)
+			}
+			for len(storedItems) > 0 && direction*bytes.Compare(storedItems[0].Key, key) < 0 && !isStopped {
+				isStopped, storedItems = !yield(storedItems[0]), storedItems[1:]
+			}
+			if !isStopped && (len(storedItems) == 0 || !bytes.Equal(storedItems[0].Key, key)) {
+				isStopped = !yield(Item{Key: key})
+			}
+			return !isStopped
+		}
+		if reverse {
+			direction = -1
+		}
+		switch {
+		case !reverse:
+			w.keys.Ascend(string(keyRange.Start), visitKey)
+		case len(keyRange.End) == 0:
+			w.keys.Reverse(visitKey)
+		default:
+			w.keys.Descend(string(keyRange.End), visitKey)
+		}
+		for len(storedItems) > 0 && !isStopped {
+			isStopped, storedItems = !yield(storedItems[0]), storedItems[1:]
+		}
+	}
+}
