@@ -1,0 +1,74 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type fixture struct {
+	Arbiter
+	t          *testing.T
+	replicated *pb.State
+}
+
+func newFixture(t *testing.T) *fixture { return &fixture{t: t, replicated: &pb.State{}} }
+
+func (f *fixture) apply(now time.Duration, kind pb.Update_Kind, candidate *pb.Candidate) {
+	require.NoError(f.t, store.ApplyUpdate(f.replicated, &pb.Update{Kind: kind, Candidate: candidate, Epoch: f.replicated.Epoch}))
+	f.Observe(now, &pb.View{State: f.replicated.CloneVT(), LeaseDuration: 2_000_000})
+}
+
+func (f *fixture) getUpdates(now time.Duration) []*pb.Update {
+	updates, _ := f.Tick(now)
+	return updates
+}
+
+func TestHolderExpiresOneLeaseAfterItsLastRenewal(t *testing.T) {
+	f, holder := newFixture(t), &pb.Candidate{Origin: 1, Priority: 1}
+	f.apply(0, pb.Update_KIND_ACQUIRE, holder)
+	f.apply(time.Second, pb.Update_KIND_RENEW, holder)
+	require.Empty(t, f.getUpdates(2999*time.Millisecond))
+	updates := f.getUpdates(3 * time.Second)
+	require.Len(t, updates, 1)
+
+	renewed := f.replicated.CloneVT()
+	require.NoError(t, store.ApplyUpdate(renewed, &pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: holder}))
+	require.ErrorIs(t, store.ApplyUpdate(renewed, updates[0]), txn.ErrFenced, "an arbiter that missed a renewal must change nothing")
+	require.NoError(t, store.ApplyUpdate(f.replicated, updates[0]))
+	require.Nil(t, f.replicated.Holder)
+}
+
+func TestStandbyThatDoesNotAcquireIsReplaced(t *testing.T) {
+	f, holder, standby := newFixture(t), &pb.Candidate{Origin: 1, Priority: 1}, &pb.Candidate{Origin: 2, Priority: 1}
+	f.apply(0, pb.Update_KIND_ACQUIRE, holder)
+	f.apply(0, pb.Update_KIND_CLAIM_STANDBY, standby)
+	f.apply(500*time.Millisecond, pb.Update_KIND_VACATE, holder)
+	require.Empty(t, f.getUpdates(699*time.Millisecond))
+	require.Equal(t, standby.Origin, f.getUpdates(700 * time.Millisecond)[0].Candidate.Origin)
+}
+
+func TestOffersGoToOneCandidateAtATimeByPriority(t *testing.T) {
+	f := newFixture(t)
+	for origin, priority := range []uint32{9, 0, 1, 5, 1} {
+		f.AddCandidate(&pb.Candidate{Origin: uint64(origin + 1), Priority: priority})
+	}
+	f.apply(0, pb.Update_KIND_ACQUIRE, &pb.Candidate{Origin: 1, Priority: 9})
+	var actual []uint64
+	for now := time.Duration(0); now < offerCooldown; now += TickInterval {
+		if _, offer := f.Tick(now); offer != nil {
+			require.Equal(t, time.Duration(len(actual))*offerInterval, now)
+			actual = append(actual, offer.Origin)
+		}
+	}
+	require.Equal(t, []uint64{4, 5, 3}, actual)
+
+	f.apply(offerCooldown, pb.Update_KIND_CLAIM_STANDBY, &pb.Candidate{Origin: 4, Priority: 5})
+	_, offer := f.Tick(2 * offerCooldown)
+	require.Nil(t, offer)
+}

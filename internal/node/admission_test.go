@@ -1,0 +1,68 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runLoad offers rate transactions per second to a simulated server that finishes one per
+// millisecond, and returns the refusal count and the latency of the last transaction admitted.
+func runLoad(t *testing.T, controller *admissionController, server chan struct{}, rate int, duration time.Duration) (int64, time.Duration) {
+	var refusalCount, lastLatency atomic.Int64
+	var transactions sync.WaitGroup
+	for range int(float64(rate) * duration.Seconds()) {
+		time.Sleep(time.Second / time.Duration(rate))
+		transactions.Go(func() {
+			arrival := time.Now()
+			ticket, err := controller.admit(t.Context())
+			if err != nil {
+				refusalCount.Add(1)
+				return
+			}
+			defer ticket.Release()
+			start := time.Now()
+			server <- struct{}{}
+			time.Sleep(time.Millisecond)
+			<-server
+			controller.observeLatency(stageCommit, time.Since(start))
+			lastLatency.Store(int64(time.Since(arrival)))
+		})
+	}
+	transactions.Wait()
+	return refusalCount.Load(), time.Duration(lastLatency.Load())
+}
+
+func TestAdmissionRefusesOnlyTheExcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, server := &admissionController{}, make(chan struct{}, 1)
+		refusalCount, _ := runLoad(t, controller, server, 800, 2*time.Second)
+		require.Zero(t, refusalCount)
+
+		refusalCount, latency := runLoad(t, controller, server, 3000, 10*time.Second)
+		require.InDelta(t, 20_000, refusalCount, 1000)
+		require.Less(t, latency, 500*time.Millisecond)
+
+		refusalCount, latency = runLoad(t, controller, server, 800, 3*time.Second)
+		require.Zero(t, refusalCount)
+		require.Equal(t, time.Millisecond, latency)
+		require.Zero(t, controller.reduction)
+	})
+}
+
+func TestAdmissionAbsorbsShortStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, server := &admissionController{}, make(chan struct{}, 1)
+		time.AfterFunc(time.Second, func() {
+			server <- struct{}{}
+			time.Sleep(300 * time.Millisecond)
+			<-server
+		})
+		refusalCount, _ := runLoad(t, controller, server, 500, 3*time.Second)
+		require.Zero(t, refusalCount)
+	})
+}
