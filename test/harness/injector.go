@@ -1,0 +1,206 @@
+//go:build unix
+
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+const (
+	maxFaultsPerRound = 3
+	// maxFaultGap separates the faults of one round, so that a later one hits during a failover.
+	maxFaultGap = 600 * time.Millisecond
+	// A round lasts up to maxShortHold, or up to maxLongHold, which outlasts the lease.
+	maxShortHold = 500 * time.Millisecond
+	maxLongHold  = 3 * time.Second
+)
+
+// Target selects the processes that a Fault can hit.
+type Target int
+
+// Targets. AnyProcess and AnyStore prefer the sequencer and the store leader.
+const (
+	AnyProcess Target = iota
+	AnyStore
+	Sequencer
+	StoreLeader
+	// CorruptibleStore is the same store in every round. Damage to a file can stay unnoticed for
+	// many rounds, so damaging several stores could destroy every copy.
+	CorruptibleStore
+	// WholeCluster faults have no target process.
+	WholeCluster
+)
+
+// Fault is one kind of failure.
+type Fault struct {
+	Name   string
+	Target Target
+	// IsDestructive marks the loss of synced data. A round loses fewer copies than a quorum.
+	IsDestructive bool
+	// MayBlock marks a fault during which commits may stop even if it is the only one.
+	MayBlock bool
+	// IsExclusive marks a fault that begins a round and that no other such fault joins.
+	IsExclusive bool
+	// Inject starts the fault. heal, which may be nil, ends it. The Injector restarts the processes
+	// that were stopped through it.
+	Inject func(ctx context.Context, injector *Injector, target *devcluster.Process) (heal func() error, err error)
+}
+
+// WithTarget returns a copy of f that hits target.
+func (f Fault) WithTarget(target Target) Fault {
+	f.Target = target
+	return f
+}
+
+// Injector runs rounds of random faults on one cluster. It is not safe for concurrent use.
+type Injector struct {
+	*Cluster
+	Random *rand.Rand
+	// Counts has the number of injected faults by name.
+	Counts map[string]int
+
+	// mayExit has the processes whose exit the current round explains.
+	mayExit     map[*devcluster.Process]bool
+	corruptible *devcluster.Process
+}
+
+// NewInjector returns an Injector whose choices depend on seed and on who leads the cluster.
+func NewInjector(cluster *Cluster, seed uint64) *Injector {
+	i := &Injector{
+		Cluster: cluster, Random: rand.New(rand.NewPCG(seed, 1<<32)), Counts: make(map[string]int),
+		mayExit: make(map[*devcluster.Process]bool),
+	}
+	i.corruptible = pickElement(i.Random, cluster.Stores)
+	return i
+}
+
+func pickElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (i *Injector) pickDuration(limit time.Duration) time.Duration {
+	return time.Duration(i.Random.Int64N(int64(limit)))
+}
+
+// KillProcess sends SIGKILL to process, which is restarted at the end of the round.
+func (i *Injector) KillProcess(process *devcluster.Process) {
+	i.mayExit[process] = true
+	process.Kill()
+}
+
+func (i *Injector) pickTarget(fault Fault, status *seqkv.ClusterStatus) *devcluster.Process {
+	switch fault.Target {
+	case WholeCluster:
+		return nil
+	case CorruptibleStore:
+		return i.corruptible
+	}
+	candidates, leader := i.Stores, status.StoreLeader
+	if fault.Target == Sequencer || (fault.Target == AnyProcess && i.Random.IntN(2) == 0) {
+		candidates, leader = i.Nodes, status.Sequencer
+	}
+	target := pickElement(i.Random, candidates)
+	prefersLeader := i.Random.IntN(2) == 0 || fault.Target == Sequencer || fault.Target == StoreLeader
+	if process := i.FindProcess(leader); prefersLeader && process != nil {
+		return process
+	}
+	return target
+}
+
+// PickFaults draws up to three elements of catalog that may share a round.
+func (i *Injector) PickFaults(catalog []Fault) (faults []Fault) {
+	destructiveLimit := max(1, (i.options.Replicas-1)/2)
+	for range 1 + i.Random.IntN(maxFaultsPerRound) {
+		fault := pickElement(i.Random, catalog)
+		if fault.IsExclusive && slices.ContainsFunc(faults, func(other Fault) bool { return other.IsExclusive }) {
+			continue
+		}
+		if fault.IsDestructive {
+			if destructiveLimit--; destructiveLimit < 0 {
+				continue
+			}
+		}
+		if fault.IsExclusive {
+			faults = slices.Insert(faults, 0, fault)
+		} else {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
+}
+
+// RunRound injects faults, each into a different process, heals them and waits for recovery. It
+// fails if a process exits without cause, if a single tolerable fault stops the commits of the other
+// nodes, or if the cluster does not recover.
+func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
+	status, err := i.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	i.LogEvent("round begins: sequencer %s, store leader %s, epoch %d, version %d", status.Sequencer, status.StoreLeader, status.Epoch, status.Version)
+	var heals []func() error
+	var targets []*devcluster.Process
+	for index, fault := range faults {
+		if index > 0 {
+			time.Sleep(i.pickDuration(maxFaultGap))
+		}
+		target := i.pickTarget(fault, status)
+		if target != nil && (slices.Contains(targets, target) || !target.IsRunning()) {
+			continue
+		}
+		if target != nil {
+			targets = append(targets, target)
+			i.LogEvent("inject %s into %s", fault.Name, target.Name)
+		} else {
+			i.LogEvent("inject %s", fault.Name)
+		}
+		heal, injectError := fault.Inject(ctx, i, target)
+		if injectError != nil {
+			err = fmt.Errorf("inject %s: %w", fault.Name, injectError)
+			break
+		}
+		i.Counts[fault.Name]++
+		if heal != nil {
+			heals = append(heals, heal)
+		}
+	}
+	time.Sleep(i.pickDuration(pickElement(i.Random, []time.Duration{maxShortHold, maxLongHold})))
+	if err == nil && len(faults) == 1 && !faults[0].MayBlock {
+		if err = WaitForCommits(ctx, i.GetClientsExcept(targets...)); err != nil {
+			err = fmt.Errorf("during %s alone: %w", faults[0].Name, err)
+		}
+	}
+	i.LogEvent("heal")
+	// A heal may wait for a process that another fault blocks, so they run concurrently.
+	results := make(chan error, len(heals))
+	for _, heal := range heals {
+		go func() { results <- heal() }()
+	}
+	for range heals {
+		err = errors.Join(err, <-results)
+	}
+	return errors.Join(err, i.recoverProcesses(ctx))
+}
+
+func (i *Injector) recoverProcesses(ctx context.Context) (err error) {
+	for _, process := range i.GetProcesses() {
+		if !process.IsRunning() && !i.mayExit[process] {
+			err = errors.Join(err, fmt.Errorf("%s exited without cause (%s); end of %s:\n%s",
+				process.Name, process.GetChild().GetExitStatus(), process.LogPath, devcluster.ReadLogTail(process.LogPath)))
+		}
+	}
+	clear(i.mayExit)
+	if recoveryError := i.WaitForRecovery(ctx); recoveryError != nil {
+		err = errors.Join(err, fmt.Errorf("no recovery: %w", recoveryError))
+	}
+	i.LogEvent("round ends with error: %v", err)
+	return err
+}
