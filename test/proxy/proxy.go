@@ -26,6 +26,9 @@ type Link struct {
 	From, To string
 	// Service is the service that the dialer asked for.
 	Service string
+	// FrameType is the type of the frame that is about to pass, or zero for the end of the stream.
+	// A frame that is held also holds those behind it.
+	FrameType wire.Type
 }
 
 // Rule impairs the links that it matches.
@@ -175,8 +178,9 @@ func (n *Network) serveConnection(dialer net.Conn, name, target string) {
 
 type queuedFrame struct {
 	// encoded is nil for the end of the stream.
-	encoded []byte
-	arrival time.Time
+	encoded   []byte
+	frameType wire.Type
+	arrival   time.Time
 }
 
 // copyFrames forwards one direction and then its end. Frames that were read are delivered even if
@@ -191,12 +195,12 @@ func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reade
 				queue <- queuedFrame{arrival: time.Now()}
 				return
 			}
-			queue <- queuedFrame{encoded: wire.AppendFrame(nil, frame, nil), arrival: time.Now()}
+			queue <- queuedFrame{encoded: wire.AppendFrame(nil, frame, nil), frameType: frame.Type, arrival: time.Now()}
 		}
 	})
 	writer := bufio.NewWriter(destination)
 	for frame := range queue {
-		if !n.isUnimpaired(link) {
+		if link.FrameType = frame.frameType; !n.isUnimpaired(link) {
 			_ = writer.Flush()
 			n.waitForDelivery(ctx, link, frame.arrival)
 		}

@@ -53,7 +53,9 @@ func (r *Recorder) GetOperations() []history.Operation {
 
 func (r *Recorder) hasClusterTime() bool { return r.clusterTime.Load() != 0 }
 
-func (r *Recorder) observeID(id uuid.UUID) { r.clusterTime.Store(int64(binary.BigEndian.Uint64(id[:]) >> 16)) }
+func (r *Recorder) observeID(id uuid.UUID) {
+	r.clusterTime.Store(int64(binary.BigEndian.Uint64(id[:]) >> 16))
+}
 
 // NewID returns a UUIDv7 dated lead after the ID that the last read returned. Before the first
 // read it uses the wall clock.

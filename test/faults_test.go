@@ -1,0 +1,131 @@
+//go:build unix
+
+package test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+var (
+	faultDuration = flag.Duration("fault-duration", 0, "how long TestLongFaults injects faults; zero skips it")
+	faultSeed     = flag.Uint64("fault-seed", 0, "seed of the first cluster of TestLongFaults; zero uses the time")
+	faultLayouts  = flag.String("fault-layouts", "three,five", "layout of each cluster of TestLongFaults, repeated up to -fault-clusters")
+	faultClusters = flag.Int("fault-clusters", 4, "number of clusters that TestLongFaults runs at once")
+	faultNames    = flag.String("fault-names", "", "comma-separated faults to which TestLongFaults is restricted")
+)
+
+// shortRoundCount is the number of random rounds per layout in TestFaults.
+const shortRoundCount = 8
+
+// layout starts a cluster and returns the faults that apply to it.
+type layout func(t *testing.T) (*harness.Cluster, []harness.Fault)
+
+var layouts = map[string]layout{
+	"three": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+		return startCluster(t, harness.Options{}), harness.BundledFaults
+	},
+	"five": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+		return startCluster(t, harness.Options{Options: devcluster.Options{StoreCount: 5, Replicas: 5}}), harness.BundledFaults
+	},
+}
+
+// runFaults runs the workload during injectFaults, and checks the history even if that fails.
+func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
+	injector := harness.NewInjector(cluster, seed)
+	stop := startWorkload(t, cluster.Clients, seed)
+	err := injectFaults(injector)
+	stop()
+	t.Logf("seed %d, faults %v", seed, injector.Counts)
+	if !assert.NoError(t, err) {
+		require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t, time.Second)), "the history cannot be completed")
+	}
+	return injector.Counts, checkHistory(t, cluster, withFaults)
+}
+
+// TestEachFault injects each fault alone. Most must not stop the commits of the other nodes.
+func TestEachFault(t *testing.T) {
+	t.Parallel()
+	for faults := range slices.Chunk(harness.BundledFaults, 8) {
+		t.Run(faults[0].Name+" to "+faults[len(faults)-1].Name, func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, startCluster(t, harness.Options{}), 1, func(injector *harness.Injector) (err error) {
+				for index := 0; index < len(faults) && err == nil; index++ {
+					err = injector.RunRound(t.Context(), faults[index])
+				}
+				return err
+			})
+		})
+	}
+}
+
+// TestFaults injects a few random combinations of faults into each layout.
+func TestFaults(t *testing.T) {
+	t.Parallel()
+	for index, name := range slices.Sorted(maps.Keys(layouts)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, catalog := layouts[name](t)
+			runFaults(t, cluster, uint64(index+1), func(injector *harness.Injector) (err error) {
+				for round := 0; round < shortRoundCount && err == nil; round++ {
+					err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+				}
+				return err
+			})
+		})
+	}
+}
+
+// TestLongFaults is TestFaults for a given time, on several clusters at once.
+func TestLongFaults(t *testing.T) {
+	if *faultDuration == 0 {
+		t.Skip("set -fault-duration to run it")
+	}
+	firstSeed, names := *faultSeed, strings.Split(*faultLayouts, ",")
+	if firstSeed == 0 {
+		firstSeed = uint64(time.Now().UnixMilli())
+	}
+	var mutex sync.Mutex
+	faultCounts, faultTotal, operationTotal := make(map[string]int), 0, 0
+	var clusters sync.WaitGroup
+	for index := range *faultClusters {
+		name, seed := names[index%len(names)], firstSeed+uint64(index)
+		require.Contains(t, slices.Collect(maps.Keys(layouts)), name, "-fault-layouts")
+		clusters.Go(func() {
+			t.Run(fmt.Sprintf("%s-%d", name, seed), func(t *testing.T) {
+				cluster, catalog := layouts[name](t)
+				catalog = slices.DeleteFunc(slices.Clone(catalog), func(fault harness.Fault) bool {
+					return *faultNames != "" && !slices.Contains(strings.Split(*faultNames, ","), fault.Name)
+				})
+				require.NotEmpty(t, catalog, "-fault-names selects no fault")
+				counts, report := runFaults(t, cluster, seed, func(injector *harness.Injector) (err error) {
+					for deadline := time.Now().Add(*faultDuration); time.Now().Before(deadline) && err == nil; {
+						err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+					}
+					return err
+				})
+				mutex.Lock()
+				defer mutex.Unlock()
+				operationTotal += report.OperationCount
+				for name, count := range counts {
+					faultCounts[name], faultTotal = faultCounts[name]+count, faultTotal+count
+				}
+			})
+		})
+	}
+	clusters.Wait()
+	t.Logf("total without a violation: %d faults, %d operations: %v", faultTotal, operationTotal, faultCounts)
+}

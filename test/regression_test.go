@@ -1,0 +1,255 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/proxy"
+)
+
+const leaseDuration = 2 * time.Second
+
+// holdRequests holds the requests of one type that sender sends to any store. waitForHeld returns
+// once one is held.
+func holdRequests(t *testing.T, cluster *harness.Cluster, sender string, frameType wire.Type) (waitForHeld, release func()) {
+	held := make(chan struct{})
+	reportHeld := sync.OnceFunc(func() { close(held) })
+	release = cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+		isHeld := link.From == sender && link.Service == store.Service && link.FrameType == frameType
+		if isHeld {
+			reportHeld()
+		}
+		return isHeld
+	}})
+	return func() {
+		select {
+		case <-held:
+		case <-time.After(harness.RecoveryTimeout):
+			t.Fatalf("%s sent no frame of type %d", sender, frameType)
+		}
+	}, release
+}
+
+// TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
+func TestBacklogOutlastsLease(t *testing.T) {
+	const backlog = 20_000
+	cluster := startCluster(t, harness.Options{EmbeddedCount: 4})
+	embedded := cluster.GetClientsExcept(cluster.Nodes...)
+	// Long read keys make the batches small, so that the drain takes many round trips.
+	var readKeys []string
+	for index := range 6 {
+		readKeys = append(readKeys, fmt.Sprint(strings.Repeat("k", 1000), index))
+	}
+	version := read(t, embedded[0], readKeys...).Version
+	before := getStatus(t, cluster)
+	require.NoError(t, cluster.SetSyncDelay(250*time.Millisecond, cluster.Stores...))
+
+	verdictTimes := make([]time.Duration, backlog)
+	var group sync.WaitGroup
+	for index := range backlog {
+		transaction := newAdd("total", 1)
+		transaction.ReadVersion, transaction.ReadKeys = &version, readKeys
+		group.Go(func() {
+			commit(t, embedded[index%len(embedded)], transaction)
+			verdictTimes[index] = cluster.Recorder.Now()
+		})
+	}
+	group.Wait()
+	require.NoError(t, cluster.SetSyncDelay(0, cluster.Stores...))
+	require.Greater(t, slices.Max(verdictTimes)-slices.Min(verdictTimes), leaseDuration, "the drain must outlast the lease")
+	require.Equal(t, before.epoch, getStatus(t, cluster).epoch)
+	checkHistory(t, cluster, withFaults)
+}
+
+// TestPausedSequencerResumesWithBatchesInFlight delivers the batches of a deposed sequencer after
+// its successor has decided the same entries. Had one landed or been reported, versions or commit
+// times would differ between the reports of an outcome.
+func TestPausedSequencerResumesWithBatchesInFlight(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	stop := startWorkload(t, cluster.Clients, 1)
+	before := getStatus(t, cluster)
+	waitForHeld, release := holdRequests(t, cluster, before.sequencer.Name, store.TypeCommit)
+	waitForHeld()
+
+	// These commits wait on every node, the sequencer's own among them.
+	outcomes := make([]history.Outcome, len(cluster.Clients))
+	var group sync.WaitGroup
+	for index, client := range cluster.Clients {
+		group.Go(func() { outcomes[index] = commit(t, client, newAdd("total", 1)) })
+	}
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(t, before.sequencer.Signal(syscall.SIGSTOP))
+	pauseTime := time.Now()
+	waitForEpochAfter(t, cluster, before.epoch)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.GetClientsExcept(before.sequencer)))
+	release()
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(t, before.sequencer.Signal(syscall.SIGCONT))
+	group.Wait()
+
+	for _, outcome := range outcomes {
+		if outcome.Status == history.Committed {
+			require.Greater(t, outcome.CommitTime, pauseTime.UnixMicro(), "the outcome was decided by the paused sequencer")
+		}
+	}
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestHeldSubmissionLosesToQuery(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	submitter, querier := cluster.Clients[3], cluster.Clients[0]
+	id := cluster.Recorder.NewID(0)
+	waitForHeld, release := holdRequests(t, cluster, submitter.Name, store.TypeEnqueue)
+	submitted := make(chan history.Outcome, 1)
+	go func() { submitted <- commitWithID(t, submitter, id, newPut("held", "1")) }()
+	waitForHeld()
+
+	aborted := history.Outcome{ID: id, Status: history.Aborted}
+	require.Equal(t, &aborted, callUntilAnswered(t, func(ctx context.Context) history.Operation { return querier.GetOutcome(ctx, id) }).Outcome)
+	release()
+	require.Equal(t, aborted, <-submitted)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	require.False(t, read(t, querier, "held").Items[0].Exists)
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestFreshReadsCommitAtOnceAfterFailover(t *testing.T) {
+	t.Parallel()
+	for _, successor := range []string{"warm", "cold"} {
+		t.Run(successor, func(t *testing.T) {
+			cluster := startCluster(t, harness.Options{})
+			survivor := cluster.Clients[3]
+			stop := startWorkload(t, cluster.Clients, 1)
+			time.Sleep(time.Second)
+			before := getStatus(t, cluster)
+			if successor == "warm" {
+				before.sequencer.Kill()
+			} else {
+				killAll(cluster.Nodes)
+				require.NoError(t, cluster.Nodes[0].Start())
+			}
+			waitForEpochAfter(t, cluster, before.epoch)
+			for range 20 {
+				probe := callUntilAnswered(t, survivor.Probe)
+				require.NotNil(t, probe.Outcome, probe.ErrorText)
+				require.Equal(t, history.Committed, probe.Outcome.Status, "%+v", probe.Outcome)
+			}
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			stop()
+			checkHistory(t, cluster, withFaults)
+		})
+	}
+}
+
+// TestPausedFollowerAndNodesBlockNobody sends more bytes than the socket buffers of the paused
+// processes hold. A sender that waited for one of them would make a commit time out.
+func TestPausedFollowerAndNodesBlockNobody(t *testing.T) {
+	const pausedNodeCount, commitsPerClient = 10, 200
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}})
+	stop := startWorkload(t, cluster.Clients, 1)
+	time.Sleep(500 * time.Millisecond)
+	before := getStatus(t, cluster)
+	without := func(processes []*devcluster.Process, leader *devcluster.Process) []*devcluster.Process {
+		return slices.DeleteFunc(slices.Clone(processes), func(process *devcluster.Process) bool { return process == leader })
+	}
+	paused := slices.Concat(without(cluster.Nodes, before.sequencer)[:pausedNodeCount], without(cluster.Stores, before.storeLeader)[:1])
+	for _, process := range paused {
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
+	}
+
+	var group sync.WaitGroup
+	value := strings.Repeat("v", 64<<10)
+	for _, client := range cluster.GetClientsExcept(paused...) {
+		group.Go(func() {
+			var longest time.Duration
+			for range commitsPerClient {
+				operation := client.Commit(t.Context(), cluster.Recorder.NewID(0), newPut("large/"+client.Name, value))
+				if !assert.NotNil(t, operation.Outcome, operation.ErrorText) || !assert.Equal(t, history.Committed, operation.Outcome.Status) {
+					return
+				}
+				longest = max(longest, operation.End-operation.Start)
+			}
+			t.Logf("longest commit through %s: %s", client.Name, longest)
+		})
+	}
+	group.Wait()
+	require.Equal(t, before, getStatus(t, cluster), "a leader changed")
+	for _, process := range paused {
+		require.NoError(t, process.Signal(syscall.SIGCONT))
+	}
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestOutcomesAreEqualOnEveryPath(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	var pushed []history.Outcome
+	transactions := make(map[string]*history.Transaction)
+	for _, lead := range []time.Duration{0, 4 * time.Minute} {
+		key := "gold/" + lead.String()
+		version := read(t, cluster.Clients[0], key).Version
+		winner := newAdd(key, 5)
+		winner.IdempotencyKey = "trade/" + lead.String()
+		for _, test := range []struct {
+			expected    history.Status
+			transaction *history.Transaction
+		}{
+			{history.Committed, winner},
+			{history.Duplicate, winner},
+			{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadKeys: []string{key}}},
+			{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadRanges: []history.Range{{Start: "gold/", End: "gold0"}}}},
+			{history.ConditionFailed, &history.Transaction{
+				Conditions: []history.Condition{{Kind: history.RequireAbsent, Key: key}},
+				Mutations:  []history.Mutation{{Kind: history.Add, Key: key, Delta: -6, Min: new(int64(0))}},
+			}},
+			{history.Aborted, newPut(key, "0")},
+		} {
+			id := cluster.Recorder.NewID(lead)
+			if test.expected == history.Aborted {
+				cluster.Clients[0].GetOutcome(t.Context(), id)
+			}
+			outcome := commitWithID(t, cluster.Clients[len(pushed)%len(cluster.Clients)], id, test.transaction)
+			require.Equal(t, test.expected, outcome.Status)
+			pushed, transactions[id] = append(pushed, outcome), test.transaction
+		}
+	}
+	for _, causeFailover := range []func(){
+		func() {},
+		func() { getStatus(t, cluster).sequencer.Kill() },
+		func() { killAll(cluster.GetProcesses()) },
+	} {
+		causeFailover()
+		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+		for _, client := range cluster.Clients {
+			for _, expected := range pushed {
+				require.Equal(t, expected, commitWithID(t, client, expected.ID, transactions[expected.ID]))
+				for _, call := range []func(context.Context, string) history.Operation{client.GetOutcome, client.LookupOutcome} {
+					require.Equal(t, &expected, callUntilAnswered(t, func(ctx context.Context) history.Operation { return call(ctx, expected.ID) }).Outcome)
+				}
+			}
+		}
+	}
+	checkHistory(t, cluster, withFaults)
+}
