@@ -3,12 +3,14 @@ package seqkv
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/internal/api/convert"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -50,11 +52,18 @@ func (db *DB) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, err
 // [ErrOutcomeUnknown], call Commit again with the same transaction, or [DB.GetOutcome].
 func (db *DB) Commit(ctx context.Context, transaction *Transaction) (*Outcome, error) {
 	if db.node != nil {
+		startTime := time.Now()
 		ticket, err := db.node.Admit(ctx)
 		if err != nil {
-			return nil, txn.AsError(err).WithID(transaction.ID)
+			return nil, attachID(err, transaction.ID)
 		}
 		defer ticket.Release()
+		// The wait for admission counts toward the timeout of the call. Most calls do not wait and need no timer.
+		if time.Since(startTime) > time.Millisecond {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, startTime.Add(client.CallTimeout))
+			defer cancel()
+		}
 	}
 	return db.commitAdmitted(ctx, transaction)
 }

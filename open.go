@@ -3,8 +3,8 @@ package seqkv
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
+	"log/slog"
+	"net"
 	"runtime"
 
 	"github.com/seqkv/seqkv/internal/api/convert"
@@ -21,6 +21,8 @@ type Config struct {
 
 	// VerdictListenAddress is where other nodes connect while this node is the sequencer. The
 	// default is a free loopback port. An address beyond loopback needs TLSDirectory or Insecure.
+	// Without VerdictAdvertiseAddress, a wildcard host such as ":7401" selects the local address
+	// that reaches the first store.
 	VerdictListenAddress string
 	// VerdictAdvertiseAddress is that listener's address as other nodes dial it, if it differs.
 	VerdictAdvertiseAddress string
@@ -87,9 +89,10 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 	if c.ExcludeFromLease {
 		config.Priority = 0
 	}
-	if c.Name == "" {
-		hostname, _ := os.Hostname()
-		config.Name = fmt.Sprintf("%s-%d", cmp.Or(hostname, "node"), os.Getpid())
+	for _, address := range c.StoreAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return config, ErrInvalidArgument.Withf("store address is %q, expected host:port", address)
+		}
 	}
 	if c.TLSDirectory != "" {
 		identity, err := security.LoadIdentity(c.TLSDirectory)
@@ -100,7 +103,35 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 	} else if err := security.CheckLoopback(config.ListenAddress); err != nil && !c.Insecure {
 		return config, ErrInvalidArgument.Withf("Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
 	}
-	return config, nil
+	if c.VerdictAdvertiseAddress != "" || c.ExcludeFromLease {
+		return config, nil
+	}
+	var err error
+	config.ListenAddress, err = selectVerdictAddress(config.ListenAddress, c.StoreAddresses[0])
+	return config, err
+}
+
+// selectVerdictAddress returns a listen address that other nodes can dial. It replaces a wildcard
+// host in listenAddress with the local IP address on the route to storeAddress.
+func selectVerdictAddress(listenAddress, storeAddress string) (string, error) {
+	host, port, err := net.SplitHostPort(listenAddress)
+	if err != nil {
+		return "", ErrInvalidArgument.Withf("verdict listen address is %q, expected host:port", listenAddress)
+	}
+	if host != "" && !net.ParseIP(host).IsUnspecified() {
+		if security.CheckLoopback(listenAddress) == nil && security.CheckLoopback(storeAddress) != nil {
+			slog.Warn("verdict listener is on loopback but the store is not; nodes on other machines will get slower verdicts while this node is the sequencer",
+				"verdict_address", listenAddress, "store_address", storeAddress)
+		}
+		return listenAddress, nil
+	}
+	// Connecting a UDP socket selects the route and sends nothing.
+	route, err := net.Dial("udp", storeAddress)
+	if err != nil {
+		return "", ErrUnavailable.Withf("cannot find the local address that reaches store %s: %w", storeAddress, err)
+	}
+	defer route.Close()
+	return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), nil
 }
 
 type embeddedBackend struct {

@@ -20,9 +20,10 @@ const (
 
 // TransactionOption is an option of [DB.RunTransaction].
 type TransactionOption struct {
-	idempotencyKey []byte
-	maxAttempts    int
-	retryTimeout   time.Duration
+	idempotencyKey  []byte
+	maxAttempts     int
+	retryTimeout    time.Duration
+	hasRetryTimeout bool
 }
 
 // WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
@@ -37,7 +38,7 @@ func WithMaxAttempts(count int) TransactionOption { return TransactionOption{max
 // WithRetryTimeout limits how long after the first lost attempt another may start. The default is
 // 10 s. Unlike a context deadline, it never interrupts a commit and leaves no outcome unknown.
 func WithRetryTimeout(timeout time.Duration) TransactionOption {
-	return TransactionOption{retryTimeout: timeout}
+	return TransactionOption{retryTimeout: timeout, hasRetryTimeout: true}
 }
 
 func mergeOptions(options []TransactionOption) TransactionOption {
@@ -48,7 +49,7 @@ func mergeOptions(options []TransactionOption) TransactionOption {
 			merged.idempotencyKey = option.idempotencyKey
 		case option.maxAttempts > 0:
 			merged.maxAttempts = option.maxAttempts
-		case option.retryTimeout != 0:
+		case option.hasRetryTimeout:
 			merged.retryTimeout = option.retryTimeout
 		}
 	}

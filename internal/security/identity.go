@@ -6,7 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/seqkv/seqkv/internal/metrics"
 )
+
+var certificateExpiry = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+	Name: "seqkv_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the last loaded certificate expires, or 0 without TLS.",
+})
 
 // File names in a TLS directory.
 const (
@@ -75,6 +83,7 @@ func LoadIdentity(directory string) (*Identity, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s and %s: %w", certificatePath, keyPath, err)
 		}
+		certificateExpiry.Set(float64(pair.Leaf.NotAfter.Unix()))
 		return &pair, nil
 	}, certificatePath, keyPath)
 	if err != nil {

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/security"
+)
+
+func init() {
+	registerCommand(newCertsCommand)
+	registerCommand(newTokenCommand)
+}
+
+func newCertsCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "certs",
+		Short: "Create or renew the TLS certificates of a cluster",
+		Long: `Create a certificate authority (ca.crt, ca.key) and a certificate (tls.crt, tls.key) in --tls-dir.
+If the authority exists, only the certificate is replaced. Running processes reload the files.`,
+		Example: "  seqkv certs --tls-dir tls --hosts '*.game.example,10.0.0.7'",
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+	}
+	hosts := command.Flags().StringSlice("hosts", nil, "names and IP addresses at which API clients reach nodes, besides loopback")
+	validity := command.Flags().Duration("validity", security.DefaultValidity, "lifetime of the certificate")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if app.tlsDirectory == "" {
+			return newUsageError("--tls-dir is required")
+		}
+		if *validity <= 0 {
+			return newUsageError("--validity is %s, expected a positive duration", *validity)
+		}
+		certificate, err := security.GenerateCertificates(app.tlsDirectory, *hosts, *validity)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote a certificate for %s to %s. It expires on %s.
+  Stores and nodes need ca.crt, tls.crt and tls.key.
+  API clients need only ca.crt.
+  Keep ca.key off the cluster; it is needed only to run this command again.
+`, strings.Join(security.GetHosts(certificate), ", "), app.tlsDirectory, certificate.NotAfter.Format(time.DateOnly))
+		return err
+	}
+	return command
+}
+
+func newTokenCommand(*application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token ROLE",
+		Short: "Create a bearer token for API clients",
+		Long: `Print a new token, and append its digest to the token file that nodes and stores read with --tokens.
+ROLE is read-only, read-write or admin. To revoke a token, delete its line.`,
+		Example:   "  seqkv token read-write --tokens tokens.txt --comment 'game servers' > game.token",
+		GroupID:   groupOperate,
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: []string{security.RoleReadOnly.String(), security.RoleReadWrite.String(), security.RoleAdmin.String()},
+	}
+	path := command.Flags().String("tokens", "", "token file to create or extend (required)")
+	comment := command.Flags().String("comment", "", "comment that identifies the line in the file")
+	_ = command.MarkFlagRequired("tokens")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		role, err := security.ParseRole(arguments[0])
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		file, err := os.OpenFile(*path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		token, line := security.GenerateToken(role)
+		// The leading newline ends a last line that an editor saved without one.
+		_, err = fmt.Fprintf(file, "\n%s # %q\n", line, *comment)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), token)
+		return err
+	}
+	return command
+}

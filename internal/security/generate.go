@@ -1,0 +1,131 @@
+package security
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	// AuthorityKeyFile signs certificates. No running process needs it.
+	AuthorityKeyFile = "ca.key"
+	// DefaultValidity is the lifetime of a generated certificate.
+	DefaultValidity   = 365 * 24 * time.Hour
+	authorityValidity = 10 * DefaultValidity
+	// backdating lets machines whose clocks are behind accept a new certificate.
+	backdating = 24 * time.Hour
+)
+
+// GenerateCertificates writes a new CertificateFile and KeyFile to directory, signed by the
+// authority there, which it creates if there is none. The certificate is valid for internal links,
+// for loopback and for hosts. With no hosts, those of the certificate being replaced are kept.
+func GenerateCertificates(directory string, hosts []string, validity time.Duration) (*x509.Certificate, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	authority, err := loadOrCreateAuthority(filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	certificatePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile)
+	if previous, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil && len(hosts) == 0 {
+		hosts = GetHosts(previous.Leaf)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: PeerName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	hosts = slices.Concat(hosts, []string{PeerName, "localhost", "127.0.0.1", "::1"})
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
+			return nil, fmt.Errorf("host is %q, expected a DNS name or an IP address without a port", host)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	issued, err := issueCertificate(template, validity, authority, certificatePath, keyPath)
+	if err != nil {
+		return nil, err
+	}
+	return issued.Leaf, nil
+}
+
+// GetHosts returns the DNS names and IP addresses for which certificate is valid.
+func GetHosts(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, error) {
+	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(keyPath); err == nil {
+			return nil, fmt.Errorf("%s exists without %s; restore that file, or use a new directory", keyPath, certificatePath)
+		}
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: "seqkv authority " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}
+		return issueCertificate(template, authorityValidity, nil, certificatePath, keyPath)
+	}
+	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("cannot sign with the authority in %s: %w", certificatePath, err)
+	}
+	return &authority, nil
+}
+
+// issueCertificate writes a new key and its certificate, which is self-signed if authority is nil.
+func issueCertificate(template *x509.Certificate, validity time.Duration, authority *tls.Certificate, certificatePath, keyPath string) (*tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if err := writePEM(keyPath, "PRIVATE KEY", keyDER, 0o600); err != nil {
+		return nil, err
+	}
+	if err := writePEM(certificatePath, "CERTIFICATE", certificateDER, 0o644); err != nil {
+		return nil, err
+	}
+	leaf, err := x509.ParseCertificate(certificateDER)
+	return &tls.Certificate{Leaf: leaf, PrivateKey: key}, err
+}
+
+// writePEM replaces the file at path atomically, because running processes may be reading it.
+func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
