@@ -88,7 +88,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		horizon:       state.Horizon,
 		restoreTime:   state.RestoreTime,
 		window:        newWindow(limits, state.Version),
-		ids:           idFilter{tags: allocateTable(limits.IDBits), seed: seed, floor: state.MaxIdTime},
+		ids:           idFilter{tags: allocateTable(limits.IDBits), seed: seed, floor: max(state.MaxIdTime, state.RestoreTime)},
 		cache:         newRecordLog(smallBits, min(limits.PageBits, 18)),
 		scratch:       newWriteLog(min(smallBits, 13), min(limits.PageBits, 14), limits.LeafRecords),
 		outcome:       txn.Outcome{Conflict: &txn.Conflict{}},

@@ -1,0 +1,208 @@
+package resolver_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const propertyRetention = 30 * time.Second
+
+// pipelinedBatch is a batch between Prepare and Acknowledge.
+type pipelinedBatch struct {
+	*resolver.Batch
+	chunk    *pb.Chunk
+	requests []*pb.ReadRequest
+	// results is read from the store at some step, and supplied at a later one.
+	results []*pb.ReadResult
+	write   *pb.Batch
+}
+
+// propertyRun takes the steps of a pipeline in random order. The store compares each batch with
+// one-at-a-time execution.
+type propertyRun struct {
+	random    *rand.Rand
+	limits    resolver.Limits
+	depth     int
+	now       time.Duration
+	store     *sequencertest.Store
+	generator *sequencertest.Generator
+	// resolveTimes[i] is when batch i+1 was resolved.
+	resolveTimes []time.Duration
+
+	holder, standby *resolver.Resolver
+	standbyFloor    uint64
+	cursor          uint64
+	// A batch moves from prepared to resolved to committed.
+	prepared, resolved, committed []*pipelinedBatch
+}
+
+func (r *propertyRun) getClusterTime() int64 { return sequencertest.StartTime + r.now.Microseconds() }
+
+func (r *propertyRun) prepare() error {
+	if len(r.prepared)+len(r.resolved)+len(r.committed) >= r.depth {
+		return nil
+	}
+	for range r.random.IntN(r.limits.BatchEntries + 1) {
+		r.store.Enqueue(0, r.generator.DrawEntry(r.getClusterTime()), r.getClusterTime())
+	}
+	b := &pipelinedBatch{Batch: r.holder.NewBatch(), chunk: r.store.GetChunk(0, r.cursor, r.limits.BatchEntries)}
+	for index, entry := range b.chunk.GetEntries() {
+		if !b.IsFull() {
+			b.Add(entry, b.chunk.Times[index])
+		}
+	}
+	r.cursor += uint64(b.Len())
+	b.requests = r.holder.Prepare(b.Batch)
+	r.prepared = append(r.prepared, b)
+	return nil
+}
+
+// prefetch reads from any snapshot that a request allows, or supplies an earlier read.
+func (r *propertyRun) prefetch() error {
+	if len(r.prepared) == 0 {
+		return nil
+	}
+	b := r.prepared[r.random.IntN(len(r.prepared))]
+	if b.results == nil {
+		for _, request := range b.requests {
+			sequence := *request.MinSequence + r.random.Uint64N(r.store.State.Sequence-*request.MinSequence+1)
+			b.results = append(b.results, r.store.Read(request, sequence))
+		}
+		return nil
+	}
+	results := b.results
+	b.requests, b.results = nil, nil
+	if r.random.IntN(20) > 0 {
+		return r.holder.Supply(b.Batch, results)
+	}
+	results[len(results)-1] = store.NewFailedResult(txn.ErrUnavailable)
+	if r.holder.Supply(b.Batch, results) == nil {
+		return fmt.Errorf("Supply accepted a failed read")
+	}
+	b.requests = r.holder.PlanPrefetch(b.Batch)
+	return nil
+}
+
+func (r *propertyRun) resolve() error {
+	if len(r.prepared) == 0 || r.prepared[0].requests != nil {
+		return nil
+	}
+	b := r.prepared[0]
+	if r.holder.IsStale(b.Batch) {
+		b.requests = r.holder.PlanPrefetch(b.Batch)
+		r.store.Coverage["stale prefetch"]++
+		return nil
+	}
+	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()}, r.getClusterTime()-propertyRetention.Microseconds())
+	if b.Len() > 0 {
+		b.write.Spans = []*pb.Span{{Start: b.chunk.Start, Count: uint32(b.Len())}}
+	}
+	r.resolveTimes = append(r.resolveTimes[:b.write.Sequence-1], r.now)
+	r.prepared, r.resolved = r.prepared[1:], append(r.resolved, b)
+	return nil
+}
+
+func (r *propertyRun) commit() error {
+	if len(r.resolved) == 0 {
+		return nil
+	}
+	b := r.resolved[0]
+	r.resolved, r.committed = r.resolved[1:], append(r.committed, b)
+	for index, resolveTime := range r.resolveTimes[:b.write.Sequence-1] {
+		if r.resolveTimes[b.write.Sequence-1]-resolveTime > txn.SnapshotAge {
+			r.store.MaxFloor = max(r.store.MaxFloor, r.store.GetVersion(uint64(index+1)))
+		}
+	}
+	if refusal, violation := r.store.Commit(b.write); refusal != nil || violation != nil {
+		return fmt.Errorf("refusal: %w, violation: %w", refusal, violation)
+	}
+	replayed := r.standby.NewBatch()
+	for _, entry := range b.chunk.GetEntries()[:b.Len()] {
+		replayed.Add(entry, 0)
+	}
+	return r.standby.Replay(replayed, b.write, r.resolveTimes[b.write.Sequence-1])
+}
+
+func (r *propertyRun) acknowledge() error {
+	if len(r.committed) == 0 {
+		return nil
+	}
+	b := r.committed[0]
+	r.committed = r.committed[1:]
+	if len(b.Verdicts) != b.Len() {
+		return fmt.Errorf("batch has %d verdicts for %d entries", len(b.Verdicts), b.Len())
+	}
+	for index, verdict := range b.Verdicts {
+		if entry := txn.Entry(b.chunk.Entries[index]); verdict.Origin != entry.Origin() || verdict.Record.ID() != entry.ID() {
+			return fmt.Errorf("verdict %d is for transaction %s of origin %d", index, verdict.Record.ID(), verdict.Origin)
+		}
+		if err := r.store.CheckVerdict(verdict.Record); err != nil {
+			return err
+		}
+	}
+	r.holder.Acknowledge()
+	return nil
+}
+
+// failOver discards the batches that are not committed and promotes the standby.
+func (r *propertyRun) failOver() {
+	r.holder.Close()
+	r.store.MaxFloor = max(r.store.MaxFloor, r.standbyFloor)
+	r.holder, r.standby = r.standby, resolver.New(r.limits, r.store.State, r.random.Uint64())
+	r.standbyFloor, r.cursor = r.store.State.Version, store.GetCursor(r.store.State, 0)
+	r.prepared, r.resolved, r.committed = nil, nil, nil
+}
+
+func runProperty(seed uint64) (map[string]int, error) {
+	random := sequencertest.NewRandom(seed)
+	isWindowSmall := seed%3 == 0
+	r := &propertyRun{random: random, limits: sequencertest.DrawLimits(random, isWindowSmall), depth: 1 + random.IntN(8), store: sequencertest.NewStore(1)}
+	if isWindowSmall {
+		r.store.MaxFloor = 1 << 62
+	}
+	if seed%4 == 0 {
+		r.store.State.RestoreTime = sequencertest.StartTime - (10 * time.Second).Microseconds()
+	}
+	r.generator = sequencertest.NewGenerator(random, r.store)
+	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
+	defer func() { r.holder.Close(); r.standby.Close() }()
+	steps := []func() error{r.prepare, r.prefetch, r.prefetch, r.prefetch, r.resolve, r.commit, r.acknowledge}
+	for range 800 {
+		switch draw := random.IntN(1000); {
+		case draw < 4:
+			r.failOver()
+		case draw < 12:
+			r.now += time.Duration(random.Int64N(int64(5 * time.Second)))
+		default:
+			r.now += time.Duration(random.Int64N(int64(time.Millisecond)))
+		}
+		if err := steps[random.IntN(len(steps))](); err != nil {
+			return nil, fmt.Errorf("limits %+v, depth %d: %w", r.limits, r.depth, err)
+		}
+	}
+	return r.store.Coverage, nil
+}
+
+// For random transactions, limits, pipeline depths, prefetch snapshots and failovers, the verdicts
+// and the state equal those of one-at-a-time execution.
+func TestPipelineEqualsSerialExecution(t *testing.T) {
+	expectedCases := []string{"stale prefetch", "skipped expired=true", "skipped expired=false"}
+	for status := txn.StatusCommitted; status <= txn.StatusAborted; status++ {
+		expectedCases = append(expectedCases, status.String())
+	}
+	for reason := txn.ConflictKey; reason <= txn.ConflictFutureVersion; reason++ {
+		expectedCases = append(expectedCases, fmt.Sprintf("conflict %d", reason))
+	}
+	for reason := txn.FailureVersionMismatch; reason <= txn.FailureAboveMax; reason++ {
+		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
+	}
+	sequencertest.RunSeeds(t, 200, expectedCases, runProperty)
+}

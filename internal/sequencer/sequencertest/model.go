@@ -1,0 +1,184 @@
+// Package sequencertest has what the tests of the sequencer share: a store in memory, a model that
+// runs transactions one at a time, and generators of transactions.
+package sequencertest
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type row struct {
+	value   []byte
+	version uint64
+}
+
+// model executes whole entries one at a time, with maps and linear searches.
+type model struct {
+	rows map[string]row
+	// writtenRanges[v-1] has the keys that version v wrote.
+	writtenRanges [][]txn.Range
+}
+
+func getKeyRange(key []byte) txn.Range {
+	return txn.Range{Start: key, End: append(bytes.Clone(key), 0)}
+}
+
+func (m *model) getVersion() uint64 { return uint64(len(m.writtenRanges)) }
+
+func (m *model) hasWritten(version uint64, keyRange txn.Range) bool {
+	return slices.ContainsFunc(m.writtenRanges[version-1], keyRange.Overlaps)
+}
+
+func (m *model) isOverwritten(t *txn.Transaction, keyRange txn.Range) bool {
+	for version := t.ReadVersion + 1; version <= m.getVersion(); version++ {
+		if m.hasWritten(version, keyRange) {
+			return true
+		}
+	}
+	return false
+}
+
+// findConflict returns the first invalid read of t, without Conflict.Version, and its keys.
+func (m *model) findConflict(t *txn.Transaction) (*txn.Conflict, txn.Range) {
+	if len(t.ReadKeys)+len(t.ReadRanges) > 0 && t.ReadVersion > m.getVersion() {
+		return &txn.Conflict{Reason: txn.ConflictFutureVersion}, txn.Range{}
+	}
+	for _, key := range t.ReadKeys {
+		if m.isOverwritten(t, getKeyRange(key)) {
+			return &txn.Conflict{Reason: txn.ConflictKey, Key: key}, getKeyRange(key)
+		}
+	}
+	for _, keyRange := range t.ReadRanges {
+		if m.isOverwritten(t, keyRange) {
+			return &txn.Conflict{Reason: txn.ConflictRange, Range: keyRange}, keyRange
+		}
+	}
+	return nil, txn.Range{}
+}
+
+// execute runs t and returns its outcome. Two answers are not determined by the entries, so they
+// are taken from actual if they are valid: that the read version is too old, which is valid below
+// maxFloor, and which of several later writes a conflict names.
+func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcome, maxFloor uint64) *txn.Outcome {
+	outcome := &txn.Outcome{ID: t.ID, Status: txn.StatusConflict}
+	if existing, exists := m.rows[string(t.IdempotencyKey)]; exists {
+		outcome.Status, outcome.Version = txn.StatusDuplicate, existing.version
+		return outcome
+	}
+	if actual.Conflict != nil && actual.Conflict.Reason == txn.ConflictTooOld && t.ReadVersion < maxFloor && len(t.ReadKeys)+len(t.ReadRanges) > 0 {
+		outcome.Conflict = &txn.Conflict{Reason: txn.ConflictTooOld}
+		return outcome
+	}
+	if conflict, keyRange := m.findConflict(t); conflict != nil {
+		if named := actual.Conflict; named != nil && conflict.Reason != txn.ConflictFutureVersion {
+			conflict.Version = m.getVersion() + 1
+			if named.Version > t.ReadVersion && named.Version <= m.getVersion() && m.hasWritten(named.Version, keyRange) {
+				conflict.Version = named.Version
+			}
+		}
+		outcome.Conflict = conflict
+		return outcome
+	}
+	outcome.Failures = m.checkConditions(t)
+	rows, written := m.applyMutations(t, outcome)
+	if len(outcome.Failures) > 0 {
+		outcome.Status, outcome.AddResults = txn.StatusConditionFailed, nil
+		return outcome
+	}
+	m.rows, m.writtenRanges = rows, append(m.writtenRanges, written)
+	outcome.Status, outcome.Version, outcome.CommitTime = txn.StatusCommitted, m.getVersion(), commitTime
+	return outcome
+}
+
+func (m *model) checkConditions(t *txn.Transaction) (failures []txn.Failure) {
+	for index, condition := range t.Conditions {
+		current, exists := m.rows[string(condition.Key)]
+		var reason txn.FailureReason
+		switch condition.Kind {
+		case txn.ConditionVersion:
+			if current.version != condition.Version {
+				reason = txn.FailureVersionMismatch
+			}
+		case txn.ConditionAbsent:
+			if exists {
+				reason = txn.FailureKeyExists
+			}
+		default:
+			if !exists {
+				reason = txn.FailureKeyAbsent
+			} else if condition.Kind == txn.ConditionValue && !bytes.Equal(current.value, condition.Value) {
+				reason = txn.FailureValueMismatch
+			}
+		}
+		if reason != txn.FailureNone {
+			failures = append(failures, txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
+		}
+	}
+	return failures
+}
+
+// applyMutations returns the rows after t and the keys that it writes. It appends the result or
+// the failure of each add to outcome.
+func (m *model) applyMutations(t *txn.Transaction, outcome *txn.Outcome) (rows map[string]row, written []txn.Range) {
+	rows, version := maps.Clone(m.rows), m.getVersion()+1
+	for index, mutation := range t.Mutations {
+		key, keyRange := string(mutation.Key), getKeyRange(mutation.Key)
+		switch mutation.Kind {
+		case txn.MutationPut:
+			rows[key] = row{mutation.Value, version}
+		case txn.MutationDelete:
+			delete(rows, key)
+		case txn.MutationDeleteRange:
+			keyRange.End = mutation.End
+			maps.DeleteFunc(rows, func(key string, _ row) bool { return keyRange.Contains([]byte(key)) })
+		case txn.MutationAdd:
+			current, exists := rows[key]
+			number, reason := mutation.EvaluateAdd(current.value, exists)
+			if reason != txn.FailureNone {
+				outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: mutation.Key, Version: m.rows[key].version, Number: number})
+				continue
+			}
+			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
+			rows[key] = row{strconv.AppendInt(nil, number, 10), version}
+		}
+		written = append(written, keyRange)
+	}
+	if len(t.IdempotencyKey) > 0 {
+		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version}
+		written = append(written, getKeyRange(t.IdempotencyKey))
+	}
+	return rows, written
+}
+
+// check runs entry, whose ID has no outcome, and compares the result with record.
+func (m *model) check(entry txn.Entry, queueWait, commitTime int64, record txn.Record, maxFloor uint64) error {
+	actual, err := record.Decode()
+	if err != nil {
+		return err
+	}
+	expected := &txn.Outcome{ID: entry.ID(), Status: txn.StatusAborted}
+	var t txn.Transaction
+	if !entry.IsQuery() && queueWait <= txn.MaxQueueWait.Microseconds() {
+		if err := new(txn.Decoder).Decode(entry, &t); err != nil {
+			return err
+		}
+		expected = m.execute(&t, commitTime, actual, maxFloor)
+	}
+	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version || expected.CommitTime != actual.CommitTime ||
+		!bytes.Equal(txn.AppendDetail(nil, expected), txn.AppendDetail(nil, actual)) {
+		return fmt.Errorf("transaction %+v: expected outcome %+v %+v, actual %+v %+v", t, expected, expected.Conflict, actual, actual.Conflict)
+	}
+	return nil
+}
+
+func (m *model) compareRows(actual map[string]row) error {
+	if !maps.EqualFunc(m.rows, actual, func(a, b row) bool { return a.version == b.version && bytes.Equal(a.value, b.value) }) {
+		return fmt.Errorf("at version %d: expected rows %v, actual %v", m.getVersion(), m.rows, actual)
+	}
+	return nil
+}

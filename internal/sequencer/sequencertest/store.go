@@ -1,0 +1,216 @@
+package sequencertest
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type queuedEntry struct {
+	entry, summary txn.Entry
+	time           int64
+}
+
+type storedOutcome struct {
+	record   txn.Record
+	sequence uint64
+}
+
+// Store is a backing database in memory that keeps every snapshot. It compares each batch that it
+// applies with the model, so it suits small key spaces only. It is not safe for concurrent use.
+type Store struct {
+	State *pb.State
+	// Batches[i] has sequence i+1.
+	Batches []*pb.Batch
+	// MaxFloor is the version below which a read may be refused as too old. The test raises it.
+	MaxFloor uint64
+	// Coverage counts the kinds of outcome, so that a test can assert which ones it reached.
+	Coverage map[string]int
+
+	partitions [][]queuedEntry
+	// snapshots[i] has the rows after batch i.
+	snapshots []map[string]row
+	outcomes  map[txn.ID]storedOutcome
+	model     model
+}
+
+// NewStore returns an empty Store.
+func NewStore(partitionCount int) *Store {
+	return &Store{
+		State: &pb.State{}, Coverage: map[string]int{}, partitions: make([][]queuedEntry, partitionCount),
+		snapshots: []map[string]row{{}}, outcomes: map[txn.ID]storedOutcome{}, model: model{rows: map[string]row{}},
+	}
+}
+
+// Summarize returns the summary form of entry, which must be valid.
+func Summarize(entry txn.Entry) txn.Entry {
+	summary, err := new(txn.Summarizer).AppendSummary(nil, entry)
+	if err != nil {
+		panic(err)
+	}
+	return summary
+}
+
+// Enqueue appends entry to partition at the cluster time now.
+func (s *Store) Enqueue(partition int, entry txn.Entry, now int64) {
+	s.partitions[partition] = append(s.partitions[partition], queuedEntry{entry: entry, summary: Summarize(entry), time: now})
+}
+
+// GetChunk returns up to maxEntries entries of partition from start, or nil if there are none.
+func (s *Store) GetChunk(partition uint32, start uint64, maxEntries int) *pb.Chunk {
+	entries := s.partitions[partition][start:]
+	if len(entries) == 0 {
+		return nil
+	}
+	chunk := &pb.Chunk{Partition: partition, Start: start}
+	for _, queued := range entries[:min(len(entries), maxEntries)] {
+		chunk.Entries, chunk.Times = append(chunk.Entries, queued.summary), append(chunk.Times, queued.time)
+	}
+	return chunk
+}
+
+// GetQueueDepth returns the number of entries that no batch has consumed.
+func (s *Store) GetQueueDepth() (depth int) {
+	for partition, entries := range s.partitions {
+		depth += len(entries) - int(store.GetCursor(s.State, uint32(partition)))
+	}
+	return depth
+}
+
+// GetVersion returns the last version of the batch with sequence.
+func (s *Store) GetVersion(sequence uint64) uint64 {
+	if sequence == 0 {
+		return 0
+	}
+	return s.Batches[sequence-1].LastVersion
+}
+
+// GetRow returns the current version and value of key.
+func (s *Store) GetRow(key []byte) (version uint64, value []byte) {
+	current := s.snapshots[s.State.Sequence][string(key)]
+	return current.version, current.value
+}
+
+// Update applies update and returns a copy of the state, as store.Log.Update does.
+func (s *Store) Update(update *pb.Update) (*pb.State, error) {
+	err := store.ApplyUpdate(s.State, update)
+	return s.State.CloneVT(), err
+}
+
+// Read answers a prefetch from the snapshot after the batch with sequence.
+func (s *Store) Read(request *pb.ReadRequest, sequence uint64) *pb.ReadResult {
+	result := &pb.ReadResult{Sequence: sequence, Version: s.GetVersion(sequence)}
+	for _, key := range request.Keys {
+		current := s.snapshots[sequence][string(key)]
+		if request.Summarize {
+			current.value = txn.AppendValueSummary(nil, current.value)
+		}
+		result.Values = store.AppendValue(result.Values, current.version, current.value)
+	}
+	var horizon int64
+	if sequence > 0 {
+		horizon = s.Batches[sequence-1].Horizon
+	}
+	for _, id := range request.OutcomeIds {
+		stored := s.outcomes[txn.ID(id)]
+		if stored.sequence > sequence {
+			stored.record = nil
+		}
+		result.Outcomes = append(result.Outcomes, store.SelectOutcome(txn.ID(id), stored.record, horizon, s.State.RestoreTime))
+	}
+	return result
+}
+
+// Commit applies batch. refusal is the answer of the fence. violation is not nil if batch differs
+// from running its entries one at a time.
+func (s *Store) Commit(batch *pb.Batch) (refusal, violation error) {
+	isApplied, refusal := store.ApplyBatch(s.State, batch)
+	if !isApplied {
+		return refusal, nil
+	}
+	s.Batches = append(s.Batches, batch)
+	var queued []queuedEntry
+	var entries []txn.Entry
+	for _, span := range batch.Spans {
+		for _, element := range s.partitions[span.Partition][span.Start:][:span.Count] {
+			queued, entries = append(queued, element), append(entries, element.entry)
+		}
+	}
+	var changes store.Changes
+	if err := changes.Expand(batch, entries); err != nil {
+		return nil, err
+	}
+	s.applyWrites(changes.Writes)
+	if err := s.checkOutcomes(batch, queued, changes.Outcomes); err != nil {
+		return nil, fmt.Errorf("batch %d: %w", batch.Sequence, err)
+	}
+	return nil, s.model.compareRows(s.snapshots[batch.Sequence])
+}
+
+func (s *Store) applyWrites(writes []store.Write) {
+	rows := maps.Clone(s.snapshots[len(s.snapshots)-1])
+	for _, write := range writes {
+		switch write.Kind {
+		case txn.MutationPut:
+			rows[string(write.Key)] = row{write.Value, write.Version}
+		case txn.MutationDelete:
+			delete(rows, string(write.Key))
+		default:
+			maps.DeleteFunc(rows, func(key string, _ row) bool { return key >= string(write.Key) && key < string(write.Value) })
+		}
+	}
+	s.snapshots = append(s.snapshots, rows)
+}
+
+func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []txn.Record) error {
+	results := txn.NewReader(batch.Results)
+	for _, element := range queued {
+		id := element.entry.ID()
+		status, _ := store.ReadResult(&results)
+		_, isResend := s.outcomes[id]
+		isExpired := id.Time() < max(batch.Horizon, s.State.RestoreTime)
+		if (status == store.StatusSkipped) != (isResend || isExpired) {
+			return fmt.Errorf("transaction %s has result %s with resend=%t and expired=%t", id, status, isResend, isExpired)
+		}
+		if status == store.StatusSkipped {
+			s.Coverage[fmt.Sprintf("skipped expired=%t", isExpired)]++
+			continue
+		}
+		record := records[0]
+		records = records[1:]
+		if id.Time() > s.State.MaxIdTime {
+			return fmt.Errorf("transaction %s is dated after max_id_time %d", id, s.State.MaxIdTime)
+		}
+		if err := s.model.check(element.entry, batch.Time-element.time, batch.Time, record, s.MaxFloor); err != nil {
+			return err
+		}
+		s.outcomes[id] = storedOutcome{record: record, sequence: batch.Sequence}
+		s.countOutcome(record)
+	}
+	return nil
+}
+
+func (s *Store) countOutcome(record txn.Record) {
+	outcome, _ := record.Decode()
+	s.Coverage[outcome.Status.String()]++
+	if outcome.Conflict != nil {
+		s.Coverage[fmt.Sprintf("conflict %d", outcome.Conflict.Reason)]++
+	}
+	for _, failure := range outcome.Failures {
+		s.Coverage[fmt.Sprintf("failure %d", failure.Reason)]++
+	}
+}
+
+// CheckVerdict returns an error unless record is the durable answer for its ID.
+func (s *Store) CheckVerdict(record txn.Record) error {
+	id := record.ID()
+	stored := s.outcomes[id].record
+	if bytes.Equal(record, stored) || bytes.Equal(record, store.SelectOutcome(id, stored, s.State.Horizon, s.State.RestoreTime)) {
+		return nil
+	}
+	return fmt.Errorf("verdict for transaction %s is %x, but the stored outcome is %x", id, []byte(record), []byte(stored))
+}
