@@ -55,7 +55,7 @@ var (
 	Delay = Fault{Name: "delay", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		delay := time.Millisecond + i.pickDuration(maxLinkDelay)
 		i.LogEvent("delay is %s", delay)
-		return i.addRule(proxy.Rule{Delay: delay, Matches: func(link proxy.Link) bool { return getPeer(link, target.Name) != "" }}), nil
+		return i.addRule(proxy.Rule{Delay: delay, Matches: NewIsolationRule(target.Name).Matches}), nil
 	}}
 
 	ResetConnections = Fault{Name: "connection-reset", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
@@ -96,4 +96,9 @@ func (i *Injector) addRule(rule proxy.Rule) func() error {
 		remove()
 		return nil
 	}
+}
+
+// NewIsolationRule returns a rule that cuts every link between the process name and the others.
+func NewIsolationRule(name string) proxy.Rule {
+	return proxy.Rule{Matches: func(link proxy.Link) bool { return getPeer(link, name) != "" }}
 }

@@ -1,0 +1,144 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultfs"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+// unavailabilityProbe is how long a test waits for an answer that must not come.
+const unavailabilityProbe = 3 * time.Second
+
+func TestRollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	stop := startWorkload(t, cluster.Clients, 1)
+	// Only the embedded node survives the whole test. None of its calls may fail.
+	probes := make(chan error, 1)
+	ctx, stopProbes := context.WithCancel(t.Context())
+	defer stopProbes()
+	go func() {
+		var err error
+		for ctx.Err() == nil && err == nil {
+			if probe := cluster.Clients[3].Probe(context.Background()); probe.Outcome == nil || probe.Outcome.Status != history.Committed {
+				err = fmt.Errorf("%s at %d had outcome %+v and error %q", probe.Method, probe.Start, probe.Outcome, probe.ErrorText)
+			}
+		}
+		probes <- err
+	}()
+	for _, process := range slices.Repeat(cluster.GetProcesses(), 2) {
+		cluster.LogEvent("restart %s", process.Name)
+		require.NoError(t, process.Restart(newTimeoutContext(t, harness.RecoveryTimeout)))
+	}
+	stopProbes()
+	require.NoError(t, <-probes)
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+// TestEmptyReplicaDoesNotVoteWithStalePeer leaves the only copy of a commit on a stopped replica.
+// The two others are a majority, but must wait for it.
+func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	client, leader := cluster.Clients[3], getStatus(t, cluster).storeLeader
+	followers := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store *devcluster.Process) bool { return store == leader })
+	stale, erased := followers[0], followers[1]
+	heal := cluster.Network.AddRule(harness.NewIsolationRule(stale.Name))
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	outcome := commit(t, client, newPut("trade", "acknowledged"))
+	require.Equal(t, history.Committed, outcome.Status)
+
+	killAll([]*devcluster.Process{leader, erased})
+	cluster.Network.Reset(harness.NewIsolationRule(stale.Name).Matches)
+	heal()
+	require.NoError(t, errors.Join(os.RemoveAll(erased.DataDirectory), erased.Start()))
+	for deadline := time.Now().Add(2 * unavailabilityProbe); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		require.Nil(t, client.Read(newTimeoutContext(t, unavailabilityProbe), []string{"trade"}, nil).Snapshot)
+	}
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	require.Equal(t, outcome.Version, read(t, client, "trade").Items[0].Version)
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestEmptyDirectoriesStartNoCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	killAll(cluster.Stores)
+	for _, store := range cluster.Stores {
+		require.NoError(t, errors.Join(os.RemoveAll(store.DataDirectory), store.Start()))
+	}
+	require.Nil(t, cluster.Clients[3].Read(newTimeoutContext(t, unavailabilityProbe), []string{"key"}, nil).Snapshot)
+	for _, store := range cluster.Stores {
+		require.True(t, store.IsRunning(), store.Name)
+		_, err := store.Fetch(t.Context(), "/readyz")
+		require.Error(t, err, "%s is ready", store.Name)
+	}
+}
+
+// TestClockJumpKeepsOutcomes moves the wall clocks of all stores by more than the outcome
+// retention, in both directions, with and without a restart.
+func TestClockJumpKeepsOutcomes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	client := cluster.Clients[3]
+	outcomes := []history.Outcome{commit(t, client, newAdd("gold", 1))}
+	for _, offset := range []time.Duration{1000 * time.Hour, -1000 * time.Hour} {
+		for _, store := range cluster.Stores {
+			require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = offset }))
+		}
+		for _, restarted := range [][]*devcluster.Process{nil, {getStatus(t, cluster).storeLeader}, cluster.GetProcesses()} {
+			time.Sleep(10 * faultfs.PollInterval)
+			killAll(restarted)
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			outcomes = append(outcomes, commit(t, client, newAdd("gold", 1)))
+			for _, expected := range outcomes {
+				require.Equal(t, history.Committed, expected.Status)
+				require.Equal(t, expected, commitWithID(t, client, expected.ID, newAdd("gold", 1)))
+			}
+		}
+	}
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestExpiredIDNeverRuns(t *testing.T) {
+	t.Parallel()
+	const retention = 10 * time.Second
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreFlags: []string{"--outcome-retention", retention.String()}}})
+	db, start := cluster.Clients[3].DB, time.Now()
+	transaction := &seqkv.Transaction{ID: db.NewID(), Mutations: []seqkv.Mutation{{Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 1}}}
+	first, err := db.Commit(t.Context(), transaction)
+	require.NoError(t, err)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		outcome, err := db.Commit(ctx, transaction)
+		if errors.Is(err, seqkv.ErrIDExpired) {
+			return nil
+		}
+		require.True(t, err != nil || outcome.Version == first.Version, "resend has outcome %+v", outcome)
+		return errors.Join(errors.New("the ID has not expired"), err)
+	}))
+	require.Greater(t, time.Since(start), retention-time.Second)
+
+	killAll(cluster.GetProcesses())
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	_, err = db.Commit(t.Context(), transaction)
+	require.ErrorIs(t, err, seqkv.ErrIDExpired)
+	_, err = db.GetOutcome(t.Context(), transaction.ID)
+	require.ErrorIs(t, err, seqkv.ErrIDExpired)
+	require.Equal(t, "1", read(t, cluster.Clients[0], "gold").Items[0].Value)
+}
