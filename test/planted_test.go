@@ -1,0 +1,127 @@
+//go:build unix
+
+package test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+var runsPlantedBugs = flag.Bool("planted-bugs", false, "run TestPlantedBugs")
+
+// maxDetectionRounds limits the rounds of faults within which a planted bug must be found.
+const maxDetectionRounds = 40
+
+// plantedBug replaces the only occurrence of original in the file at path.
+type plantedBug struct {
+	name, path, original, replacement string
+	// faults expose the bug. Without any, the workload alone must.
+	faults []harness.Fault
+	// rules are the guarantees of which the bug must break at least one.
+	rules []history.Rule
+}
+
+// lostCommitRules are broken when a reported outcome is lost and its version is used again.
+var lostCommitRules = []history.Rule{history.RuleFinalOutcome, history.RuleSnapshot, history.RuleFreshRead}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "no fence", path: "internal/store/state.go",
+		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
+		faults: []harness.Fault{harness.ResetConnections.WithTarget(harness.Sequencer), harness.PartitionOutbound.WithTarget(harness.Sequencer)},
+		rules:  lostCommitRules,
+	},
+	{
+		name: "no fold overlay", path: "internal/sequencer/resolver/prefetch.go",
+		original: "return r.window.overlay(o.hash, o.key, r.window.getPositionAfter(o.asOf), o.value)", replacement: "return o.value",
+		rules: []history.Rule{history.RuleSerializable},
+	},
+	{
+		name: "verdict before commit", path: "internal/sequencer/machine/pipeline.go",
+		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
+		faults: []harness.Fault{harness.Kill.WithTarget(harness.Sequencer)},
+		rules:  lostCommitRules,
+	},
+	{
+		name: "verdict before fsync", path: "internal/store/raftlog/segments.go",
+		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); len(data) > 1<<19 && f.handle.SyncData() != nil {",
+		faults: []harness.Fault{harness.PowerLossAll},
+		rules:  lostCommitRules,
+	},
+	{
+		name: "skipped duplicate check", path: "internal/sequencer/resolver/resolver.go",
+		original: "if !it.isNew {", replacement: "if false {",
+		rules: []history.Rule{history.RuleFinalOutcome},
+	},
+	{
+		name: "stale read", path: "internal/store/raftstore/barrier.go",
+		original: "var round *barrierRound", replacement: "if known := b.getKnownHead(); known.sequence > 0 { return known, nil }; var round *barrierRound",
+		faults: []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},
+		rules:  []history.Rule{history.RuleFreshRead},
+	},
+}
+
+func (b plantedBug) getSource(t *testing.T) (path, content string) {
+	path, err := filepath.Abs(filepath.Join("..", b.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), b.original), "occurrences of %q in %s; update plantedBugs", b.original, b.path)
+	return path, string(source)
+}
+
+func (b plantedBug) buildBinary(t *testing.T) string {
+	path, content := b.getSource(t)
+	directory := t.TempDir()
+	patchedPath, overlayPath, binary := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(content, b.original, b.replacement, 1)), 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	require.NoError(t, harness.BuildBinary("", harness.FaultBinaryPackage, binary, "-overlay", overlayPath))
+	return binary
+}
+
+// TestPlantedBugs builds the product with one bug at a time and requires the checker to find it.
+func TestPlantedBugs(t *testing.T) {
+	if !*runsPlantedBugs {
+		t.Skip("set -planted-bugs to run it")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: bug.buildBinary(t)}})
+			injector := harness.NewInjector(cluster, 1)
+			for round := range maxDetectionRounds {
+				stop := startWorkload(t, cluster.Clients, uint64(round))
+				time.Sleep(300 * time.Millisecond)
+				var roundError error
+				if len(bug.faults) > 0 {
+					roundError = injector.RunRound(t.Context(), bug.faults[round%len(bug.faults)])
+				}
+				stop()
+				report, err := cluster.CheckHistory(newTimeoutContext(t, harness.RecoveryTimeout), withFaults)
+				index := slices.IndexFunc(report.Violations, func(violation history.Violation) bool { return slices.Contains(bug.rules, violation.Rule) })
+				if index >= 0 {
+					t.Logf("found in round %d with violations %v: %.300s", round+1, report.ViolationCounts, report.Violations[index].Message)
+					return
+				}
+				require.NoError(t, roundError)
+				require.NoError(t, err)
+			}
+			t.Fatalf("no violation of %v in %d rounds", bug.rules, maxDetectionRounds)
+		})
+	}
+}
