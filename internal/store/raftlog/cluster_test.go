@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -271,7 +272,7 @@ type committedEntry struct {
 func (c *testCluster) commitEntries(count, size int) (last committedEntry) {
 	c.t.Helper()
 	for number := range count {
-		data := fmt.Appendf(nil, "%0*d", size, number)
+		data := bytes.Repeat([]byte{byte(number)}, size)
 		c.waitUntil(func() error {
 			leader := c.waitForLeader()
 			index, term, err := leader.Propose(data)
