@@ -1,23 +1,26 @@
-// Package storage is the engine that consumes committed batches and serves snapshot reads. It has
-// no write-ahead log: after Open, the caller replays the batches that follow GetApplied.
+// Package storage is the engine that consumes committed batches and serves snapshot reads.
+//
+// Writes go to an ordered table in memory (table.go, writer.go), which also caches what was read
+// from Pebble and keeps undo records for older snapshots (history.go). Checkpoints write the dirty
+// rows to Pebble as sorted runs (checkpoint.go, writeback.go), after which they can be evicted
+// (budget.go, sweeper.go). There is no write-ahead log: after Open, the caller replays the batches
+// that follow GetApplied.
 package storage
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -28,6 +31,11 @@ var ErrCorrupt = &txn.Error{Code: txn.CodeUnavailable, Reason: "STORAGE_CORRUPT"
 // ErrClosed is the error of calls on a closed engine.
 var ErrClosed = txn.ErrUnavailable.Withf("storage engine is closed")
 
+const (
+	defaultMemoryBytes        = 1 << 30
+	defaultCheckpointInterval = 30 * time.Second
+)
+
 // Options configures an Engine. Only Dir is required.
 type Options struct {
 	// Dir is used by the engine alone.
@@ -35,303 +43,125 @@ type Options struct {
 	FS  vfs.FS
 	// MemoryBytes is the budget for caches, history and unwritten rows. The default is 1 GiB.
 	MemoryBytes int64
-	// CheckpointInterval is the longest time for which an applied batch is not being made durable.
+	// CheckpointInterval is the longest pause between checkpoints while there are writes. The
+	// default is 30 s.
 	CheckpointInterval time.Duration
-	// OnCorruption is called at most once, with an ErrCorrupt, when damage is found after Open.
-	// It must not block.
+	// OnCorruption is called at most once, with an ErrCorrupt, when damage is found. It must not block.
 	OnCorruption func(error)
 	Logger       *slog.Logger
 }
 
-type snapshot struct {
-	Position
-	data         *pebble.Snapshot
-	supersededAt time.Time
-	references   atomic.Int32
-}
-
-func (s *snapshot) release() {
-	if s.references.Add(-1) == 0 {
-		_ = s.data.Close()
-	}
-}
-
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
-	db         *pebble.DB
-	writeMutex sync.Mutex
-	users      sync.WaitGroup
-	stop       chan struct{}
+	options Options
+	// lifetime ends when Close is called.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// users counts the background goroutines, reads and exports that Close waits for.
+	users sync.WaitGroup
 
-	mutex     sync.Mutex
-	snapshots []*snapshot
-	durable   Position
-	changed   chan struct{}
-	closed    bool
+	fs            vfs.FS
+	db            *pebble.DB
+	writerOptions sstable.WriterOptions
+	sublevelCount atomic.Int64
+	isCorrupt     atomic.Bool
+
+	pool           *pagePool
+	poolBytes      int64
+	rows, outcomes *table
+	history        history
+	base           atomic.Pointer[baseSnapshot]
+	// baseMutex keeps the base open while an iterator is created from it.
+	baseMutex sync.RWMutex
+
+	writeMutex sync.Mutex
+	writer     writer
+
+	evictionSignal, checkpointSignal, metricsSignal chan struct{}
+
+	// checkpointRequests is guarded by history.mutex.
+	checkpointRequests                     []*checkpointRequest
+	isCheckpointScheduled, isCheckpointDue atomic.Bool
+	// checkpointedBytes is snapshot.dirtiedBytes of the last checkpoint that was started.
+	checkpointedBytes atomic.Int64
+	// durableStamp and ingestedFileCount belong to runCheckpoints.
+	durableStamp      stamp
+	ingestedFileCount int
 }
 
 // Open opens or creates the engine in options.Dir. It returns ErrCorrupt for damaged files.
 func Open(options Options) (*Engine, error) {
-	if options.MemoryBytes == 0 {
-		options.MemoryBytes = 1 << 30
+	if options.Dir == "" || options.MemoryBytes < 0 || options.CheckpointInterval < 0 {
+		return nil, txn.ErrInvalidArgument.Withf("storage needs a directory and non-negative limits, got Dir %q, MemoryBytes %d, CheckpointInterval %s",
+			options.Dir, options.MemoryBytes, options.CheckpointInterval)
 	}
-	if options.CheckpointInterval == 0 {
-		options.CheckpointInterval = 10 * time.Second
+	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, defaultCheckpointInterval)
+	e := &Engine{
+		options: options, poolBytes: max(options.MemoryBytes*poolPercent/100, minPoolBytes),
+		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1), metricsSignal: make(chan struct{}, 1),
 	}
-	pebbleOptions := &pebble.Options{
-		FS: options.FS, DisableWAL: true, CacheSize: options.MemoryBytes * 3 / 4, MemTableSize: 64 << 20,
-		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, FormatMajorVersion: pebble.FormatColumnarBlocks,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	if err := e.open(); err != nil {
+		e.endLifetime()
+		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classifyError(err))
 	}
-	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(options.Dir, pebbleOptions)
-	if err != nil {
-		return nil, classifyError(err)
-	}
-	e := &Engine{db: db, changed: make(chan struct{}), stop: make(chan struct{})}
-	stored, closer, err := db.Get([]byte{byte(positionKeyspace)})
-	if err == nil {
-		e.durable, err = decodePosition(bytes.Clone(stored))
-		_ = closer.Close()
-	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return nil, errors.Join(classifyError(err), db.Close())
-	}
-	e.publish(e.durable, true)
-	e.users.Go(func() {
-		for {
-			select {
-			case <-e.stop:
-				return
-			case <-time.After(options.CheckpointInterval):
-				_, _ = e.Checkpoint(context.Background())
-			}
-		}
-	})
 	return e, nil
 }
 
-func classifyError(err error) error {
-	if pebble.IsCorruptionError(err) {
-		return ErrCorrupt.Withf("storage is corrupt: %w", err)
-	}
-	return err
-}
-
-func (e *Engine) publish(position Position, discardHistory bool) {
-	next := &snapshot{Position: position, data: e.db.NewSnapshot()}
-	next.references.Store(1)
-	now := time.Now()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if len(e.snapshots) > 0 {
-		e.snapshots[len(e.snapshots)-1].supersededAt = now
-	}
-	for len(e.snapshots) > 0 && (discardHistory || now.Sub(e.snapshots[0].supersededAt) > txn.SnapshotAge) {
-		e.snapshots[0].release()
-		e.snapshots = e.snapshots[1:]
-	}
-	e.snapshots = append(e.snapshots, next)
-	close(e.changed)
-	e.changed = make(chan struct{})
-}
-
-// acquire returns the last snapshot whose field equals target, or the latest for a nil target.
-func (e *Engine) acquire(target *uint64, field func(*snapshot) uint64) (*snapshot, error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.closed {
-		return nil, ErrClosed
-	}
-	index := len(e.snapshots) - 1
-	if target != nil {
-		index = sort.Search(len(e.snapshots), func(index int) bool { return field(e.snapshots[index]) > *target }) - 1
-		if index < 0 || (index < len(e.snapshots)-1 && time.Since(e.snapshots[index].supersededAt) > txn.SnapshotAge) {
-			return nil, txn.ErrSnapshotExpired.Withf("snapshot %d is gone", *target)
-		}
-		if field(e.snapshots[index]) != *target {
-			return nil, txn.ErrSnapshotUnknown.Withf("version %d is in the future or inside a batch", *target)
-		}
-	}
-	e.snapshots[index].references.Add(1)
-	e.users.Add(1)
-	return e.snapshots[index], nil
-}
-
-func (e *Engine) release(s *snapshot) {
-	s.release()
-	e.users.Done()
-}
-
-// GetApplied returns the position of the latest snapshot.
-func (e *Engine) GetApplied() Position {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.snapshots[len(e.snapshots)-1].Position
-}
-
-// GetDurable returns the position at which the engine would open after a crash.
-func (e *Engine) GetDurable() Position {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.durable
-}
-
-// WaitForSequence returns once the batch with sequence has been applied.
-func (e *Engine) WaitForSequence(ctx context.Context, sequence uint64) error {
-	return e.waitUntil(ctx, func(p Position) bool { return p.Sequence >= sequence })
-}
-
-// WaitForVersion returns once the applied version is at least version.
-func (e *Engine) WaitForVersion(ctx context.Context, version uint64) error {
-	return e.waitUntil(ctx, func(p Position) bool { return p.Version >= version })
-}
-
-func (e *Engine) waitUntil(ctx context.Context, isReached func(Position) bool) error {
-	for {
-		e.mutex.Lock()
-		position, changed := e.snapshots[len(e.snapshots)-1].Position, e.changed
-		e.mutex.Unlock()
-		if isReached(position) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-e.stop:
-			return ErrClosed
-		case <-ctx.Done():
-			return txn.AsError(ctx.Err())
-		}
-	}
-}
-
-// Apply makes the next batch visible atomically. It does not retain changes. metadata, unless nil,
-// becomes Position.Metadata and is retained. Apply blocks while memory is full of unwritten rows,
-// for example on a full disk; after an error the batch is not applied.
-func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []byte) error {
-	return e.write(ctx, changes, false, func(position *Position) error {
-		batch := changes.Batch
-		if batch.Sequence != position.Sequence+1 {
-			return txn.ErrBatchGap.Withf("batch %d does not follow applied batch %d", batch.Sequence, position.Sequence)
-		}
-		position.Sequence, position.Version, position.Horizon = batch.Sequence, batch.LastVersion, max(position.Horizon, batch.Horizon)
-		if batch.Restore != nil {
-			position.RestoreTime = batch.Restore.RestoreTime
-		}
-		if metadata != nil {
-			position.Metadata = metadata
-		}
-		return nil
-	})
-}
-
-// SetMetadata replaces Position.Metadata without a batch. It retains metadata.
-func (e *Engine) SetMetadata(metadata []byte) error {
-	return e.write(context.Background(), &store.Changes{}, false, func(p *Position) error { p.Metadata = metadata; return nil })
-}
-
-// SetPosition moves the engine to position and discards all earlier snapshots. It completes the
-// import of a whole engine.
-func (e *Engine) SetPosition(position Position) error {
-	return e.write(context.Background(), &store.Changes{}, true, func(p *Position) error { *p = position; return nil })
-}
-
-// Backfill adds the writes and outcomes of changes to the latest snapshot without moving the
-// position. It brings an imported range up to date. Earlier snapshots do not see the writes.
-func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
-	return e.write(ctx, changes, false, func(*Position) error { return nil })
-}
-
-// Import backfills one chunk of an export. Call DropRange first if the range may have rows.
-func (e *Engine) Import(ctx context.Context, dump *pb.Dump) error {
-	var changes store.Changes
-	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
+func (e *Engine) open() error {
+	if err := e.openDatabase(); err != nil {
 		return err
 	}
-	return e.Backfill(ctx, &changes)
-}
-
-// DropRange deletes the rows in keyRange without moving the position. It is not atomic.
-func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
-	return e.Backfill(ctx, &store.Changes{Writes: []store.Write{{Kind: txn.MutationDeleteRange, Key: keyRange.Start, Value: keyRange.End}}})
-}
-
-func (e *Engine) write(_ context.Context, changes *store.Changes, discardHistory bool, move func(*Position) error) error {
-	e.writeMutex.Lock()
-	defer e.writeMutex.Unlock()
-	latest, err := e.acquire(nil, nil)
+	position, hasCheckpoint, err := e.readPosition()
 	if err != nil {
-		return err
+		return errors.Join(err, e.db.Close())
 	}
-	defer e.release(latest)
-	position := latest.Position
-	if err := move(&position); err != nil {
-		return err
+	e.pool = newPagePool()
+	e.rows, e.outcomes = newTable(rowKeyspace, e.pool, !hasCheckpoint), newTable(outcomeKeyspace, e.pool, !hasCheckpoint)
+	e.writer = writer{pool: e.pool, rows: cursor{table: e.rows}, outcomes: cursor{table: e.outcomes}}
+	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
+	e.base.Store(&baseSnapshot{data: e.db.NewSnapshot()})
+	budgetGauge.Set(float64(e.poolBytes))
+	e.users.Go(e.runCheckpoints)
+	e.users.Go(e.runEviction)
+	e.users.Go(e.watchDatabase)
+	if hasCheckpoint {
+		e.users.Go(e.warmCache)
 	}
-	batch := e.db.NewBatch()
-	defer batch.Close()
-	var key, value []byte
-	for _, write := range changes.Writes {
-		key = rowKeyspace.appendKey(key[:0], write.Key)
-		switch write.Kind {
-		case txn.MutationPut:
-			value = appendStoredValue(value[:0], write.Version, write.Value)
-			_ = batch.Set(key, value, nil)
-		case txn.MutationDelete:
-			_ = batch.Delete(key, nil)
-		case txn.MutationDeleteRange:
-			if value = rowKeyspace.appendEnd(value[:0], write.Value); bytes.Compare(key, value) < 0 {
-				_ = batch.DeleteRange(key, value, nil)
-			}
-		}
-	}
-	for _, record := range changes.Outcomes {
-		key, value = outcomeKeyspace.appendKey(key[:0], record[:idBytes]), appendStoredValue(value[:0], outcomeVersion, record[idBytes:])
-		_ = batch.Set(key, value, nil)
-	}
-	if position.Horizon/10e6 > latest.Horizon/10e6 {
-		_ = batch.DeleteRange([]byte{byte(outcomeKeyspace)}, outcomeKeyspace.appendKey(nil, encodeIDBound(position.Horizon)), nil)
-	}
-	_ = batch.Set([]byte{byte(positionKeyspace)}, position.encode(), nil)
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	e.publish(position, discardHistory)
 	return nil
 }
 
-// Checkpoint makes everything that was applied before the call durable, and returns GetDurable.
-// The engine also makes checkpoints by itself.
-func (e *Engine) Checkpoint(context.Context) (Position, error) {
-	latest, err := e.acquire(nil, nil)
-	if err != nil {
-		return Position{}, err
+// sleep returns after duration or when the engine closes.
+func (e *Engine) sleep(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-e.lifetime.Done():
 	}
-	defer e.release(latest)
-	if err := e.db.Flush(); err != nil {
-		return Position{}, err
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if latest.Sequence >= e.durable.Sequence {
-		e.durable = latest.Position
-	}
-	return e.durable, nil
 }
 
-// Close waits for running calls and open exports, and releases the engine. It makes no checkpoint.
+// Close waits for running calls and open exports, and releases the engine. It makes no checkpoint,
+// and abandons one that is in progress.
 func (e *Engine) Close() error {
-	e.mutex.Lock()
-	wasClosed := e.closed
-	e.closed = true
-	e.mutex.Unlock()
+	h := &e.history
+	e.writeMutex.Lock()
+	h.mutex.Lock()
+	wasClosed := h.isClosed
+	h.isClosed = true
+	h.mutex.Unlock()
+	e.writeMutex.Unlock()
 	if wasClosed {
 		return nil
 	}
-	close(e.stop)
+	e.endLifetime()
 	e.users.Wait()
-	for _, s := range e.snapshots {
-		s.release()
+	for _, s := range h.snapshots {
+		if s.checkpoint != nil {
+			_ = s.checkpoint.data.Close()
+		}
 	}
+	_ = e.base.Load().data.Close()
+	e.pool.close()
 	return e.db.Close()
 }

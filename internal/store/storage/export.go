@@ -1,22 +1,27 @@
 package storage
 
 import (
-	"bytes"
 	"context"
+	"math"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// maxDumpBytes is the size after which no further row or outcome is added to a chunk.
-const maxDumpBytes = 1 << 20
+// Sizes after which no further row or outcome is added to a chunk of an export.
+const (
+	maxDumpBytes = 1 << 20
+	maxDumpRows  = 16 << 10
+)
 
-// Export is a long-lived snapshot for a backup or a shard copy. It does not block Apply.
+// Export is a long-lived snapshot for a backup or a shard copy. It is a checkpoint in Pebble, so it
+// holds no memory and does not block Apply.
 type Export struct {
 	Position Position
 
-	engine   *Engine
-	snapshot *snapshot
+	engine  *Engine
+	request *checkpointRequest
 }
 
 // Selection is the part of an export to emit.
@@ -31,64 +36,122 @@ type Selection struct {
 // It does not block. It returns txn.ErrSnapshotExpired if sequence is no longer available, which
 // can happen to any superseded batch; retry with a later one. The caller must close the export.
 func (e *Engine) OpenExport(sequence *uint64) (*Export, error) {
-	s, err := e.acquire(sequence, func(s *snapshot) uint64 { return s.Sequence })
+	request, err := e.requestCheckpoint(sequence, true)
 	if err != nil {
 		return nil, err
 	}
-	return &Export{Position: s.Position, engine: e, snapshot: s}, nil
+	return &Export{Position: request.snapshot.Position, engine: e, request: request}, nil
 }
 
 // Emit emits the selected rows in range and key order, and then the selected outcomes. The last
 // chunk has Last set. emit may retain the chunks. Emit may be called more than once.
 func (x *Export) Emit(ctx context.Context, selection Selection, emit func(*pb.Dump) error) error {
-	estimatedBytes := uint64(x.engine.db.Metrics().Total().TablesSize)
-	dump, dumpBytes := &pb.Dump{}, 0
-	var emitErr error
-	flush := func() {
-		dump.Version, dump.Sequence, dump.EstimatedBytes = x.Position.Version, x.Position.Sequence, estimatedBytes
-		dump.Horizon, dump.RestoreTime = x.Position.Horizon, x.Position.RestoreTime
-		if emitErr = ctx.Err(); emitErr == nil {
-			emitErr = emit(dump)
-		}
-		dump, dumpBytes = &pb.Dump{}, 0
+	if err := x.request.wait(ctx); err != nil {
+		return err
 	}
-	account := func(byteCount int) bool {
-		if dumpBytes += byteCount; dumpBytes >= maxDumpBytes {
-			flush()
+	estimatedBytes := uint64(x.engine.db.Metrics().Total().TablesSize)
+	emitDump := func(dump *pb.Dump) error {
+		if err := ctx.Err(); err != nil {
+			return txn.AsError(err)
 		}
-		return emitErr == nil
+		dump.EstimatedBytes = estimatedBytes
+		return emit(dump)
 	}
 	for _, keyRange := range selection.Ranges {
-		err := iterate(x.snapshot.data, rowKeyspace, keyRange, false, func(key, value []byte, version uint64) bool {
-			dump.Rows = append(dump.Rows, &pb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value), Version: version})
-			return account(len(key) + len(value) + 16)
-		})
-		if err != nil {
-			return classifyError(err)
-		}
-		if emitErr != nil {
-			return emitErr
+		if err := x.emitRange(rowKeyspace, keyRange, nil, emitDump); err != nil {
+			return err
 		}
 	}
 	if selection.IncludeOutcome != nil {
-		err := iterate(x.snapshot.data, outcomeKeyspace, txn.Range{Start: encodeIDBound(x.Position.Horizon)}, false, func(id, value []byte, _ uint64) bool {
-			if !selection.IncludeOutcome(txn.ID(id)) {
-				return true
-			}
-			dump.Outcomes = append(dump.Outcomes, append(bytes.Clone(id), value...))
-			return account(len(id) + len(value))
-		})
-		if err != nil {
-			return classifyError(err)
-		}
-		if emitErr != nil {
-			return emitErr
+		unexpired := txn.Range{Start: encodeIDBound(x.Position.Horizon)}
+		if err := x.emitRange(outcomeKeyspace, unexpired, selection.IncludeOutcome, emitDump); err != nil {
+			return err
 		}
 	}
-	dump.Last = true
-	flush()
-	return emitErr
+	last := x.Position.newDump(rowKeyspace, &rowBuffer{})
+	last.Last = true
+	return emitDump(last)
+}
+
+func (x *Export) emitRange(space keyspace, keyRange txn.Range, includeOutcome func(txn.ID) bool, emit func(*pb.Dump) error) error {
+	var w window
+	for start, end := keyRange.Start, normalizeEnd(keyRange.End); isBelow(start, end); start = w.end {
+		if x.engine.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		// An iterator per chunk lets Pebble delete compacted files during a long export.
+		reader, err := newStoredReader(x.request.data, space)
+		if err == nil {
+			err = reader.readWindow(&w, start, end, false, maxDumpRows, maxDumpBytes)
+			reader.close()
+		}
+		if err != nil {
+			return x.engine.reportError(err)
+		}
+		dump := x.Position.newDump(space, &w.rowBuffer)
+		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(record []byte) bool { return !includeOutcome(txn.ID(record)) })
+		if len(dump.Rows)+len(dump.Outcomes) > 0 {
+			if err := emit(dump); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Close releases the snapshot. It must be called exactly once, after Emit has returned.
-func (x *Export) Close() { x.engine.release(x.snapshot) }
+func (x *Export) Close() {
+	go func() {
+		defer x.engine.users.Done()
+		if <-x.request.done; x.request.data != nil {
+			_ = x.request.data.Close()
+		}
+	}()
+}
+
+// newDump returns a chunk of the snapshot at p with a copy of rows.
+func (p Position) newDump(space keyspace, rows *rowBuffer) *pb.Dump {
+	dump := &pb.Dump{Version: p.Version, Sequence: p.Sequence, Horizon: p.Horizon, RestoreTime: p.RestoreTime}
+	if space == rowKeyspace {
+		dump.Rows = rows.cloneRows()
+		return dump
+	}
+	// A record is its key followed by its value.
+	data := slices.Clone(rows.data)
+	for _, r := range rows.rows {
+		dump.Outcomes = append(dump.Outcomes, data[r.start:r.rowEnd:r.rowEnd])
+	}
+	return dump
+}
+
+// ReadRowPage returns the first rows of keyRange in the latest snapshot: at most maxBytes, but at
+// least one row if there is any. Last means that no more follow. It bypasses the cache.
+func (e *Engine) ReadRowPage(keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
+	if err := keyRange.Validate(); err != nil {
+		return nil, err
+	}
+	return e.readPage(e.rows, keyRange, maxBytes)
+}
+
+// ReadOutcomePage is like ReadRowPage for the unexpired outcomes with an ID above after.
+func (e *Engine) ReadOutcomePage(after txn.ID, maxBytes int) (*pb.Dump, error) {
+	return e.readPage(e.outcomes, txn.Range{Start: getSuccessor(after[:])}, maxBytes)
+}
+
+func (e *Engine) readPage(t *table, keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
+	s, err := e.pinSnapshot(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer e.unpinSnapshot(s)
+	if horizon := encodeIDBound(s.Horizon); t == e.outcomes && isBelow(keyRange.Start, horizon) {
+		keyRange.Start = horizon
+	}
+	page := &scanner{table: t, stamp: s.stamp, maxRows: math.MaxInt32, maxBytes: max(maxBytes, 1)}
+	if err := e.scan(page, keyRange); err != nil {
+		return nil, e.reportError(err)
+	}
+	dump := s.newDump(t.keyspace, &page.result)
+	dump.Last = !page.hasMore
+	return dump, nil
+}

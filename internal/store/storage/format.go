@@ -30,9 +30,9 @@ func (k keyspace) appendKey(buffer, key []byte) []byte {
 	return append(append(buffer, byte(k)), key...)
 }
 
-// appendEnd appends the Pebble key of an exclusive range end, which is empty for no bound.
+// appendEnd appends the Pebble key of an exclusive range end, which is maxKey for no bound.
 func (k keyspace) appendEnd(buffer, end []byte) []byte {
-	if len(end) == 0 {
+	if len(end) == len(maxKey) {
 		return append(buffer, byte(k)+1)
 	}
 	return k.appendKey(buffer, end)

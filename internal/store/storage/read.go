@@ -2,108 +2,281 @@ package storage
 
 import (
 	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+const (
+	// Missing keys that differ only in their last maxSiblingSuffixBytes are probably fields of one
+	// entity. All rows with their common prefix are then loaded, within the two other limits.
+	maxSiblingSuffixBytes = 6
+	maxSiblingRows        = 32
+	maxSiblingBytes       = 16 << 10
+
+	// maxPooledBytes is the largest buffer that is kept for the next read.
+	maxPooledBytes = 1 << 20
+)
+
+// miss is a requested key that memory could not answer.
+type miss struct {
+	key []byte
+	// offset is where the key's record belongs in reader.values.
+	offset int
+	// record is the key's store.AppendValue record.
+	record []byte
+}
+
+// reader has the reusable buffers of one Read.
+type reader struct {
+	engine   *Engine
+	snapshot *snapshot
+	scanner  scanner
+
+	values, loadedValues, largeValue []byte
+	misses                           []miss
+	sortedMisses                     []*miss
+	valueBytes                       int
+	summarize                        bool
+}
+
+var readerPool = sync.Pool{New: func() any { return new(reader) }}
+
 // Read serves request from the latest snapshot or from request.Version. It does not wait for
 // batches and ignores MinSequence: call WaitForSequence or WaitForVersion first.
 func (e *Engine) Read(request *pb.ReadRequest) *pb.ReadResult {
-	s, err := e.acquire(request.Version, func(s *snapshot) uint64 { return s.Version })
+	if err := validateRequest(request); err != nil {
+		return store.NewFailedResult(err)
+	}
+	s, err := e.pinSnapshot(request.Version)
 	if err != nil {
 		return store.NewFailedResult(err)
 	}
-	defer e.release(s)
+	defer e.unpinSnapshot(s)
 	result := &pb.ReadResult{Version: s.Version}
 	if request.Version == nil {
 		result.Sequence = s.Sequence
 	}
-	if err := s.read(request, result); err != nil {
-		return store.NewFailedResult(classifyError(err))
+	r := readerPool.Get().(*reader)
+	r.engine, r.snapshot = e, s
+	err = r.read(request, result)
+	if max(cap(r.values), cap(r.loadedValues), cap(r.scanner.result.data), cap(r.scanner.window.data)) <= maxPooledBytes {
+		r.engine, r.snapshot, r.scanner.table = nil, nil, nil
+		readerPool.Put(r)
+	}
+	if err != nil {
+		return store.NewFailedResult(e.reportError(err))
 	}
 	return result
 }
 
-func (s *snapshot) read(request *pb.ReadRequest, result *pb.ReadResult) error {
-	iterator, err := s.data.NewIter(nil)
-	if err != nil {
-		return err
+func validateRequest(request *pb.ReadRequest) error {
+	for index, key := range request.Keys {
+		if len(key) > txn.MaxKeyBytes {
+			return txn.ErrInvalidArgument.Withf("keys[%d] has %d bytes, limit is %d", index, len(key), txn.MaxKeyBytes)
+		}
 	}
-	defer iterator.Close()
-	var buffer []byte
-	get := func(space keyspace, key []byte) (uint64, []byte, error) {
-		if buffer = space.appendKey(buffer[:0], key); !iterator.SeekPrefixGE(buffer) {
-			return 0, nil, iterator.Error()
-		}
-		return decodeStoredValue(iterator.Value())
-	}
-	valueBytes := 0
-	for _, key := range request.Keys {
-		version, value, err := get(rowKeyspace, key)
-		if err != nil {
-			return err
-		}
-		if request.Summarize {
-			value = txn.AppendValueSummary(nil, value)
-		}
-		if valueBytes += len(value); valueBytes > txn.MaxReadBytes {
-			return store.ErrReadTooLarge
-		}
-		result.Values = store.AppendValue(result.Values, version, value)
-	}
-	for _, id := range request.OutcomeIds {
+	for index, id := range request.OutcomeIds {
 		if len(id) != idBytes {
-			return txn.ErrInvalidArgument.Withf("outcome ID has %d bytes, expected %d", len(id), idBytes)
+			return txn.ErrInvalidArgument.Withf("outcome_ids[%d] has %d bytes, expected %d", index, len(id), idBytes)
 		}
-		version, value, err := get(outcomeKeyspace, id)
-		if err != nil {
-			return err
-		}
-		var record txn.Record
-		if version != 0 {
-			record = append(bytes.Clone(id), value...)
-		}
-		result.Outcomes = append(result.Outcomes, store.SelectOutcome(txn.ID(id), record, s.Horizon, s.RestoreTime))
 	}
-	if request.Scan == nil {
+	if len(request.OutcomeIds) > 0 && request.Version != nil {
+		return txn.ErrInvalidArgument.Withf("outcome_ids cannot be combined with version")
+	}
+	scan := request.Scan
+	if scan == nil {
 		return nil
 	}
-	scanBytes := 0
-	return iterate(s.data, rowKeyspace, txn.Range{Start: request.Scan.Start, End: request.Scan.End}, request.Scan.Reverse,
-		func(key, value []byte, version uint64) bool {
-			scanBytes += len(key) + len(value)
-			result.More = len(result.Rows) > 0 && (len(result.Rows) >= int(request.Scan.Limit) || scanBytes > txn.MaxScanBytes)
-			if !result.More {
-				result.Rows = append(result.Rows, &pb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value), Version: version})
-			}
-			return !result.More
-		})
+	if scan.Limit < 1 || scan.Limit > txn.MaxScanRows {
+		return txn.ErrInvalidArgument.Withf("limit is %d, expected 1 to %d", scan.Limit, txn.MaxScanRows)
+	}
+	return txn.Range{Start: scan.Start, End: scan.End}.Validate()
 }
 
-// iterate calls visit for the stored rows in keyRange until it returns false.
-func iterate(reader pebble.Reader, space keyspace, keyRange txn.Range, reverse bool, visit func(key, value []byte, version uint64) bool) error {
-	lower, upper := space.appendKey(nil, keyRange.Start), space.appendEnd(nil, keyRange.End)
-	if bytes.Compare(lower, upper) >= 0 {
-		return nil
-	}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	first, next := iterator.First, iterator.Next
-	if reverse {
-		first, next = iterator.Last, iterator.Prev
-	}
-	for valid := first(); valid; valid = next() {
-		version, value, err := decodeStoredValue(iterator.Value())
-		if err != nil || !visit(iterator.Key()[1:], value, version) {
+func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error) {
+	if len(request.Keys) > 0 {
+		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
 			return err
 		}
 	}
-	return iterator.Error()
+	if len(request.OutcomeIds) > 0 {
+		if result.Outcomes, err = r.readOutcomes(request.OutcomeIds); err != nil {
+			return err
+		}
+	}
+	if scan, s := request.Scan, &r.scanner; scan != nil {
+		s.table, s.stamp, s.reverse, s.isCached = r.engine.rows, r.snapshot.stamp, scan.Reverse, true
+		s.maxRows, s.maxBytes = int(scan.Limit), txn.MaxScanBytes
+		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
+		result.Rows, result.More = s.result.cloneRows(), s.hasMore
+	}
+	return err
+}
+
+func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
+	values, err := r.readValues(r.engine.outcomes, ids, false)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, decoder := make([][]byte, len(ids)), txn.NewReader(values)
+	for index, id := range ids {
+		var record txn.Record
+		if version, value := store.ReadValue(&decoder); version != versionAbsent {
+			record = slices.Concat(id, value)
+		}
+		outcomes[index] = store.SelectOutcome(txn.ID(id), record, r.snapshot.Horizon, r.snapshot.RestoreTime)
+	}
+	return outcomes, nil
+}
+
+// readValues returns one store.AppendValue record per key, in new memory.
+func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, error) {
+	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
+	r.readCachedValues(t, keys)
+	if t.keyspace == rowKeyspace {
+		cacheHitCounter.Add(float64(len(keys) - len(r.misses)))
+		if len(r.misses) > 0 {
+			cacheMissCounter.Add(float64(len(r.misses)))
+		}
+	}
+	r.loadedValues = r.loadedValues[:0]
+	if len(r.misses) > 0 {
+		if err := r.loadMisses(t); err != nil {
+			return nil, err
+		}
+	}
+	if r.isTooLarge() {
+		return nil, store.ErrReadTooLarge
+	}
+	values, offset := make([]byte, 0, len(r.values)+len(r.loadedValues)), 0
+	for _, m := range r.misses {
+		values, offset = append(append(values, r.values[offset:m.offset]...), m.record...), m.offset
+	}
+	return append(values, r.values[offset:]...), nil
+}
+
+func (r *reader) isTooLarge() bool { return r.valueBytes > txn.MaxReadBytes }
+
+func (r *reader) readCachedValues(t *table, keys [][]byte) {
+	c := cursor{table: t}
+	defer c.release()
+	for _, key := range keys {
+		isExact := c.seek(key)
+		c.getRow().markAccessed()
+		state := &absentRow
+		if isExact {
+			state = t.pool.findState(c.getRow(), r.snapshot.stamp)
+		} else if c.getRow().getGap() > r.snapshot.stamp {
+			state = &uncachedRow
+		}
+		switch {
+		case state.version == versionUncached:
+			r.misses = append(r.misses, miss{key: key, offset: len(r.values)})
+		case state.version == versionAbsent:
+			r.values = r.appendRecord(r.values, versionAbsent, nil)
+		case state.hasOverflow():
+			r.largeValue = t.pool.appendValue(r.largeValue[:0], state)
+			r.values = r.appendRecord(r.values, state.version, r.largeValue)
+		default:
+			r.values = r.appendRecord(r.values, state.version, state.getPayload())
+		}
+		if r.isTooLarge() {
+			return
+		}
+	}
+}
+
+func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byte {
+	if r.summarize {
+		var summary [binary.MaxVarintLen64 * 3]byte
+		return store.AppendValue(values, version, txn.AppendValueSummary(summary[:0], value))
+	}
+	r.valueBytes += len(value)
+	return store.AppendValue(values, version, value)
+}
+
+// loadMisses reads the missing keys from the base in key order. It caches rows, but not outcomes,
+// which are rarely read twice.
+func (r *reader) loadMisses(t *table) error {
+	stored, err := r.engine.openBase(t.keyspace)
+	if err != nil {
+		return err
+	}
+	defer stored.close()
+	r.sortedMisses = r.sortedMisses[:0]
+	for index := range r.misses {
+		r.sortedMisses = append(r.sortedMisses, &r.misses[index])
+	}
+	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
+	for misses := r.sortedMisses; len(misses) > 0; {
+		siblingCount, prefix := countSiblings(misses)
+		w := &r.scanner.window
+		w.end = nil
+		if siblingCount > 1 && t.keyspace == rowKeyspace {
+			if err := r.loadSiblings(stored, prefix); err != nil {
+				return err
+			}
+		}
+		for _, m := range misses[:siblingCount] {
+			if r.isTooLarge() {
+				return nil
+			}
+			version, value, err := r.loadRow(stored, m.key)
+			if err != nil {
+				return err
+			}
+			start := len(r.loadedValues)
+			r.loadedValues = r.appendRecord(r.loadedValues, version, value)
+			m.record = r.loadedValues[start:]
+		}
+		misses = misses[siblingCount:]
+	}
+	return nil
+}
+
+// countSiblings returns how many of the first misses are siblings, and their common prefix.
+func countSiblings(misses []*miss) (count int, prefix []byte) {
+	prefix = misses[0].key
+	for count = 1; count < len(misses); count++ {
+		length := getCommonPrefixLength(prefix, misses[count].key)
+		if length == 0 || max(len(misses[0].key), len(misses[count].key))-length > maxSiblingSuffixBytes {
+			break
+		}
+		prefix = prefix[:length]
+	}
+	return count, prefix
+}
+
+// loadSiblings reads the rows with prefix into the window, and caches them if they all fit.
+func (r *reader) loadSiblings(stored *storedReader, prefix []byte) error {
+	w, end := &r.scanner.window, normalizeEnd(txn.PrefixRange(prefix).End)
+	if err := stored.readWindow(w, prefix, end, false, maxSiblingRows, maxSiblingBytes); err != nil {
+		return err
+	}
+	if !bytes.Equal(w.end, end) {
+		w.end = nil
+		return nil
+	}
+	r.engine.populateWindow(stored.base, w, flagAccessed)
+	return nil
+}
+
+// loadRow reads key from the window if that is set, and otherwise from stored.
+func (r *reader) loadRow(stored *storedReader, key []byte) (version uint64, value []byte, err error) {
+	if w := &r.scanner.window; w.end != nil {
+		if index, isFound := sort.Find(w.getRowCount(), func(index int) int { return bytes.Compare(key, w.getKey(index)) }); isFound {
+			return w.rows[index].version, w.getValue(index), nil
+		}
+		return versionAbsent, nil, nil
+	}
+	if version, value, err = stored.get(key); err == nil && stored.keyspace == rowKeyspace {
+		r.engine.populateRow(stored.base, key, version, value)
+	}
+	return version, value, err
 }

@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxExpiriesPerWrite bounds the time that one write spends on expired snapshots.
+const maxExpiriesPerWrite = 16
+
+// Apply makes the next batch visible atomically. It does not retain changes. metadata, unless nil,
+// becomes Position.Metadata and is retained. Apply blocks while memory is full of unwritten rows,
+// for example on a full disk; after an error the batch is not applied.
+func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []byte) error {
+	if err := validateChanges(changes); err != nil {
+		return err
+	}
+	return e.writeWithinBudget(ctx, func(position *Position) error {
+		batch := changes.Batch
+		if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
+			return txn.ErrBatchGap.Withf("batch %d with last version %d does not follow applied batch %d at version %d",
+				batch.Sequence, batch.LastVersion, position.Sequence, position.Version)
+		}
+		position.Sequence, position.Version, position.Horizon = batch.Sequence, batch.LastVersion, max(position.Horizon, batch.Horizon)
+		if batch.Restore != nil {
+			position.RestoreTime = batch.Restore.RestoreTime
+		}
+		if metadata != nil {
+			position.Metadata = metadata
+		}
+		e.writer.accessedFlag = flagAccessed
+		e.writer.applyChanges(changes)
+		return nil
+	})
+}
+
+// SetMetadata replaces Position.Metadata without a batch. It retains metadata.
+func (e *Engine) SetMetadata(metadata []byte) error {
+	return e.write(false, func(position *Position) error {
+		position.Metadata = metadata
+		return nil
+	})
+}
+
+// SetPosition moves the engine to position and discards all earlier snapshots. It completes the
+// import of a whole engine.
+func (e *Engine) SetPosition(position Position) error {
+	return e.write(true, func(target *Position) error {
+		*target = position
+		return nil
+	})
+}
+
+// Backfill adds the writes and outcomes of changes to the latest snapshot without moving the
+// position. It brings an imported range up to date. Earlier versions do not see the writes.
+func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
+	if err := validateChanges(changes); err != nil {
+		return err
+	}
+	return e.writeWithinBudget(ctx, func(*Position) error {
+		e.writer.applyChanges(changes)
+		return nil
+	})
+}
+
+// Import backfills one chunk of an export. Call DropRange first if the range may have rows.
+func (e *Engine) Import(ctx context.Context, dump *pb.Dump) error {
+	var changes store.Changes
+	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
+		return err
+	}
+	return e.Backfill(ctx, &changes)
+}
+
+// DropRange deletes the rows in keyRange without moving the position. It is not atomic: it works
+// in steps, between which Apply can run and checkpoints can be made.
+func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
+	if err := keyRange.Validate(); err != nil {
+		return err
+	}
+	return e.dropRange(ctx, &e.writer.rows, keyRange)
+}
+
+// Reset calls SetPosition and then deletes all rows and outcomes. Like DropRange it is not atomic.
+func (e *Engine) Reset(ctx context.Context, position Position) error {
+	if err := e.SetPosition(position); err != nil {
+		return err
+	}
+	if err := e.dropRange(ctx, &e.writer.rows, txn.Range{}); err != nil {
+		return err
+	}
+	return e.dropRange(ctx, &e.writer.outcomes, txn.Range{})
+}
+
+func (e *Engine) dropRange(ctx context.Context, c *cursor, keyRange txn.Range) (err error) {
+	for start, end := keyRange.Start, normalizeEnd(keyRange.End); err == nil && isBelow(start, end); {
+		err = e.writeWithinBudget(ctx, func(*Position) error {
+			start = e.writer.deleteInSegment(c, start, end)
+			return nil
+		})
+	}
+	return err
+}
+
+// validateChanges checks what the layout of rows relies on.
+func validateChanges(changes *store.Changes) error {
+	for index := range changes.Writes {
+		write := &changes.Writes[index]
+		isValid := len(write.Key) <= maxBoundBytes
+		switch write.Kind {
+		case txn.MutationPut:
+			isValid = isValid && len(write.Value) <= txn.MaxValueBytes && write.Version != versionAbsent && write.Version != versionUncached
+		case txn.MutationDelete:
+		case txn.MutationDeleteRange:
+			isValid = isValid && len(write.Value) <= maxBoundBytes
+		default:
+			isValid = false
+		}
+		if !isValid {
+			return txn.ErrMalformed.Withf("write %d is invalid: kind %d, version %d, key of %d bytes, value of %d bytes",
+				index, write.Kind, write.Version, len(write.Key), len(write.Value))
+		}
+	}
+	for index, record := range changes.Outcomes {
+		if len(record) < txn.RecordHeaderBytes {
+			return txn.ErrMalformed.Withf("outcome %d has %d bytes, minimum is %d", index, len(record), txn.RecordHeaderBytes)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) writeWithinBudget(ctx context.Context, change func(*Position) error) error {
+	if err := e.waitForMemory(ctx); err != nil {
+		return err
+	}
+	return e.write(false, change)
+}
+
+// write publishes the snapshot that change makes with e.writer. change must not fail after it has
+// written a row.
+func (e *Engine) write(discardsHistory bool, change func(*Position) error) error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	h, w := &e.history, &e.writer
+	h.mutex.Lock()
+	latest, isClosed := h.getLatest(), h.isClosed
+	w.checkpointStamp = h.checkpointStamp
+	h.mutex.Unlock()
+	if isClosed {
+		return ErrClosed
+	}
+	next := &snapshot{Position: latest.Position, stamp: latest.stamp + 1}
+	w.stamp, w.baseStamp, w.accessedFlag, w.garbage = next.stamp, e.base.Load().stamp, 0, w.garbage[:0]
+	err := change(&next.Position)
+	w.release()
+	if err != nil {
+		return err
+	}
+	next.dirtiedBytes = w.dirtiedBytes
+	if len(w.garbage) > 0 {
+		next.garbage = slices.Clone(w.garbage)
+	}
+	now := time.Now()
+	h.publish(next, now, discardsHistory)
+	e.expireSnapshots(now, maxExpiriesPerWrite)
+	e.scheduleMaintenance(next)
+	return nil
+}

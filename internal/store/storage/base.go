@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// baseSnapshot is a checkpoint in Pebble. The engine's base is the last checkpoint that is not
+// newer than any readable snapshot. Rows written after it stay in memory, so whatever memory lacks
+// is the same in the base and in every snapshot.
+type baseSnapshot struct {
+	stamp stamp
+	data  *pebble.Snapshot
+}
+
+// advanceBase makes next the base, unless a concurrent call has installed a later one.
+func (e *Engine) advanceBase(next *baseSnapshot) {
+	e.baseMutex.Lock()
+	obsolete := next
+	if next.stamp > e.base.Load().stamp {
+		obsolete = e.base.Swap(next)
+	}
+	e.baseMutex.Unlock()
+	_ = obsolete.data.Close()
+	sendSignal(e.evictionSignal)
+}
+
+// storedReader reads one keyspace of a Pebble snapshot with one iterator.
+type storedReader struct {
+	keyspace keyspace
+	iterator *pebble.Iterator
+	// base is set if the snapshot is a base.
+	base         *baseSnapshot
+	lower, upper []byte
+}
+
+func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, error) {
+	iterator, err := data.NewIter(nil)
+	return &storedReader{keyspace: space, iterator: iterator}, err
+}
+
+// openBase returns a reader for the current base. It must be called after the cache miss that it
+// serves, because eviction may have removed rows that an earlier base does not have.
+func (e *Engine) openBase(space keyspace) (*storedReader, error) {
+	e.baseMutex.RLock()
+	defer e.baseMutex.RUnlock()
+	base := e.base.Load()
+	reader, err := newStoredReader(base.data, space)
+	reader.base = base
+	return reader, err
+}
+
+func (r *storedReader) close() { _ = r.iterator.Close() }
+
+// iterate calls visit for the rows in [start, end) until it returns false.
+func (r *storedReader) iterate(start, end []byte, reverse bool, visit func(key, value []byte, version uint64) bool) error {
+	if !isBelow(start, end) {
+		return nil
+	}
+	r.lower, r.upper = r.keyspace.appendKey(r.lower[:0], start), r.keyspace.appendEnd(r.upper[:0], end)
+	r.iterator.SetBounds(r.lower, r.upper)
+	first, next := r.iterator.First, r.iterator.Next
+	if reverse {
+		first, next = r.iterator.Last, r.iterator.Prev
+	}
+	for isValid := first(); isValid; isValid = next() {
+		version, value, err := decodeStoredValue(r.iterator.Value())
+		if err != nil || !visit(r.iterator.Key()[1:], value, version) {
+			return err
+		}
+	}
+	return r.iterator.Error()
+}
+
+// get returns versionAbsent for a missing key. The value is valid until the next call.
+func (r *storedReader) get(key []byte) (version uint64, value []byte, err error) {
+	r.lower = r.keyspace.appendKey(r.lower[:0], key)
+	r.iterator.SetBounds(nil, nil)
+	if !r.iterator.SeekPrefixGE(r.lower) {
+		return versionAbsent, nil, r.iterator.Error()
+	}
+	return decodeStoredValue(r.iterator.Value())
+}
+
+// window is all the rows that a base has in [start, end), in the direction of reading.
+type window struct {
+	rowBuffer
+	start, end []byte
+}
+
+// readWindow fills w from one end of [start, end). It stops after maxRows rows or once it has
+// maxBytes, and narrows the bounds of w accordingly.
+func (r *storedReader) readWindow(w *window, start, end []byte, reverse bool, maxRows, maxBytes int) error {
+	w.reset()
+	w.start, w.end = start, end
+	return r.iterate(start, end, reverse, func(key, value []byte, version uint64) bool {
+		switch {
+		case w.getRowCount() < maxRows && len(w.data) < maxBytes:
+			w.data = append(append(w.data, key...), value...)
+			w.finishRow(len(key), version)
+			return true
+		case reverse:
+			w.start = bytes.Clone(w.getKey(w.getRowCount() - 1))
+		default:
+			w.end = bytes.Clone(key)
+		}
+		return false
+	})
+}
+
+// rowBuffer is a list of rows in one reusable byte slice.
+type rowBuffer struct {
+	data []byte
+	rows []bufferedRow
+}
+
+type bufferedRow struct {
+	version                   uint64
+	start, valueStart, rowEnd int
+}
+
+func (b *rowBuffer) reset() { b.data, b.rows = b.data[:0], b.rows[:0] }
+
+func (b *rowBuffer) getRowCount() int { return len(b.rows) }
+
+// finishRow adds the row whose key and value were appended to b.data.
+func (b *rowBuffer) finishRow(keyLength int, version uint64) {
+	start := 0
+	if len(b.rows) > 0 {
+		start = b.rows[len(b.rows)-1].rowEnd
+	}
+	b.rows = append(b.rows, bufferedRow{version: version, start: start, valueStart: start + keyLength, rowEnd: len(b.data)})
+}
+
+func (b *rowBuffer) getKey(index int) []byte {
+	r := &b.rows[index]
+	return b.data[r.start:r.valueStart:r.valueStart]
+}
+
+func (b *rowBuffer) getValue(index int) []byte {
+	r := &b.rows[index]
+	return b.data[r.valueStart:r.rowEnd:r.rowEnd]
+}

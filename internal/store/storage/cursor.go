@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// cursor points at one row of a table and holds the lock of its segment until release.
+type cursor struct {
+	table     *table
+	segment   *segment
+	leafIndex int
+	leaf      *leaf
+	slot      int
+	// prefetchSum keeps the loads of leaf.prefetch alive.
+	prefetchSum uint64
+}
+
+func (c *cursor) release() {
+	if c.segment != nil {
+		c.segment.mutex.Unlock()
+		c.segment = nil
+	}
+}
+
+func (c *cursor) getRow() *row { return c.leaf.getRow(c.slot) }
+
+// seek moves to the last row whose key is at most key, and reports whether it equals key.
+func (c *cursor) seek(key []byte) bool {
+	if c.segment == nil || isBelow(key, c.segment.lower) || !isBelow(key, c.segment.upper) {
+		c.release()
+		c.segment = c.table.lockSegment(key, false)
+	}
+	return c.searchSegment(key, false)
+}
+
+// seekBelow moves to the last row whose key is below key, which is not empty.
+func (c *cursor) seekBelow(key []byte) {
+	c.release()
+	c.segment = c.table.lockSegment(key, true)
+	c.searchSegment(key, true)
+}
+
+func (c *cursor) searchSegment(key []byte, isStrict bool) (isExact bool) {
+	s, previous := c.segment, c.leaf
+	c.moveToLeaf(searchHeads(s.heads[:s.leafCount], key, s.prefixLength, isStrict,
+		func(index int) []byte { return c.table.getFirstKey(s.leaves[index]) }))
+	if c.leaf != previous {
+		c.prefetchSum += c.leaf.prefetch()
+	}
+	c.slot, isExact = c.leaf.search(key, isStrict)
+	return isExact
+}
+
+func (c *cursor) moveToLeaf(index int) {
+	c.leafIndex, c.leaf, c.slot = index, c.table.pool.getLeaf(c.segment.leaves[index]), 0
+}
+
+// moveForward moves to the next row. It returns false and stays at the end of the segment.
+func (c *cursor) moveForward() bool {
+	if c.slot+1 < c.leaf.getRowCount() {
+		c.slot++
+		return true
+	}
+	return c.moveToNextLeaf()
+}
+
+func (c *cursor) moveToNextLeaf() bool {
+	if c.leafIndex+1 == c.segment.leafCount {
+		return false
+	}
+	c.moveToLeaf(c.leafIndex + 1)
+	c.prefetchSum += c.leaf.prefetch()
+	return true
+}
+
+// moveBackward moves to the previous row. It returns false and stays at the start of the segment.
+func (c *cursor) moveBackward() bool {
+	if c.slot == 0 {
+		if c.leafIndex == 0 {
+			return false
+		}
+		c.moveToLeaf(c.leafIndex - 1)
+		c.slot = c.leaf.getRowCount()
+	}
+	c.slot--
+	return true
+}
+
+// getGapEnd returns the key at which the gap after the current row ends.
+func (c *cursor) getGapEnd() []byte {
+	switch {
+	case c.slot+1 < c.leaf.getRowCount():
+		return c.leaf.getRow(c.slot + 1).getKey()
+	case c.leafIndex+1 < c.segment.leafCount:
+		return c.table.getFirstKey(c.segment.leaves[c.leafIndex+1])
+	default:
+		return c.segment.upper
+	}
+}
+
+// materialize moves to key, first giving it a row without a value if it lies in a gap.
+func (c *cursor) materialize(key []byte) {
+	if !c.seek(key) {
+		c.store(false, c.getRow().deriveRow(), key, nil)
+	}
+}
+
+// setGapUntil sets the state of the uncached gap after the current row, but only for keys below
+// end. If the gap extends further, the cursor moves to a new row at end, and the result is true.
+func (c *cursor) setGapUntil(end []byte, gap stamp) bool {
+	c.getRow().setGap(gap)
+	if !isBelow(end, c.getGapEnd()) {
+		return false
+	}
+	c.store(false, newRow(versionUncached, gapUncached), end, nil)
+	return true
+}
+
+func (c *cursor) recordWrite(s stamp) {
+	c.leaf.lastWrite, c.segment.lastWrite = max(c.leaf.lastWrite, s), max(c.segment.lastWrite, s)
+}
+
+// store replaces the current row, or else inserts a row after it and moves there. It sets the
+// lengths in header. key and value must not alias a page. The lock of key's segment is held
+// throughout, even across a split.
+func (c *cursor) store(isReplacement bool, header row, key, value []byte) {
+	header.setKeyLength(len(key))
+	header.flagsAndValueLength = header.flagsAndValueLength&flagAccessed | uint32(len(value))
+	var chain [chainHeaderBytes]byte
+	if header.getSize() > maxRowBytes {
+		binary.LittleEndian.PutUint32(chain[:], uint32(c.table.pool.writeChain(value)))
+		header.flagsAndValueLength |= flagOverflow
+		value = chain[:]
+	}
+	size, target := header.getSize(), c.getRow()
+	if oldSize := target.getSize(); isReplacement && size <= oldSize {
+		c.leaf.garbageBytes += uint16(oldSize - size)
+	} else {
+		c.makeRoom(size)
+		if isReplacement {
+			c.leaf.garbageBytes += uint16(oldSize)
+			target = c.leaf.relocate(c.slot, size)
+		} else {
+			c.slot++
+			target = c.leaf.insert(c.slot, size)
+		}
+		copy(target.getBytes(size)[rowHeaderBytes:], key)
+	}
+	*target = header
+	copy(target.getPayload(), value)
+}
+
+// makeRoom compacts or splits the current leaf until it has room. The current row stays current.
+func (c *cursor) makeRoom(size int) {
+	for !c.leaf.hasRoom(size) {
+		switch {
+		case c.leaf.hasRoom(size - int(c.leaf.garbageBytes)):
+			c.leaf.truncate(c.leaf.getRowCount())
+		case c.segment.leafCount == maxSegmentLeaves:
+			c.splitSegment()
+		default:
+			c.splitLeaf()
+		}
+	}
+}
+
+func (c *cursor) splitSegment() {
+	kept, other := c.table.splitSegment(c.segment)
+	if c.leafIndex >= kept.leafCount {
+		c.leafIndex -= kept.leafCount
+		kept, other = other, kept
+	}
+	other.mutex.Unlock()
+	c.segment = kept
+}
+
+func (c *cursor) splitLeaf() {
+	s, split, index := c.segment, c.leaf.chooseSplit(c.slot), c.leafIndex+1
+	id := c.table.pool.allocate()
+	right := c.table.pool.getLeaf(id)
+	right.copyRows(c.leaf, split, c.leaf.getRowCount())
+	c.leaf.truncate(split)
+	copy(s.heads[index+1:], s.heads[index:s.leafCount])
+	copy(s.leaves[index+1:], s.leaves[index:s.leafCount])
+	s.heads[index], s.leaves[index] = getHead(right.getRow(0).getKey(), s.prefixLength), id
+	s.leafCount++
+	if c.slot >= split {
+		c.leafIndex, c.leaf, c.slot = index, right, c.slot-split
+	}
+}
+
+// getSuccessor returns the lowest key above key, in new memory.
+func getSuccessor(key []byte) []byte { return append(bytes.Clone(key), 0) }

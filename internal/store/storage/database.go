@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	tableFileSuffix                          = ".sst"
+	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
+
+	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
+	// files are written back every bytesPerSync, and written and deleted at a limited rate.
+	bytesPerSync        = 512 << 10
+	writeBytesPerSecond = 128 << 20
+	// At urgentSublevels in level 0, compactions are behind and the rate is not limited.
+	urgentSublevels      = 8
+	deleteBytesPerSecond = 256 << 20
+	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
+	writeErrorDelay = 200 * time.Millisecond
+)
+
+func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
+
+// openDatabase opens Pebble. All data reaches it by ingestion, so it needs no log and no memtable.
+func (e *Engine) openDatabase() (err error) {
+	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
+	options := &pebble.Options{
+		FS:                         e.fs,
+		Logger:                     pebbleLogger{e.options.Logger},
+		FormatMajorVersion:         pebble.FormatColumnarBlocks,
+		DisableWAL:                 true,
+		MemTableSize:               64 << 10,
+		CacheSize:                  max(e.options.MemoryBytes*blockCachePercent/100, 1<<20),
+		BytesPerSync:               bytesPerSync,
+		TargetByteDeletionRate:     deleteBytesPerSecond,
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              max(e.options.MemoryBytes, 64<<20),
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(info.Details) },
+			BackgroundError: func(err error) { e.options.Logger.Error("storage compaction failed", "error", e.reportError(err)) },
+			CompactionEnd:   func(pebble.CompactionInfo) { sendSignal(e.metricsSignal) },
+			TableIngested:   func(pebble.TableIngestInfo) { sendSignal(e.metricsSignal) },
+		},
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = maxIngestedFileBytes
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:    8 << 10,
+			Compression:  func() *sstable.CompressionProfile { return sstable.FastestCompression },
+			FilterPolicy: bloom.FilterPolicy(10),
+		}
+	}
+	// The filters of the last level would not fit in the block cache.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	options.EnsureDefaults()
+	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
+		return err
+	}
+	e.writerOptions = options.MakeWriterOptions(0, e.db.TableFormat())
+	if err = e.fs.RemoveAll(e.getStagingDirectory()); err == nil {
+		err = e.fs.MkdirAll(e.getStagingDirectory(), 0o700)
+	}
+	if err != nil {
+		return errors.Join(err, e.db.Close())
+	}
+	return nil
+}
+
+// readPosition returns the position of the last checkpoint, and false if there is none.
+func (e *Engine) readPosition() (Position, bool, error) {
+	stored, closer, err := e.db.Get(positionKeyspace.appendKey(nil, nil))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return Position{}, false, nil
+	}
+	if err != nil {
+		return Position{}, false, err
+	}
+	defer closer.Close()
+	position, err := decodePosition(bytes.Clone(stored))
+	return position, true, err
+}
+
+func (e *Engine) getSublevelCount() int64 { return int64(e.db.Metrics().Levels[0].Sublevels) }
+
+// classifyError returns an ErrCorrupt if err means that stored data is damaged or missing.
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		return ErrCorrupt.Withf("storage is corrupt: %w", err)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return txn.ErrUnavailable.Withf("storage disk is full: %w", err)
+	}
+	return err
+}
+
+// reportError classifies err and reports the first corruption.
+func (e *Engine) reportError(err error) error {
+	if err = classifyError(err); errors.Is(err, ErrCorrupt) && !e.isCorrupt.Swap(true) {
+		e.options.Logger.Error("storage is corrupt", "directory", e.options.Dir, "error", err)
+		if e.options.OnCorruption != nil {
+			e.options.OnCorruption(err)
+		}
+	}
+	return err
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. Pebble calls it when it cannot tell what its manifest contains.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic("storage: " + fmt.Sprintf(format, arguments...))
+}
+
+// pacedFS limits the rate at which table files are written.
+type pacedFS struct {
+	vfs.FS
+	engine  *Engine
+	limiter *rate.Limiter
+}
+
+func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
+
+func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if !strings.HasSuffix(name, tableFileSuffix) {
+		return file, err
+	}
+	if err != nil {
+		f.engine.sleep(writeErrorDelay)
+		return nil, err
+	}
+	return &pacedFile{File: file, fs: f, isCheckpoint: category == checkpointCategory}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	fs           *pacedFS
+	isCheckpoint bool
+	// unpacedBytes were written since the last wait.
+	unpacedBytes int
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	e := f.fs.engine
+	length, err := f.File.Write(data)
+	if err != nil {
+		e.sleep(writeErrorDelay)
+	}
+	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
+	if f.isCheckpoint {
+		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(evictionStartPercent+2)
+	}
+	counter.Add(float64(length))
+	for f.unpacedBytes += length; f.unpacedBytes >= bytesPerSync; f.unpacedBytes -= bytesPerSync {
+		if !isUrgent {
+			// The wait ends early when the engine closes.
+			_ = f.fs.limiter.WaitN(e.lifetime, bytesPerSync)
+		}
+	}
+	return length, err
+}

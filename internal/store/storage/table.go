@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+)
+
+// maxSegmentLeaves bounds the time for which eviction holds the lock of a segment.
+const maxSegmentLeaves = 128
+
+// segment is the leaves of the key range [lower, upper), and the unit of locking. Its first row
+// has the key lower, so every key in the range is a row or lies in the gap after one. The bounds
+// are immutable: a split or a merge replaces the segment.
+type segment struct {
+	mutex sync.Mutex
+	// isReplaced tells a goroutine that waited for mutex to search the directory again.
+	isReplaced   bool
+	leafCount    int
+	prefixLength int
+	lower, upper []byte
+	// lastWrite is the highest stamp of a write, and lastDelete that of a delete.
+	lastWrite, lastDelete stamp
+	// heads has getHead of the first key of each leaf, after the common prefix of the bounds.
+	heads  [maxSegmentLeaves]uint64
+	leaves [maxSegmentLeaves]pageID
+}
+
+func (s *segment) getLower() []byte { return s.lower }
+
+// table is the ordered in-memory part of one keyspace: every row written after the base
+// checkpoint, and a cache of the rest.
+type table struct {
+	keyspace keyspace
+	pool     *pagePool
+	root     atomic.Pointer[directory]
+	// rootMutex serializes updates of root. It is taken after segment locks.
+	rootMutex sync.Mutex
+}
+
+// newTable returns a table that is known to be empty, or else one that has nothing cached.
+func newTable(space keyspace, pool *pagePool, isEmpty bool) *table {
+	t := &table{keyspace: space, pool: pool}
+	first := newRow(versionUncached, gapUncached)
+	if isEmpty {
+		first = newRow(versionAbsent, gapEmpty)
+	}
+	id := pool.allocate()
+	pool.getLeaf(id).reset(0)
+	pool.getLeaf(id).appendRow(&first)
+	s := t.newLockedSegment(nil, maxKey, []pageID{id})
+	s.mutex.Unlock()
+	t.root.Store(newRangeList(newRangeList(s)))
+	return t
+}
+
+// newLockedSegment returns a segment that inherits the stamps of sources.
+func (t *table) newLockedSegment(lower, upper []byte, leaves []pageID, sources ...*segment) *segment {
+	// One allocation for both bounds costs one cache miss.
+	bounds := append(append(make([]byte, 0, len(lower)+len(upper)), lower...), upper...)
+	s := &segment{lower: bounds[:len(lower):len(lower)], upper: bounds[len(lower):], prefixLength: getCommonPrefixLength(lower, upper)}
+	for _, source := range sources {
+		s.lastWrite, s.lastDelete = max(s.lastWrite, source.lastWrite), max(s.lastDelete, source.lastDelete)
+	}
+	t.setLeaves(s, leaves)
+	s.mutex.Lock()
+	return s
+}
+
+func (t *table) getFirstKey(id pageID) []byte { return t.pool.getLeaf(id).getRow(0).getKey() }
+
+func (t *table) setLeaves(s *segment, leaves []pageID) {
+	s.leafCount = copy(s.leaves[:], leaves)
+	for index, id := range leaves {
+		s.heads[index] = getHead(t.getFirstKey(id), s.prefixLength)
+	}
+}
+
+// lockSegment returns the segment that contains key, or with isStrict the keys just below it.
+func (t *table) lockSegment(key []byte, isStrict bool) *segment {
+	for {
+		root := t.root.Load()
+		segments := root.items[root.search(key, isStrict)]
+		s := segments.items[segments.search(key, isStrict)]
+		s.mutex.Lock()
+		if !s.isReplaced {
+			return s
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// replaceSegments publishes replacements for old, adjacent locked segments, and unlocks old.
+func (t *table) replaceSegments(old []*segment, replacements ...*segment) {
+	t.rootMutex.Lock()
+	root := t.root.Load()
+	for _, s := range old[1:] {
+		root = replaceSegment(root, s)
+	}
+	t.root.Store(replaceSegment(root, old[0], replacements...))
+	t.rootMutex.Unlock()
+	for _, s := range old {
+		s.isReplaced = true
+		s.mutex.Unlock()
+	}
+}
+
+// splitSegment replaces s, which is locked, with two locked halves.
+func (t *table) splitSegment(s *segment) (left, right *segment) {
+	half := s.leafCount / 2
+	middle := t.getFirstKey(s.leaves[half])
+	left = t.newLockedSegment(s.lower, middle, s.leaves[:half], s)
+	right = t.newLockedSegment(middle, s.upper, s.leaves[half:s.leafCount], s)
+	t.replaceSegments([]*segment{s}, left, right)
+	return left, right
+}
+
+func isBelow(a, b []byte) bool { return bytes.Compare(a, b) < 0 }

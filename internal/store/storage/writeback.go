@@ -1,0 +1,193 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxCollectedBytes bounds the time for which a checkpoint holds the lock of a segment.
+	maxCollectedBytes = 64 << 10
+	// maxIngestedFileBytes is the size after which a checkpoint starts another file.
+	maxIngestedFileBytes = 32 << 20
+	// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
+	maxSublevels         = 24
+	sublevelPollInterval = 50 * time.Millisecond
+)
+
+// versionDeletedGap marks a collected row that stands for the range (key, value).
+const versionDeletedGap = versionUncached
+
+// ingestChanges writes what changed between the last checkpoint and s as sorted files, and adds
+// them to Pebble in one step together with the position.
+func (e *Engine) ingestChanges(s *snapshot) error {
+	for e.getSublevelCount() >= maxSublevels && e.lifetime.Err() == nil {
+		e.sleep(sublevelPollInterval)
+	}
+	files := &runWriter{engine: e}
+	defer files.removeFiles()
+	horizon := encodeIDBound(s.Horizon)
+	steps := []func() error{
+		func() error {
+			if s.Horizon == 0 {
+				return nil
+			}
+			return files.deleteRange(outcomeKeyspace, nil, horizon)
+		},
+		func() error { return e.writeTable(files, e.outcomes, horizon, s.stamp) },
+		func() error { return files.set(positionKeyspace, nil, s.encode()) },
+		func() error { return e.writeTable(files, e.rows, nil, s.stamp) },
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+		if err := files.finishFile(); err != nil {
+			return err
+		}
+	}
+	return e.db.Ingest(e.lifetime, files.paths)
+}
+
+// writeTable writes the changes of the keys of t from start on.
+func (e *Engine) writeTable(files *runWriter, t *table, start []byte, until stamp) error {
+	var changes rowBuffer
+	var value []byte
+	for isBelow(start, maxKey) {
+		if err := e.lifetime.Err(); err != nil {
+			return err
+		}
+		changes.reset()
+		start = t.collectChanges(&changes, start, e.durableStamp, until)
+		for index, change := range changes.rows {
+			var err error
+			switch key := changes.getKey(index); change.version {
+			case versionDeletedGap:
+				err = files.deleteRange(t.keyspace, key, changes.getValue(index))
+			case versionAbsent:
+				err = files.delete(t.keyspace, key)
+			default:
+				value = appendStoredValue(value[:0], change.version, changes.getValue(index))
+				err = files.set(t.keyspace, key, value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if files.writer != nil && files.writer.Raw().EstimatedSize() >= maxIngestedFileBytes {
+			if err := files.finishFile(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// collectChanges adds the states at until of the rows and gaps from start on that changed after
+// since. It stops within start's segment and returns the key at which to continue.
+func (t *table) collectChanges(changes *rowBuffer, start []byte, since, until stamp) []byte {
+	c := cursor{table: t, segment: t.lockSegment(start, false)}
+	defer c.release()
+	if c.segment.lastWrite <= since {
+		return c.segment.upper
+	}
+	for isInRange := c.searchSegment(start, false); ; isInRange = true {
+		r := c.getRow()
+		if c.leaf.lastWrite <= since {
+			c.slot = c.leaf.getRowCount() - 1
+		} else if len(changes.data) >= maxCollectedBytes {
+			return bytes.Clone(r.getKey())
+		}
+		if isInRange && r.getStamp() > since {
+			if state := t.pool.findState(r, until); state.getStamp() > since {
+				changes.data = t.pool.appendValue(append(changes.data, r.getKey()...), state)
+				changes.finishRow(r.getKeyLength(), state.version)
+			}
+		}
+		if gap := r.getGap(); gap > since && gap <= until {
+			gapStart := start
+			if isInRange {
+				gapStart = getSuccessor(r.getKey())
+			}
+			changes.data = append(append(changes.data, gapStart...), c.getGapEnd()...)
+			changes.finishRow(len(gapStart), versionDeletedGap)
+		}
+		if !c.moveForward() {
+			return c.segment.upper
+		}
+	}
+}
+
+// runWriter writes ascending keys to a sequence of files.
+type runWriter struct {
+	engine   *Engine
+	paths    []string
+	writer   *sstable.Writer
+	key, end []byte
+}
+
+// prepare opens a file if none is open, and sets w.key.
+func (w *runWriter) prepare(space keyspace, key []byte) error {
+	w.key = space.appendKey(w.key[:0], key)
+	if w.writer != nil {
+		return nil
+	}
+	e := w.engine
+	e.ingestedFileCount++
+	path := e.fs.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%06d%s", e.ingestedFileCount, tableFileSuffix))
+	w.paths = append(w.paths, path)
+	file, err := e.fs.Create(path, checkpointCategory)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.writerOptions)
+	return nil
+}
+
+func (w *runWriter) set(space keyspace, key, value []byte) error {
+	if err := w.prepare(space, key); err != nil {
+		return err
+	}
+	return w.writer.Set(w.key, value)
+}
+
+func (w *runWriter) delete(space keyspace, key []byte) error {
+	if err := w.prepare(space, key); err != nil {
+		return err
+	}
+	return w.writer.Delete(w.key)
+}
+
+func (w *runWriter) deleteRange(space keyspace, start, end []byte) error {
+	if !isBelow(start, end) {
+		return nil
+	}
+	if err := w.prepare(space, start); err != nil {
+		return err
+	}
+	w.end = space.appendEnd(w.end[:0], end)
+	return w.writer.DeleteRange(w.key, w.end)
+}
+
+// finishFile syncs and closes the open file, if any.
+func (w *runWriter) finishFile() error {
+	writer := w.writer
+	if w.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}
+
+// removeFiles removes the files that Pebble has not taken.
+func (w *runWriter) removeFiles() {
+	_ = w.finishFile()
+	for _, path := range w.paths {
+		_ = w.engine.fs.Remove(path)
+	}
+}

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"bytes"
+	"unsafe"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// writer changes the tables. It updates rows in place and keeps their previous states in undo
+// pages, which are freed in allocation order as snapshots expire. Engine.writeMutex guards it.
+type writer struct {
+	pool           *pagePool
+	rows, outcomes cursor
+
+	// stamp belongs to the snapshot that is being written.
+	stamp stamp
+	// baseStamp and checkpointStamp are recent values of those in history.
+	baseStamp, checkpointStamp stamp
+	// accessedFlag is flagAccessed for writes that are likely to be read soon.
+	accessedFlag uint32
+
+	undoPage   pageID
+	undoOffset int
+	// garbage is the pages that only snapshots before stamp need.
+	garbage []pageID
+	// dirtiedBytes is the total size of the writes to rows that no checkpoint was waiting for.
+	dirtiedBytes int64
+}
+
+func (w *writer) release() {
+	w.rows.release()
+	w.outcomes.release()
+}
+
+func (w *writer) applyChanges(changes *store.Changes) {
+	for index := range changes.Writes {
+		switch write := &changes.Writes[index]; write.Kind {
+		case txn.MutationPut:
+			w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, write.Version, write.Value)
+		case txn.MutationDelete:
+			w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, versionAbsent, nil)
+		case txn.MutationDeleteRange:
+			for start, end := write.Key, normalizeEnd(write.Value); isBelow(start, end); {
+				start = w.deleteInSegment(&w.rows, start, end)
+			}
+		}
+	}
+	w.rows.release()
+	for _, record := range changes.Outcomes {
+		id := record[:idBytes]
+		w.setRow(&w.outcomes, w.outcomes.seek(id), id, outcomeVersion, record[idBytes:])
+	}
+}
+
+// setRow writes key, which is the current row if isExact and otherwise in the gap after it.
+func (w *writer) setRow(c *cursor, isExact bool, key []byte, version uint64, value []byte) {
+	current := c.getRow()
+	header := *current
+	if !isExact {
+		header = current.deriveRow()
+	}
+	if version == versionAbsent {
+		if header.version == versionAbsent {
+			return
+		}
+		c.segment.lastDelete = w.stamp
+	}
+	if header.getStamp() <= w.checkpointStamp {
+		w.dirtiedBytes += int64(rowHeaderBytes + len(key) + len(value))
+	}
+	var payload []byte
+	if isExact {
+		payload, w.garbage = current.getPayload(), w.pool.appendChain(w.garbage, current)
+	}
+	// No snapshot sees a state that the same batch wrote.
+	if header.getStamp() != w.stamp {
+		header.setUndo(w.saveState(header, payload))
+		header.setStamp(w.stamp)
+	}
+	header.version = version
+	header.flagsAndValueLength |= w.accessedFlag
+	c.store(isExact, header, key, value)
+	c.recordWrite(w.stamp)
+}
+
+// saveState returns the location of an undo record for a state that is about to be overwritten.
+func (w *writer) saveState(header row, payload []byte) (pageID, int) {
+	switch {
+	case header.version == versionUncached:
+		return 0, undoUncached
+	case header.version == versionAbsent && header.getStamp() <= w.baseStamp:
+		return 0, undoAbsent
+	}
+	header.setKeyLength(0)
+	size := header.getSize()
+	if w.undoPage == 0 || w.undoOffset+size > pageBytes {
+		if w.undoPage != 0 {
+			w.garbage = append(w.garbage, w.undoPage)
+		}
+		w.undoPage, w.undoOffset = w.pool.allocate(), 0
+	}
+	record := (*row)(unsafe.Pointer(&w.pool.getPage(w.undoPage)[w.undoOffset]))
+	*record = header
+	copy(record.getPayload(), payload)
+	w.undoOffset += size
+	return w.undoPage, w.undoOffset - size
+}
+
+// deleteInSegment deletes the keys from start up to end or the end of start's segment, and returns
+// the key at which to continue. Its cost depends on the rows in memory, not on those in Pebble.
+func (w *writer) deleteInSegment(c *cursor, start, end []byte) []byte {
+	isExact := c.seek(start)
+	if !isExact && c.getRow().getGap() == gapUncached {
+		c.materialize(start)
+		isExact = true
+	}
+	var key []byte
+	for hasRow := isExact || c.moveForward(); hasRow; hasRow = c.moveForward() {
+		if key = append(key[:0], c.getRow().getKey()...); bytes.Compare(key, end) >= 0 {
+			return end
+		}
+		w.setRow(c, true, key, versionAbsent, nil)
+		// A gap that was deleted before keeps the earlier stamp.
+		if c.getRow().getGap() == gapUncached {
+			c.recordWrite(w.stamp)
+			w.dirtiedBytes += int64(rowHeaderBytes)
+			if c.setGapUntil(end, w.stamp) {
+				return end
+			}
+		}
+	}
+	return c.segment.upper
+}
