@@ -1,0 +1,57 @@
+package postgres
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	// peerWaitTimeout is how long a new gateway waits for a heartbeat before it concludes that the
+	// other members are not running.
+	peerWaitTimeout  = 4 * heartbeatInterval
+	peerPollInterval = 20 * time.Millisecond
+)
+
+// clock is cluster time. It runs on the local monotonic clock and is advanced to any later time
+// that another gateway has stored, so all gateways follow the fastest one.
+type clock struct {
+	start time.Time
+	// base is the cluster time at start.
+	base atomic.Int64
+}
+
+func (c *clock) getTime() int64 { return c.base.Load() + time.Since(c.start).Microseconds() }
+
+func (c *clock) advance(observed int64) {
+	proposed := observed - time.Since(c.start).Microseconds()
+	for base := c.base.Load(); proposed > base && !c.base.CompareAndSwap(base, proposed); {
+		base = c.base.Load()
+	}
+}
+
+// startClock takes the time from a running gateway. Only if there is none does it read the wall
+// clock, and even then cluster time does not fall behind a stored time.
+func (g *Gateway) startClock(ctx context.Context, s *session) error {
+	var first int64
+	for deadline := time.Now().Add(peerWaitTimeout); time.Now().Before(deadline); sleep(ctx, peerPollInterval) {
+		var latest int64
+		if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
+			batch.Queue(`SELECT coalesce(max(cluster_time), 0) FROM members WHERE name <> $1`, g.config.Name).QueryRow(scanInto(&latest))
+		}); err != nil {
+			return err
+		}
+		if latest == 0 {
+			break
+		}
+		g.clock.advance(latest)
+		if first != 0 && latest != first {
+			return nil
+		}
+		first = latest
+	}
+	g.clock.advance(g.config.WallClock().UnixMicro())
+	return nil
+}

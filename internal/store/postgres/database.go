@@ -1,0 +1,260 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	closeTimeout   = 100 * time.Millisecond
+)
+
+// sessionSettings are set on each connection, where the server has them, so that neither a role's
+// defaults nor a reload changes them.
+var sessionSettings = map[string]string{
+	"synchronous_commit": "on",
+	// A canceled wait for the standby is reported only by a warning.
+	"client_min_messages": "warning",
+	// Each statement after an advisory lock needs a new snapshot.
+	"default_transaction_isolation": "read committed",
+	"statement_timeout":             "0",
+	"lock_timeout":                  "0",
+	"idle_session_timeout":          "0",
+	"transaction_timeout":           "0",
+	// These release the locks of a gateway that is paused or cut off.
+	"idle_in_transaction_session_timeout": "10s",
+	"tcp_user_timeout":                    "10s",
+	"tcp_keepalives_idle":                 "5s",
+	"tcp_keepalives_interval":             "1s",
+	// Every statement on a large table uses its index, whatever the statistics say.
+	"plan_cache_mode":                 "force_generic_plan",
+	"enable_seqscan":                  "off",
+	"enable_bitmapscan":               "off",
+	"enable_hashjoin":                 "off",
+	"enable_mergejoin":                "off",
+	"max_parallel_workers_per_gather": "0",
+	"jit":                             "off",
+	"work_mem":                        "32MB",
+}
+
+var errServerChanged = errors.New("server has restarted or changed, and has not confirmed a commit yet")
+
+// server identifies one run of one PostgreSQL server.
+type server struct {
+	hostIndex int
+	startTime int64
+}
+
+// database is what the connections of one gateway share.
+type database struct {
+	// hosts has one configuration per host of the URL.
+	hosts           []*pgx.ConnConfig
+	schema          string
+	ignoredSettings []string
+	requiresStandby atomic.Bool
+	// primary is the server that confirmed the last round. All other sessions use only that one.
+	primary atomic.Pointer[primary]
+}
+
+type primary struct {
+	server
+	// ctx ends when another server becomes the primary.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// setPrimary must not be called concurrently.
+func (d *database) setPrimary(confirmed server) {
+	previous := d.primary.Load()
+	if previous != nil && previous.server == confirmed {
+		return
+	}
+	next := &primary{server: confirmed}
+	next.ctx, next.cancel = context.WithCancel(context.Background())
+	d.primary.Store(next)
+	if previous != nil {
+		previous.cancel()
+	}
+}
+
+// limitContext returns a context that also ends after timeout or when the primary changes, because
+// a server that is deposed or cut off never answers.
+func (d *database) limitContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	stop := context.AfterFunc(d.primary.Load().ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// parseURL returns one configuration per host. Its errors do not quote url, which may have a password.
+func parseURL(url, applicationName string) ([]*pgx.ConnConfig, error) {
+	errInvalid := errors.New("PostgreSQL URL is invalid or names an unreadable file; expected " +
+		"postgres://user:password@host:port,host:port/database?option=value, with special characters percent-encoded")
+	parsed, err := pgx.ParseConfig(url)
+	if err != nil || strings.Contains(parsed.Database, "@") {
+		return nil, errInvalid
+	}
+	parsed.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	parsed.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
+	parsed.RuntimeParams["application_name"] = applicationName
+	var hosts []*pgx.ConnConfig
+	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
+	for _, attempt := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
+		// An unescaped "@" in the password moves its rest into the host, which errors quote.
+		if strings.Contains(attempt.Host, "@") {
+			return nil, errInvalid
+		}
+		// sslmode=prefer and sslmode=allow make two attempts per host.
+		if index := slices.IndexFunc(hosts, func(c *pgx.ConnConfig) bool { return c.Host == attempt.Host && c.Port == attempt.Port }); index >= 0 {
+			hosts[index].Fallbacks = append(hosts[index].Fallbacks, attempt)
+			continue
+		}
+		host := parsed.Copy()
+		host.Host, host.Port, host.TLSConfig, host.Fallbacks = attempt.Host, attempt.Port, attempt.TLSConfig, nil
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
+// session is one connection, opened on demand and closed by any error. It is not safe for
+// concurrent use.
+type session struct {
+	database   *database
+	connection *pgx.Conn
+	server     server
+	// warning is the last warning that the server sent on connection.
+	warning *atomic.Pointer[pgconn.Notice]
+}
+
+func (d *database) newSession() *session { return &session{database: d} }
+
+func (s *session) close() {
+	if s.connection != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		defer cancel()
+		_ = s.connection.Close(ctx)
+		s.connection = nil
+	}
+}
+
+func (s *session) connect(ctx context.Context, hostIndex int) error {
+	s.close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	config := s.database.hosts[hostIndex].Copy()
+	var warning atomic.Pointer[pgconn.Notice]
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warning.Store(notice) }
+	connection, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	s.connection, s.server.hostIndex, s.warning = connection, hostIndex, &warning
+	names, values := []string{"search_path"}, []string{pgx.Identifier{s.database.schema}.Sanitize()}
+	for name, value := range sessionSettings {
+		names, values = append(names, name), append(values, value)
+	}
+	err = connection.QueryRow(ctx, `SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, count(set_config(name, value, false))
+		FROM unnest($1::text[], $2::text[]) AS setting (name, value) WHERE current_setting(name, true) IS NOT NULL`,
+		names, values).Scan(&s.server.startTime, nil)
+	if err != nil {
+		s.close()
+	}
+	return err
+}
+
+// findPrimary connects to the first host, counting from firstIndex, that accepts writes.
+func (s *session) findPrimary(ctx context.Context, firstIndex int) (err error) {
+	for offset := range s.database.hosts {
+		hostErr := s.connect(ctx, (firstIndex+offset)%len(s.database.hosts))
+		if hostErr == nil {
+			return nil
+		}
+		err = errors.Join(err, hostErr)
+	}
+	return err
+}
+
+// followPrimary makes sure that s is connected to the server that confirmed the last round.
+func (s *session) followPrimary(ctx context.Context) error {
+	expected := s.database.primary.Load().server
+	if s.connection != nil && s.server == expected {
+		return nil
+	}
+	if err := s.connect(ctx, expected.hostIndex); err != nil {
+		return err
+	}
+	if s.server != expected {
+		s.close()
+		return errServerChanged
+	}
+	return nil
+}
+
+// send runs batch in one round trip on the open connection.
+func (s *session) send(ctx context.Context, batch *pgx.Batch) error {
+	err := s.connection.SendBatch(ctx, batch).Close()
+	if err != nil {
+		s.close()
+	}
+	return err
+}
+
+// sendConfirmed runs batch, which must end in an open transaction, and commits that. A nil result
+// means that everything the batch wrote or saw is flushed on the server and its synchronous standby.
+//
+// PostgreSQL shows commits that no standby has: after a canceled wait, after a restart, and when
+// they are asynchronous. But the WAL is replicated in order, so the confirmation of a later commit
+// covers them. It also proves that the server has not been deposed. The logical message makes even
+// a transaction that only read wait for the standby, and leaves no row to vacuum.
+func (s *session) sendConfirmed(ctx context.Context, batch *pgx.Batch) error {
+	var settings durability
+	batch.Queue(`SELECT pg_logical_emit_message(true, 'seqkv', '')`)
+	batch.Queue(`COMMIT`)
+	// Clearing synchronous_standby_names releases waiting commits without a warning, so the
+	// settings are read after the commit.
+	batch.Queue(durabilityQuery).QueryRow(settings.scan)
+	s.warning.Store(nil)
+	if err := s.send(ctx, batch); err != nil {
+		return err
+	}
+	// The message is translated and the code is generic, so any warning counts.
+	if warning := s.warning.Load(); warning != nil {
+		return fmt.Errorf("commit is not confirmed: PostgreSQL warned: %s", warning.Message)
+	}
+	return s.database.checkDurability(settings)
+}
+
+// runConfirmed runs the statements that queue adds as one confirmed transaction on the primary.
+func (s *session) runConfirmed(ctx context.Context, timeout time.Duration, queue func(*pgx.Batch)) error {
+	ctx, cancel := s.database.limitContext(ctx, timeout)
+	defer cancel()
+	if err := s.followPrimary(ctx); err != nil {
+		return err
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(`BEGIN`)
+	queue(batch)
+	return s.sendConfirmed(ctx, batch)
+}
+
+// scanInto returns a callback for pgx.QueuedQuery.QueryRow.
+func scanInto(destinations ...any) func(pgx.Row) error {
+	return func(row pgx.Row) error { return row.Scan(destinations...) }
+}
+
+// hasErrorClass reports whether err has a server error whose SQLSTATE starts with one of prefixes.
+func hasErrorClass(err error, prefixes ...string) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+}

@@ -1,0 +1,245 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	fetchSessionCount = 4
+	maxQueuedFetches  = 8192
+	// maxFetchCost is the number of keys, IDs and scan rows after which a round trip takes no
+	// further jobs.
+	maxFetchCost = 2048
+	fetchTimeout = 4 * time.Second
+	// scanCost caps the cost of a scan, most of which end far below their limit.
+	scanCost = 64
+)
+
+// The scan queries return at most $3 rows, and stop after the row that exceeds $4 bytes.
+const (
+	forwardScanQuery = `SELECT key, value, version FROM (
+		SELECT *, sum(octet_length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - octet_length(value) AS preceding_bytes
+		FROM rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) AS page WHERE preceding_bytes <= $4 ORDER BY key`
+	reverseScanQuery = `SELECT key, value, version FROM (
+		SELECT *, sum(octet_length(value)) OVER (ORDER BY key DESC ROWS UNBOUNDED PRECEDING) - octet_length(value) AS preceding_bytes
+		FROM rows WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3) AS page WHERE preceding_bytes <= $4 ORDER BY key DESC`
+)
+
+// tableRange says that the tables have every batch up to flushed and none after target.
+type tableRange struct{ flushed, target uint64 }
+
+// keyLookup is a key to fetch and the destination of its content, which stays zero if it is absent.
+type keyLookup struct {
+	key         []byte
+	destination *cell
+}
+
+type outcomeLookup struct {
+	id          txn.ID
+	destination *[]byte
+}
+
+// page is a part of a scan of the rows table.
+type page struct {
+	start, end string
+	limit      int
+	reverse    bool
+
+	rows []*pb.Row
+	// isCut reports that the range may have more rows.
+	isCut bool
+}
+
+// lookup is what one read needs from the tables.
+type lookup struct {
+	keys      []keyLookup
+	summarize bool
+	outcomes  []outcomeLookup
+	page      *page
+	// valueBytes is the size of the fetched values. Those beyond txn.MaxReadBytes are not stored.
+	valueBytes int
+}
+
+func (l *lookup) getCost() int {
+	cost := len(l.keys) + len(l.outcomes)
+	if l.page != nil {
+		cost += min(l.page.limit, scanCost)
+	}
+	return cost
+}
+
+type fetchJob struct {
+	lookups []*lookup
+	done    chan struct{}
+	// tables and err are valid once done is closed.
+	tables tableRange
+	err    error
+}
+
+// fetch runs lookups in a round trip that it shares with other calls. After an error the lookups
+// may still be written to.
+func (g *Gateway) fetch(ctx context.Context, lookups ...*lookup) (tableRange, error) {
+	job := &fetchJob{lookups: lookups, done: make(chan struct{})}
+	select {
+	case g.fetchQueue <- job:
+	default:
+		return tableRange{}, txn.ErrUnavailable.Withf("%d reads are waiting for PostgreSQL", maxQueuedFetches)
+	}
+	if err := g.waitFor(ctx, job.done); err != nil {
+		return tableRange{}, err
+	}
+	return job.tables, job.err
+}
+
+func (g *Gateway) runFetcher() {
+	s := g.database.newSession()
+	defer s.close()
+	for {
+		var jobs []*fetchJob
+		select {
+		case <-g.ctx.Done():
+			return
+		case job := <-g.fetchQueue:
+			jobs = append(jobs, job)
+		}
+		var lookups []*lookup
+		for index, cost := 0, 0; index < len(jobs); index++ {
+			for _, current := range jobs[index].lookups {
+				lookups, cost = append(lookups, current), cost+current.getCost()
+			}
+			if cost < maxFetchCost {
+				select {
+				case job := <-g.fetchQueue:
+					jobs = append(jobs, job)
+				default:
+				}
+			}
+		}
+		startTime := time.Now()
+		ctx, cancel := g.database.limitContext(g.ctx, fetchTimeout)
+		var tables tableRange
+		err := s.followPrimary(ctx)
+		if err == nil {
+			tables, err = s.runLookups(ctx, lookups...)
+		}
+		cancel()
+		fetchSeconds.Observe(time.Since(startTime).Seconds())
+		for _, job := range jobs {
+			job.tables, job.err = tables, wrapUnavailable(err)
+			close(job.done)
+		}
+	}
+}
+
+// runLookups needs no confirmation, because the tables only get confirmed batches. It reads the
+// checkpoint last: the target is raised before rows change, so it bounds what the queries saw.
+func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables tableRange, err error) {
+	batch := &pgx.Batch{}
+	queueKeyQuery(batch, lookups)
+	queueOutcomeQuery(batch, lookups)
+	for _, current := range lookups {
+		if current.page != nil {
+			current.page.queueQuery(batch)
+		}
+	}
+	batch.Queue(`SELECT sequence, target_sequence FROM checkpoint`).QueryRow(scanInto(&tables.flushed, &tables.target))
+	err = s.send(ctx, batch)
+	return tables, err
+}
+
+func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
+	type waiter struct {
+		owner       *lookup
+		destination *cell
+		// previous is one more than the index of another waiter for the same key, or 0.
+		previous int
+	}
+	count := 0
+	for _, current := range lookups {
+		count += len(current.keys)
+	}
+	if count == 0 {
+		return
+	}
+	keys, waiters, lastWaiters := make(pgtype.FlatArray[[]byte], 0, count), make([]waiter, 0, count), make(map[string]int, count)
+	for _, current := range lookups {
+		for _, item := range current.keys {
+			previous := lastWaiters[viewString(item.key)]
+			if previous == 0 {
+				keys = append(keys, item.key)
+			}
+			waiters = append(waiters, waiter{current, item.destination, previous})
+			lastWaiters[viewString(item.key)] = len(waiters)
+		}
+	}
+	batch.Queue(`SELECT key, value, version FROM rows WHERE key = ANY($1)`, keys).Query(func(rows pgx.Rows) error {
+		var values arena
+		for rows.Next() {
+			columns := rows.RawValues()
+			for next := lastWaiters[viewString(columns[0])]; next != 0; next = waiters[next-1].previous {
+				current, value := &waiters[next-1], columns[1]
+				if current.owner.summarize {
+					value = txn.AppendValueSummary(nil, value)
+				}
+				if current.owner.valueBytes += len(value); current.owner.valueBytes <= txn.MaxReadBytes {
+					*current.destination = cell{values.clone(value), binary.BigEndian.Uint64(columns[2])}
+				}
+			}
+		}
+		return rows.Err()
+	})
+}
+
+func queueOutcomeQuery(batch *pgx.Batch, lookups []*lookup) {
+	var times []int64
+	destinations := map[txn.ID][]*[]byte{}
+	for _, current := range lookups {
+		for _, item := range current.outcomes {
+			times, destinations[item.id] = append(times, item.id.Time()), append(destinations[item.id], item.destination)
+		}
+	}
+	if len(times) == 0 {
+		return
+	}
+	batch.Queue(`SELECT records FROM outcomes WHERE id_time = ANY($1)`, times).Query(func(rows pgx.Rows) error {
+		for rows.Next() {
+			records, err := splitRecords(rows.RawValues()[0])
+			if err != nil {
+				return err
+			}
+			for _, record := range records {
+				for _, destination := range destinations[txn.Record(record).ID()] {
+					*destination = bytes.Clone(record)
+				}
+			}
+		}
+		return rows.Err()
+	})
+}
+
+func (p *page) queueQuery(batch *pgx.Batch) {
+	query := forwardScanQuery
+	if p.reverse {
+		query = reverseScanQuery
+	}
+	batch.Queue(query, append([]byte{}, p.start...), []byte(p.end), p.limit, txn.MaxScanBytes).Query(func(rows pgx.Rows) error {
+		var data arena
+		valueBytes := 0
+		for rows.Next() {
+			columns := rows.RawValues()
+			p.rows = append(p.rows, &pb.Row{Key: data.clone(columns[0]), Value: data.clone(columns[1]), Version: binary.BigEndian.Uint64(columns[2])})
+			valueBytes += len(columns[1])
+		}
+		p.isCut = len(p.rows) == p.limit || valueBytes > txn.MaxScanBytes
+		return rows.Err()
+	})
+}

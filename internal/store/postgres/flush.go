@@ -1,0 +1,282 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	flushSessionCount = 4
+	flushPollInterval = 100 * time.Millisecond
+	// A flush is many small transactions, so that a round never waits for much of its WAL.
+	maxFlushRows  = 500
+	maxFlushBytes = 256 << 10
+	flushTimeout  = 30 * time.Second
+	// maxDeleteRows limits one transaction of a range delete or of outcome expiry.
+	maxDeleteRows = 10_000
+	// maxPackedOutcomeBytes keeps a row of the outcomes table within one page.
+	maxPackedOutcomeBytes = 7 << 10
+	// rotationInterval is the lifetime of the active log table, and the least time for which a
+	// record stays in the log.
+	rotationInterval = 4 * time.Second
+)
+
+// mergeQuery is the merged write. Version 0 deletes.
+const mergeQuery = `MERGE INTO rows USING unnest($1::bytea[], $2::bytea[], $3::bigint[]) AS new (key, value, version) ON rows.key = new.key
+	WHEN MATCHED AND new.version = 0 THEN DELETE
+	WHEN MATCHED THEN UPDATE SET value = new.value, version = new.version
+	WHEN NOT MATCHED AND new.version <> 0 THEN INSERT VALUES (new.key, new.value, new.version)`
+
+// deleteRangeQuery deletes up to $3 rows, and returns their number and the last key.
+const deleteRangeQuery = `WITH deleted AS (
+		DELETE FROM rows WHERE key = ANY(ARRAY(SELECT key FROM rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3)) RETURNING key)
+	SELECT (SELECT count(*) FROM deleted), (SELECT key FROM deleted ORDER BY key DESC LIMIT 1)`
+
+// flusher writes segments to the tables while its gateway owns the checkpoint.
+//
+// A flush raises the target, deletes ranges, writes rows in parallel, and then stores the outcomes
+// together with the new checkpoint. Until that last step, every gateway answers the keys in question
+// from its overlay, so an interrupted flush is invisible and another owner can repeat it. Each
+// transaction is confirmed, and fenced by the generation.
+type flusher struct {
+	gateway  *Gateway
+	sessions [flushSessionCount]*session
+	// claimed is the checkpoint as this flusher left it. Its generation is 0 without ownership.
+	claimed      checkpoint
+	lastRotation time.Time
+}
+
+func (g *Gateway) runFlusher() {
+	f := &flusher{gateway: g}
+	for index := range f.sessions {
+		f.sessions[index] = g.database.newSession()
+	}
+	defer f.release()
+	for sleep(g.ctx, flushPollInterval) {
+		err := f.flushDueSegments(g.ctx)
+		if err != nil {
+			// The new generation of the next claim fences statements that are still running.
+			g.logFailure("flush failed", err)
+			f.release()
+		}
+		g.flushError.Store(&err)
+		if err != nil {
+			sleep(g.ctx, heartbeatInterval)
+		}
+	}
+}
+
+func (f *flusher) release() {
+	f.claimed = checkpoint{}
+	for _, s := range f.sessions {
+		s.close()
+	}
+}
+
+func (f *flusher) flushDueSegments(ctx context.Context) error {
+	g := f.gateway
+	for {
+		known := g.membership.Load()
+		if known.checkpoint.generation > f.claimed.generation || g.CheckReady() != nil {
+			f.release()
+		}
+		if f.claimed.generation == 0 {
+			if g.CheckReady() != nil || !known.needsOwner(g.config.Name) {
+				return nil
+			}
+			if err := f.claim(ctx, known.checkpoint.generation); err != nil || f.claimed.generation == 0 {
+				return err
+			}
+		}
+		if err := f.rotateLog(ctx); err != nil {
+			return err
+		}
+		due := g.replica.Load().overlay.getFlushable(f.claimed.state.Sequence)
+		if due == nil {
+			return nil
+		}
+		startTime := time.Now()
+		if err := f.flushSegment(ctx, due); err != nil {
+			return err
+		}
+		flushSeconds.Observe(time.Since(startTime).Seconds())
+		f.claimed.state = due.getLastState()
+	}
+}
+
+func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
+	var generation *int64
+	var current checkpoint
+	err := f.sessions[0].runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
+		batch.Queue(`SELECT claim_checkpoint($1, $2)`, f.gateway.config.Name, expectedGeneration).QueryRow(scanInto(&generation))
+		queueCheckpointQuery(batch, &current)
+	})
+	if err == nil && generation != nil {
+		f.claimed, f.lastRotation = current, time.Now()
+		slog.Info("gateway owns the checkpoint", "generation", current.generation, "sequence", current.state.Sequence)
+	}
+	return err
+}
+
+// runFenced runs one confirmed transaction that fails if another flusher has claimed the checkpoint.
+func (f *flusher) runFenced(ctx context.Context, s *session, queue func(*pgx.Batch)) error {
+	return s.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
+		batch.Queue(`SELECT check_generation($1)`, f.claimed.generation)
+		queue(batch)
+	})
+}
+
+// rotateLog truncates before it rotates, so that a table is kept for at least rotationInterval
+// after its last record.
+func (f *flusher) rotateLog(ctx context.Context) error {
+	if time.Since(f.lastRotation) < rotationInterval {
+		return nil
+	}
+	s := f.sessions[0]
+	err := f.runFenced(ctx, s, func(batch *pgx.Batch) {
+		batch.Queue(`SELECT truncate_log($1, $2)`, f.claimed.state.Sequence, store.GetCursor(f.claimed.state, 0))
+	})
+	if err != nil {
+		return err
+	}
+	f.lastRotation = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	_, err = s.connection.Exec(ctx, `CALL rotate_log()`)
+	return err
+}
+
+// flushSegment writes the changes of due that follow the checkpoint, which may lie inside it
+// because each gateway cuts its own segments.
+func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
+	last := due.getLastState()
+	if due.states[0].Sequence > f.claimed.state.Sequence+1 {
+		return errors.New("overlay starts after the checkpoint")
+	}
+	if err := f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
+		batch.Queue(`UPDATE checkpoint SET target_sequence = greatest(target_sequence, $1)`, last.Sequence)
+	}); err != nil {
+		return err
+	}
+	if err := f.deleteRanges(ctx, due); err != nil {
+		return err
+	}
+	if err := f.writeRows(ctx, due); err != nil {
+		return err
+	}
+	times, lists := packOutcomes(due, f.claimed.state.Sequence)
+	return f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
+		batch.Queue(`INSERT INTO outcomes SELECT * FROM unnest($1::bigint[], $2::bytea[])`, times, lists)
+		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`, last.Horizon, maxDeleteRows)
+		batch.Queue(`UPDATE checkpoint SET sequence = $1, progress = $2`, last.Sequence, encodeProgress(last))
+	})
+}
+
+// deleteRanges deletes up to maxFlushRows intervals per transaction. One that has more than
+// maxDeleteRows rows continues in a later transaction.
+func (f *flusher) deleteRanges(ctx context.Context, due *segment) error {
+	var ranges []txn.Range
+	isOpen := false
+	due.intervals.Scan(func(key string, deletes *rangeDelete) bool {
+		isDeleted := deletes != nil && deletes.sequence > f.claimed.state.Sequence
+		if isDeleted && !isOpen {
+			ranges = append(ranges, txn.Range{Start: append([]byte{}, key...)})
+		} else if !isDeleted && isOpen {
+			ranges[len(ranges)-1].End = []byte(key)
+		}
+		isOpen = isDeleted
+		return true
+	})
+	for len(ranges) > 0 {
+		current := ranges[:min(len(ranges), maxFlushRows)]
+		ranges = ranges[len(current):]
+		if err := f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
+			limit := maxDeleteRows / len(current)
+			for _, keyRange := range current {
+				batch.Queue(deleteRangeQuery, keyRange.Start, keyRange.End, limit).QueryRow(func(row pgx.Row) error {
+					var count int
+					err := row.Scan(&count, &keyRange.Start)
+					if count == limit {
+						ranges = append(ranges, keyRange)
+					}
+					return err
+				})
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergedWrite is the arguments of mergeQuery.
+type mergedWrite struct {
+	keys, values pgtype.FlatArray[[]byte]
+	versions     []int64
+	byteCount    int
+}
+
+// writeRows writes the last content of each key, in key order, on all sessions.
+func (f *flusher) writeRows(ctx context.Context, due *segment) error {
+	group, ctx := errgroup.WithContext(ctx)
+	idleSessions := make(chan *session, len(f.sessions))
+	for _, s := range f.sessions {
+		idleSessions <- s
+	}
+	next := &mergedWrite{}
+	submit := func() {
+		current, s := next, <-idleSessions
+		next = &mergedWrite{}
+		group.Go(func() error {
+			defer func() { idleSessions <- s }()
+			flushedRows.Add(float64(len(current.keys)))
+			return f.runFenced(ctx, s, func(batch *pgx.Batch) { batch.Queue(mergeQuery, current.keys, current.values, current.versions) })
+		})
+	}
+	var keys arena
+	due.keys.Scan(func(key string) bool {
+		if write, _ := due.findWrite(key, hashKey(key), due.getLastState().Sequence); write != nil && write.sequence > f.claimed.state.Sequence {
+			next.keys, next.values = append(next.keys, keys.clone([]byte(key))), append(next.values, write.value)
+			next.versions, next.byteCount = append(next.versions, int64(write.version)), next.byteCount+len(key)+len(write.value)
+		}
+		if len(next.keys) >= maxFlushRows || next.byteCount >= maxFlushBytes {
+			submit()
+		}
+		return ctx.Err() == nil
+	})
+	if len(next.keys) > 0 {
+		submit()
+	}
+	// The scan may have stopped without a failed write. Wait cancels ctx, so it is read first.
+	interruption := ctx.Err()
+	return cmp.Or(group.Wait(), interruption)
+}
+
+// packOutcomes returns the rows of the outcomes table for the batches of due after afterSequence.
+func packOutcomes(due *segment, afterSequence uint64) (times []int64, lists pgtype.FlatArray[[]byte]) {
+	records := make([]txn.Record, 0, len(due.outcomes))
+	for _, outcome := range due.outcomes {
+		if outcome.sequence > afterSequence {
+			records = append(records, outcome.record)
+		}
+	}
+	slices.SortFunc(records, func(a, b txn.Record) int { return cmp.Compare(a.ID().Time(), b.ID().Time()) })
+	for _, record := range records {
+		if last := len(times) - 1; last < 0 || times[last] != record.ID().Time() || len(lists[last])+len(record) > maxPackedOutcomeBytes {
+			times, lists = append(times, record.ID().Time()), append(lists, nil)
+		}
+		lists[len(lists)-1] = appendElement(lists[len(lists)-1], record)
+	}
+	return times, lists
+}

@@ -1,0 +1,254 @@
+// Package postgres implements store.Backend as a stateless gateway to PostgreSQL.
+//
+// The queue, the batches and the lease are records of one append-only log. Each gateway runs a loop
+// of rounds (round.go). A round is one round trip: it appends what has accumulated, reads the new
+// records, and commits synchronously. Nothing is acknowledged, drained, followed or read before a
+// round that saw it is confirmed (session.sendConfirmed).
+//
+// A batch is committed once its record is in the log. Every gateway expands the batches into an
+// in-memory overlay (overlay.go). One gateway writes batches older than txn.SnapshotAge to the rows
+// and outcomes tables, on several connections (flush.go). A read at any recent snapshot is the
+// overlay laid over those tables (read.go). A new gateway rebuilds its overlay from the log.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// DefaultSchema is the default of Config.Schema.
+	DefaultSchema      = "seqkv"
+	defaultMemoryBytes = 4 << 30
+	// openTimeout is how long Open retries while the database is unreachable.
+	openTimeout = 30 * time.Second
+	retryDelay  = 50 * time.Millisecond
+	logInterval = 5 * time.Second
+)
+
+var schemaPattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
+
+// Config describes one gateway.
+type Config struct {
+	// URL is a PostgreSQL connection string. It may list the standbys too.
+	URL string
+	// Schema holds the tables of one cluster.
+	Schema string
+	// Name is unique among the gateways, and Address is where nodes reach this one.
+	Name, Address string
+	// MemoryBytes is the memory budget. Half of it limits the batches that are not flushed yet.
+	MemoryBytes int64
+	// IgnoredSettings is a subset of IgnorableSettings.
+	IgnoredSettings []string
+	// WallClock defaults to time.Now. It is read only if no other gateway is running.
+	WallClock func() time.Time
+}
+
+// Gateway is one store process on PostgreSQL. It is safe for concurrent use.
+type Gateway struct {
+	config    Config
+	database  *database
+	clusterID string
+	clock     clock
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	failureLog rate.Sometimes
+
+	pending    pendingWork
+	fetchQueue chan *fetchJob
+	// leaseSession holds the session of Update while it is not in use.
+	leaseSession chan *session
+	backupCount  atomic.Int32
+
+	// head is the newest confirmed record, and replica has the log up to it or is catching up.
+	head       atomic.Pointer[logRecord]
+	replica    atomic.Pointer[replica]
+	membership atomic.Pointer[membership]
+	// roundError and flushError are the results of the last round and the last flush.
+	roundError, flushError atomic.Pointer[error]
+	isShuttingDown         atomic.Bool
+
+	entriesAdded, batchesAdded, batchApplied, viewChanged signal
+	heartbeatRequested                                    chan struct{}
+}
+
+var _ store.Backend = (*Gateway)(nil)
+
+// Open checks the server's settings, creates the schema if it is absent, and starts the gateway.
+// ctx bounds only the start. No error or log line of a gateway has the password.
+func Open(ctx context.Context, config Config) (*Gateway, error) {
+	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	if !schemaPattern.MatchString(config.Schema) {
+		return nil, txn.ErrInvalidArgument.Withf("PostgreSQL schema is %.80q, expected a match of %s", config.Schema, schemaPattern)
+	}
+	for _, name := range config.IgnoredSettings {
+		if !slices.Contains(IgnorableSettings, name) {
+			return nil, txn.ErrInvalidArgument.Withf("ignored PostgreSQL setting is %.80q, expected one of %q", name, IgnorableSettings)
+		}
+	}
+	hosts, err := parseURL(config.URL, "seqkv "+config.Name)
+	if err != nil {
+		return nil, txn.ErrInvalidArgument.Withf("%w", err)
+	}
+	g := &Gateway{
+		config: config, database: &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
+		clock: clock{start: time.Now()}, failureLog: rate.Sometimes{Interval: logInterval},
+		pending:    pendingWork{barrier: newBarrier(), wake: make(chan struct{}, 1)},
+		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1), heartbeatRequested: make(chan struct{}, 1),
+	}
+	if err := g.retryInitialize(ctx); err != nil {
+		return nil, err
+	}
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.leaseSession <- g.database.newSession()
+	g.membership.Store(&membership{})
+	for _, run := range []func(){g.runRounds, g.runListener, g.runApplier, g.runHeartbeats, g.runFlusher} {
+		g.goroutines.Go(run)
+	}
+	for range fetchSessionCount {
+		g.goroutines.Go(g.runFetcher)
+	}
+	return g, nil
+}
+
+func (g *Gateway) retryInitialize(ctx context.Context) error {
+	s := g.database.newSession()
+	defer s.close()
+	deadline := time.Now().Add(openTimeout)
+	for attempt := 0; ; attempt++ {
+		err := g.initialize(ctx, s, attempt)
+		// The classes are authorization, unknown database, and access rule or syntax.
+		if err == nil || errors.Is(err, errIncompatible) || hasErrorClass(err, "28", "3D", "42") {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s: %w", openTimeout, err)
+		}
+		g.logFailure("waiting for PostgreSQL", err)
+		if !sleep(ctx, retryDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (err error) {
+	if err := s.findPrimary(ctx, hostIndex); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
+	defer cancel()
+	if err := g.database.checkServer(ctx, s.connection); err != nil {
+		return err
+	}
+	if err := g.database.createSchema(ctx, s.connection); err != nil {
+		return err
+	}
+	if g.clusterID, err = g.database.readControl(ctx, s.connection); err != nil {
+		return err
+	}
+	g.database.setPrimary(s.server)
+	var head *logRecord
+	var flushed checkpoint
+	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
+		queueCheckpointQuery(batch, &flushed)
+		queueHeadQuery(batch, &head)
+	}); err != nil {
+		return err
+	}
+	g.head.Store(head)
+	g.replica.Store(newReplica(flushed.state))
+	g.clock.advance(head.time)
+	return g.startClock(ctx, s)
+}
+
+// GetClusterID returns the ID that the schema got when it was created.
+func (g *Gateway) GetClusterID() string { return g.clusterID }
+
+// Context ends when the gateway is closed or has stopped for good, with the reason as its cause:
+// a committed record cannot be decoded, or the database has lost confirmed commits.
+func (g *Gateway) Context() context.Context { return g.ctx }
+
+// Now implements store.Log.
+func (g *Gateway) Now() int64 { return g.clock.getTime() }
+
+// CheckReady implements store.Backend.
+func (g *Gateway) CheckReady() error {
+	if g.isShuttingDown.Load() {
+		return txn.ErrUnavailable.Withf("gateway is shutting down")
+	}
+	return g.checkServing()
+}
+
+func (g *Gateway) checkServing() error {
+	switch roundError := g.roundError.Load(); {
+	case g.ctx.Err() != nil:
+		return g.getStopError()
+	case roundError != nil && *roundError != nil:
+		return *roundError
+	case roundError == nil || !g.replica.Load().isCurrent.Load():
+		return errReplaying
+	}
+	return nil
+}
+
+var errReplaying = txn.ErrUnavailable.Withf("gateway is replaying the log")
+
+func (g *Gateway) getStopError() error {
+	return txn.ErrUnavailable.Withf("gateway has stopped: %v", context.Cause(g.ctx))
+}
+
+// PrepareShutdown implements store.Backend. It tells the other gateways, one of which takes over
+// the flush.
+func (g *Gateway) PrepareShutdown(context.Context) error {
+	g.isShuttingDown.Store(true)
+	notify(g.heartbeatRequested)
+	return nil
+}
+
+// Close implements store.Backend.
+func (g *Gateway) Close() error {
+	g.cancel(errors.New("closed"))
+	g.goroutines.Wait()
+	s := <-g.leaseSession
+	s.close()
+	g.leaseSession <- s
+	return nil
+}
+
+// stop ends the gateway because continuing could give a wrong answer.
+func (g *Gateway) stop(err error) {
+	slog.Error("gateway stops", "error", err)
+	g.cancel(err)
+}
+
+func (g *Gateway) logFailure(message string, err error) {
+	if !errors.Is(err, context.Canceled) {
+		g.failureLog.Do(func() { slog.Warn(message, "error", err) })
+	}
+}
+
+// wrapUnavailable classifies an error of the database. It promises nothing about the effect.
+func wrapUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return txn.ErrUnavailable.Withf("PostgreSQL: %s", err.Error())
+}

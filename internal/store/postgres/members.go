@@ -1,0 +1,155 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// memberTimeout is the age of a heartbeat after which its gateway counts as down.
+	memberTimeout = 2 * time.Second
+	// memberRetention is how long status keeps reporting a gateway that is down.
+	memberRetention = 10 * time.Minute
+	healthReady     = "ready"
+)
+
+// membership is what the last confirmed heartbeat read. It is immutable.
+type membership struct {
+	// members are sorted by name.
+	members []*pb.Member
+	// addresses are those of the members that are ready.
+	addresses    []string
+	checkpoint   checkpoint
+	standbyNames string
+}
+
+// needsOwner reports whether the gateway called name, which does not own the checkpoint, should claim it.
+func (m *membership) needsOwner(name string) bool {
+	return m.checkpoint.state != nil && (m.checkpoint.owner == name ||
+		!slices.ContainsFunc(m.members, func(member *pb.Member) bool { return member.Name == m.checkpoint.owner && member.Health == healthReady }))
+}
+
+func (g *Gateway) describeSelf() *pb.Member {
+	member := &pb.Member{
+		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: healthReady,
+		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+	}
+	if err := g.CheckReady(); err != nil {
+		member.Health = err.Error()
+	} else if flushError := g.flushError.Load(); flushError != nil && *flushError != nil {
+		member.Health = fmt.Sprint("flush failed: ", *flushError)
+	}
+	return member
+}
+
+func (g *Gateway) runHeartbeats() {
+	s := g.database.newSession()
+	defer s.close()
+	for g.ctx.Err() == nil {
+		// The round detects a failed server in an idle cluster, and covers a lost notification.
+		g.pending.requestRound()
+		if err := g.sendHeartbeat(s); err != nil {
+			g.logFailure("heartbeat failed", err)
+		}
+		select {
+		case <-g.ctx.Done():
+		case <-g.heartbeatRequested:
+		case <-time.After(heartbeatInterval):
+		}
+	}
+	// If this fails, the row expires.
+	_ = s.runConfirmed(context.Background(), heartbeatInterval, func(batch *pgx.Batch) {
+		batch.Queue(`DELETE FROM members WHERE name = $1`, g.config.Name)
+	})
+}
+
+func (g *Gateway) sendHeartbeat(s *session) error {
+	next := &membership{}
+	var times []int64
+	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
+		batch.Queue(`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
+			g.config.Name, g.Now(), marshal(g.describeSelf()))
+		batch.Queue(`DELETE FROM members WHERE name IN (SELECT name FROM members WHERE cluster_time < $1 FOR UPDATE SKIP LOCKED)`,
+			g.Now()-memberRetention.Microseconds())
+		batch.Queue(`UPDATE control SET requires_standby = true WHERE NOT requires_standby AND current_setting('synchronous_standby_names') <> ''`)
+		batch.Queue(`SELECT current_setting('synchronous_standby_names')`).QueryRow(scanInto(&next.standbyNames))
+		queueCheckpointQuery(batch, &next.checkpoint)
+		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
+			var heartbeatTime int64
+			var encoded []byte
+			_, err := pgx.ForEachRow(rows, []any{&heartbeatTime, &encoded}, func() error {
+				member := &pb.Member{}
+				next.members, times = append(next.members, member), append(times, heartbeatTime)
+				return member.UnmarshalVT(encoded)
+			})
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	g.clock.advance(slices.Max(times))
+	for index, member := range next.members {
+		// Ages are relative to the newest heartbeat, so that a slow commit does not age all of them.
+		if age := time.Duration(slices.Max(times)-times[index]) * time.Microsecond; age > memberTimeout {
+			member.Health, member.MaxVersion = fmt.Sprintf("no heartbeat for %s", age.Round(time.Second)), 0
+		}
+		if member.Health == healthReady {
+			next.addresses = append(next.addresses, member.Address)
+		}
+	}
+	if previous := g.membership.Swap(next); !slices.Equal(previous.addresses, next.addresses) {
+		g.viewChanged.broadcast()
+	}
+	current := g.replica.Load()
+	current.trim(next.checkpoint.state.Sequence)
+	retainedBytes.Set(float64(current.getRetainedBytes()))
+	queueDepth.Set(float64(g.getQueueDepth()))
+	return nil
+}
+
+// Watch implements store.Backend.
+func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
+	for ctx.Err() == nil {
+		changed := g.viewChanged.getChannel()
+		emit(&pb.View{State: g.head.Load().state, StoreAddresses: g.membership.Load().addresses, LeaderAddresses: []string{""}})
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// GetStatus implements store.Backend. The leader is the gateway that owns the checkpoint.
+func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
+	ctx, cancel := context.WithTimeoutCause(ctx, heartbeatInterval, txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s", heartbeatInterval))
+	defer cancel()
+	_, err := g.waitForBarrier(ctx)
+	known := g.membership.Load()
+	status := &pb.StoreStatus{
+		Backend: "postgres", ClusterId: g.clusterID, Leader: known.checkpoint.owner, State: g.head.Load().state,
+		QueueDepth: g.getQueueDepth(), Members: slices.Clone(known.members),
+	}
+	if index := slices.IndexFunc(status.Members, func(member *pb.Member) bool { return member.Name == g.config.Name }); index >= 0 {
+		status.Members[index] = g.describeSelf()
+	} else {
+		status.Members = append(status.Members, g.describeSelf())
+	}
+	if err != nil {
+		status.Warnings = append(status.Warnings, err.Error())
+	}
+	if known.checkpoint.state != nil && known.standbyNames == "" {
+		status.Warnings = append(status.Warnings, standbySetting+" is empty: commits are durable on one PostgreSQL server only")
+	}
+	return status
+}

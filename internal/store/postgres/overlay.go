@@ -1,0 +1,162 @@
+package postgres
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// A segment takes batches until it has either age or size.
+const (
+	segmentDuration = time.Second
+	maxSegmentBytes = 128 << 20
+)
+
+// overlay has every change after its floor, by batch. The tables have every change up to the floor.
+type overlay struct {
+	byteCount atomic.Int64
+	applied   atomic.Pointer[pb.State]
+
+	mutex sync.RWMutex
+	floor *pb.State
+	// segments are oldest first. Elements are never overwritten, because snapshots share them.
+	segments []*segment
+}
+
+func (o *overlay) reset(floor *pb.State) {
+	o.floor = floor
+	o.applied.Store(floor)
+}
+
+// getApplied returns the fields of the state that batches change, after the last applied batch.
+func (o *overlay) getApplied() *pb.State { return o.applied.Load() }
+
+// apply adds the next batch. Only one goroutine calls it.
+func (o *overlay) apply(changes *store.Changes) error {
+	// The batch passed the fence when it was appended, so the lease fields are taken from it.
+	state := o.getApplied().CloneVT()
+	state.Epoch, state.Restoring = changes.Batch.Epoch, changes.Batch.Restore != nil
+	if _, err := store.ApplyBatch(state, changes.Batch); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var active *segment
+	if len(o.segments) > 0 {
+		active = o.segments[len(o.segments)-1]
+	}
+	if active == nil || time.Since(active.startTime) >= segmentDuration || active.byteCount >= maxSegmentBytes {
+		active = newSegment(active)
+		o.segments = append(o.segments, active)
+	}
+	previousBytes := active.byteCount
+	active.apply(changes, state)
+	o.byteCount.Add(active.byteCount - previousBytes)
+	o.applied.Store(state)
+	return nil
+}
+
+// dropSegments drops the segments that end at or before flushedSequence, and returns the floor.
+func (o *overlay) dropSegments(flushedSequence uint64) *pb.State {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for len(o.segments) > 0 && o.segments[0].getLastState().Sequence <= flushedSequence {
+		o.floor = o.segments[0].getLastState()
+		o.byteCount.Add(-o.segments[0].byteCount)
+		o.segments = slices.Clone(o.segments[1:])
+	}
+	return o.floor
+}
+
+// getFlushable returns the first segment that ends after flushedSequence, if every snapshot before
+// its end has expired. That segment no longer changes.
+func (o *overlay) getFlushable(flushedSequence uint64) *segment {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	for _, candidate := range o.segments {
+		if candidate.getLastState().Sequence > flushedSequence {
+			if time.Since(candidate.lastApplyTime) < txn.SnapshotAge {
+				return nil
+			}
+			return candidate
+		}
+	}
+	return nil
+}
+
+// snapshot is the overlay at one batch. Together with tables that have every batch up to floor and
+// none after state, it gives the content of the store at that batch.
+type snapshot struct {
+	// mutex must be read-locked around the methods that use segments.
+	mutex        *sync.RWMutex
+	segments     []*segment
+	floor, state *pb.State
+}
+
+// getSnapshot returns the snapshot at the last batch with version, or the latest if version is nil.
+func (o *overlay) getSnapshot(version *uint64) (*snapshot, error) {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	s := &snapshot{mutex: &o.mutex, segments: o.segments, floor: o.floor, state: o.getApplied()}
+	if version == nil || *version == s.state.Version {
+		return s, nil
+	}
+	if *version < o.floor.Version {
+		return nil, newExpiredError(*version)
+	}
+	s.state = o.floor
+	for _, current := range o.segments {
+		if count := sort.Search(len(current.states), func(index int) bool { return current.states[index].Version > *version }); count > 0 {
+			s.state = current.states[count-1]
+		}
+	}
+	if s.state.Version != *version {
+		return nil, txn.ErrSnapshotUnknown.Withf("read_version %d is in the future or inside a batch; last version is %d", *version, o.getApplied().Version)
+	}
+	return s, nil
+}
+
+func newExpiredError(version uint64) error {
+	return txn.ErrSnapshotExpired.Withf("snapshot at version %d was superseded more than %s ago", version, txn.SnapshotAge)
+}
+
+// getCell returns the content of key, unless only the tables can tell.
+func (s *snapshot) getCell(key string) (content cell, isKnown bool) {
+	hash := hashKey(key)
+	for _, current := range slices.Backward(s.segments) {
+		if write, isChanged := current.findWrite(key, hash, s.state.Sequence); write != nil {
+			return write.cell, true
+		} else if isChanged {
+			return cell{}, true
+		}
+	}
+	return cell{}, false
+}
+
+// getOutcome returns the record of id or nil, unless only the tables can tell.
+func (s *snapshot) getOutcome(id txn.ID) (record txn.Record, isKnown bool) {
+	for _, current := range s.segments {
+		if outcome, ok := current.outcomes[id]; ok && outcome.sequence <= s.state.Sequence {
+			return outcome.record, true
+		}
+	}
+	return nil, id.Time() > s.floor.MaxIdTime || id.Time() < s.state.Horizon
+}
+
+// checkTables returns an error unless s can be laid over tables in the given range of batches.
+func (s *snapshot) checkTables(tables tableRange, isExactVersion bool) error {
+	switch {
+	case tables.target > s.state.Sequence && isExactVersion:
+		return newExpiredError(s.state.Version)
+	case tables.target > s.state.Sequence || tables.flushed < s.floor.Sequence:
+		return txn.ErrUnavailable.Withf("gateway has batches %d to %d, but the tables have batches %d to %d",
+			s.floor.Sequence, s.state.Sequence, tables.flushed, tables.target)
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type queueEntry struct {
+	entry txn.Entry
+	time  int64
+}
+
+// replica is a gateway's copy of the confirmed log after a checkpoint, and its expansion.
+type replica struct {
+	overlay overlay
+	// position and token are those of the last record added. Only runRounds uses them.
+	position, token int64
+	// isCurrent is set once the overlay has reached the head for the first time.
+	isCurrent atomic.Bool
+	logBytes  atomic.Int64
+
+	mutex sync.Mutex
+	// entries[0] is at queue position entryStart, and batches[0] has sequence number batchStart.
+	entryStart, batchStart uint64
+	entries                []queueEntry
+	batches                []*pb.Batch
+}
+
+func newReplica(flushed *pb.State) *replica {
+	r := &replica{entryStart: store.GetCursor(flushed, 0), batchStart: flushed.Sequence + 1}
+	r.overlay.reset(flushed)
+	return r
+}
+
+func (r *replica) getRetainedBytes() int64 { return r.logBytes.Load() + r.overlay.byteCount.Load() }
+
+// addRecords adds the entries and batches that r lacks. It returns txn.ErrTruncated if some are
+// missing between r and records.
+func (r *replica) addRecords(records []*logRecord) (hasEntries, hasBatches bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entryCount, batchCount := len(r.entries), len(r.batches)
+	for _, record := range records {
+		if err = r.addRecord(record); err != nil {
+			break
+		}
+		r.position, r.token = record.position, record.token
+	}
+	return len(r.entries) > entryCount, len(r.batches) > batchCount, err
+}
+
+func (r *replica) addRecord(record *logRecord) error {
+	entries, err := selectNewElements(record.entries, record.entryCount, r.entryStart+uint64(len(r.entries)))
+	if err != nil {
+		return err
+	}
+	batches, err := selectNewElements(record.batches, record.state.Sequence, r.batchStart-1+uint64(len(r.batches)))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		r.entries = append(r.entries, queueEntry{entry, record.time})
+		r.logBytes.Add(int64(len(entry)))
+	}
+	for _, encoded := range batches {
+		batch := &pb.Batch{}
+		if err := batch.UnmarshalVT(encoded); err != nil {
+			return txn.ErrMalformed.Withf("batch in log record %d: %w", record.position, err)
+		}
+		r.batches = append(r.batches, batch)
+		r.logBytes.Add(int64(batch.SizeVT()))
+	}
+	return nil
+}
+
+// selectNewElements returns the elements of list after the first knownCount of the whole log, which
+// has totalCount up to the end of list.
+func selectNewElements(list []byte, totalCount, knownCount uint64) ([][]byte, error) {
+	if totalCount <= knownCount {
+		return nil, nil
+	}
+	elements, err := splitList(list)
+	if err != nil {
+		return nil, err
+	}
+	if totalCount-knownCount > uint64(len(elements)) {
+		return nil, txn.ErrTruncated.Withf("log continues with element %d, expected element %d", totalCount-uint64(len(elements)), knownCount)
+	}
+	return elements[uint64(len(elements))-(totalCount-knownCount):], nil
+}
+
+// appendEntries appends up to maxCount entries from queue position start.
+func (r *replica) appendEntries(buffer []queueEntry, start uint64, maxCount int) ([]queueEntry, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if start < r.entryStart {
+		return nil, txn.ErrTruncated.Withf("queue position %d is before the oldest retained position %d", start, r.entryStart)
+	}
+	entries := r.entries[min(start-r.entryStart, uint64(len(r.entries))):]
+	return append(buffer, entries[:min(len(entries), maxCount)]...), nil
+}
+
+// getBatch returns the batch with sequence, or nil if there is none yet.
+func (r *replica) getBatch(sequence uint64) (*pb.Batch, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if sequence < r.batchStart {
+		return nil, txn.ErrTruncated.Withf("batch %d is before the oldest retained batch %d", sequence, r.batchStart)
+	}
+	if sequence-r.batchStart >= uint64(len(r.batches)) {
+		return nil, nil
+	}
+	return r.batches[sequence-r.batchStart], nil
+}
+
+// trim forgets what the tables have, given a confirmed checkpoint.
+func (r *replica) trim(flushedSequence uint64) {
+	floor := r.overlay.dropSegments(flushedSequence)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entryCount, batchCount := store.GetCursor(floor, 0)-r.entryStart, floor.Sequence+1-r.batchStart
+	byteCount := 0
+	for _, queued := range r.entries[:entryCount] {
+		byteCount += len(queued.entry)
+	}
+	for _, batch := range r.batches[:batchCount] {
+		byteCount += batch.SizeVT()
+	}
+	r.logBytes.Add(-int64(byteCount))
+	clear(r.entries[:entryCount])
+	clear(r.batches[:batchCount])
+	r.entries, r.batches = r.entries[entryCount:], r.batches[batchCount:]
+	r.entryStart, r.batchStart = r.entryStart+entryCount, r.batchStart+batchCount
+}
+
+// Drain implements store.Log.
+func (g *Gateway) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
+	if request.Partition != 0 {
+		return txn.ErrInvalidArgument.Withf("partition is %d, but the PostgreSQL backend has only partition 0", request.Partition)
+	}
+	var summarizer txn.Summarizer
+	var entries []queueEntry
+	var scratch []byte
+	var ends []int
+	for start := request.Start; ctx.Err() == nil; {
+		added := g.entriesAdded.getChannel()
+		var err error
+		if entries, err = g.replica.Load().appendEntries(entries[:0], start, store.MaxChunkEntries); err == nil && len(entries) == 0 {
+			err = g.waitFor(ctx, added)
+		}
+		chunk := &pb.Chunk{Start: start, Times: make([]int64, 0, len(entries)), Entries: make([][]byte, 0, len(entries))}
+		scratch, ends = scratch[:0], ends[:0]
+		for index := 0; err == nil && index < len(entries) && len(scratch) < store.MaxChunkBytes; index++ {
+			scratch, err = summarizer.AppendSummary(scratch, entries[index].entry)
+			chunk.Times, ends = append(chunk.Times, entries[index].time), append(ends, len(scratch))
+		}
+		summaries, offset := slices.Clone(scratch), 0
+		for _, end := range ends {
+			chunk.Entries, offset = append(chunk.Entries, summaries[offset:end:end]), end
+		}
+		if err == nil && len(ends) > 0 {
+			err = emit(chunk)
+		}
+		if err != nil {
+			return err
+		}
+		start += uint64(len(ends))
+	}
+	return txn.AsError(ctx.Err())
+}
+
+// Follow implements store.Log.
+func (g *Gateway) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
+	for sequence := request.AfterSequence + 1; ctx.Err() == nil; {
+		added := g.batchesAdded.getChannel()
+		batch, err := g.replica.Load().getBatch(sequence)
+		if batch != nil {
+			err = emit(batch)
+			sequence++
+		} else if err == nil {
+			err = g.waitFor(ctx, added)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return txn.AsError(ctx.Err())
+}
+
+// runApplier expands the confirmed batches into the overlay.
+func (g *Gateway) runApplier() {
+	var changes store.Changes
+	var queued []queueEntry
+	var entries []txn.Entry
+	for g.ctx.Err() == nil {
+		added := g.batchesAdded.getChannel()
+		r := g.replica.Load()
+		applied := r.overlay.getApplied()
+		batch, err := r.getBatch(applied.Sequence + 1)
+		if batch == nil && err == nil {
+			if applied.Sequence >= g.head.Load().state.Sequence && !r.isCurrent.Swap(true) {
+				notify(g.heartbeatRequested)
+			}
+			_ = g.waitFor(g.ctx, added)
+			continue
+		}
+		queued, entries = queued[:0], entries[:0]
+		if len(batch.GetSpans()) > 0 {
+			queued, err = r.appendEntries(queued, batch.Spans[0].Start, int(batch.Spans[0].Count))
+		}
+		for _, item := range queued {
+			entries = append(entries, item.entry)
+		}
+		if err == nil {
+			err = changes.Expand(batch, entries)
+		}
+		if err == nil {
+			err = r.overlay.apply(&changes)
+		}
+		if err != nil {
+			g.stop(txn.ErrMalformed.Withf("apply batch %d: %w", applied.Sequence+1, err))
+		}
+		g.batchApplied.broadcast()
+	}
+}

@@ -1,0 +1,196 @@
+package postgres
+
+import (
+	"hash/maphash"
+	"time"
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	maxArenaBlockBytes = 1 << 20
+	// indexBytes estimates the memory that one write or outcome takes besides its bytes.
+	indexBytes = 128
+	noIndex    = -1
+)
+
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key string) uint64 { return maphash.String(hashSeed, key) }
+
+// viewString returns data as a string without copying. data must not change while that is in use.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// arena copies byte strings into shared blocks. A copy is immutable and never nil.
+type arena []byte
+
+func (a *arena) clone(data []byte) []byte {
+	if *a == nil || cap(*a)-len(*a) < len(data) {
+		*a = make([]byte, 0, max(len(data), min(2*cap(*a)+1024, maxArenaBlockBytes)))
+	}
+	start := len(*a)
+	*a = append(*a, data...)
+	return (*a)[start:len(*a):len(*a)]
+}
+
+// cell is a value and the version that wrote it. Version 0 means absent.
+type cell struct {
+	value   []byte
+	version uint64
+}
+
+type pointWrite struct {
+	cell
+	key      string
+	sequence uint64
+	// previous is the index of the next older write whose key has the same hash.
+	previous int32
+}
+
+// rangeDelete is a linked list, newest first, of the range deletes that cover an interval.
+type rangeDelete struct {
+	sequence uint64
+	// writeCount is the number of point writes of the segment that came before this delete.
+	writeCount int32
+	previous   *rangeDelete
+}
+
+type storedOutcome struct {
+	record   txn.Record
+	sequence uint64
+}
+
+// segment has the changes of consecutive batches. It is the unit that is flushed and dropped.
+// The mutex of the overlay guards it until it is full.
+type segment struct {
+	startTime, lastApplyTime time.Time
+	// states has the state after each batch.
+	states    []*pb.State
+	byteCount int64
+
+	keyArena, valueArena arena
+	writes               []pointWrite
+	// newestWrites maps the hash of a key to an index in writes.
+	newestWrites map[uint64]int32
+	keys         btree.Set[string]
+	// intervals maps a key to the range deletes that cover the keys from it up to the next one.
+	intervals btree.Map[string, *rangeDelete]
+	outcomes  map[txn.ID]storedOutcome
+}
+
+// newSegment returns a segment with the capacity of previous, which may be nil.
+func newSegment(previous *segment) *segment {
+	writeCount, outcomeCount := 0, 0
+	if previous != nil {
+		writeCount, outcomeCount = len(previous.writes)*9/8, len(previous.outcomes)*9/8
+	}
+	return &segment{
+		startTime: time.Now(), writes: make([]pointWrite, 0, writeCount),
+		newestWrites: make(map[uint64]int32, writeCount), outcomes: make(map[txn.ID]storedOutcome, outcomeCount),
+	}
+}
+
+func (s *segment) getLastState() *pb.State { return s.states[len(s.states)-1] }
+
+func (s *segment) apply(changes *store.Changes, state *pb.State) {
+	for index := range changes.Writes {
+		write := &changes.Writes[index]
+		s.byteCount += int64(len(write.Key) + len(write.Value) + indexBytes)
+		switch write.Kind {
+		case txn.MutationDeleteRange:
+			s.deleteRange(string(write.Key), string(write.Value), state.Sequence)
+		case txn.MutationDelete:
+			s.addWrite(write.Key, cell{}, state.Sequence)
+		default:
+			s.addWrite(write.Key, cell{s.valueArena.clone(write.Value), write.Version}, state.Sequence)
+		}
+	}
+	for _, record := range changes.Outcomes {
+		s.byteCount += int64(len(record) + indexBytes)
+		s.outcomes[record.ID()] = storedOutcome{s.valueArena.clone(record), state.Sequence}
+	}
+	s.states, s.lastApplyTime = append(s.states, state), time.Now()
+	s.byteCount += 2 * indexBytes
+}
+
+func (s *segment) addWrite(key []byte, content cell, sequence uint64) {
+	hash := hashKey(viewString(key))
+	write := pointWrite{cell: content, sequence: sequence, previous: noIndex}
+	if newest, ok := s.newestWrites[hash]; ok {
+		write.previous = newest
+		if older := &s.writes[newest]; older.key == viewString(key) {
+			write.key = older.key
+			// No snapshot lies inside a batch, so lookups can skip its earlier writes.
+			if older.sequence == sequence {
+				write.previous = older.previous
+			}
+		}
+	}
+	if write.key == "" {
+		write.key = viewString(s.keyArena.clone(key))
+		s.keys.Insert(write.key)
+	}
+	s.newestWrites[hash] = int32(len(s.writes))
+	s.writes = append(s.writes, write)
+}
+
+func (s *segment) deleteRange(start, end string, sequence uint64) {
+	if start >= end {
+		return
+	}
+	for _, bound := range []string{start, end} {
+		_, deletes := s.findInterval(bound)
+		s.intervals.Set(bound, deletes)
+	}
+	var covered []string
+	s.intervals.Ascend(start, func(key string, _ *rangeDelete) bool {
+		if key < end {
+			covered = append(covered, key)
+		}
+		return key < end
+	})
+	for _, key := range covered {
+		previous, _ := s.intervals.Get(key)
+		s.intervals.Set(key, &rangeDelete{sequence, int32(len(s.writes)), previous})
+	}
+	s.byteCount += int64(len(covered) * indexBytes)
+}
+
+// findInterval returns the start and the range deletes of the interval that contains key.
+func (s *segment) findInterval(key string) (start string, deletes *rangeDelete) {
+	s.intervals.Descend(key, func(foundStart string, found *rangeDelete) bool {
+		start, deletes = foundStart, found
+		return false
+	})
+	return start, deletes
+}
+
+// findRangeDelete returns the last range delete of key up to batch sequence, or nil.
+func (s *segment) findRangeDelete(key string, sequence uint64) *rangeDelete {
+	if s.intervals.Len() == 0 {
+		return nil
+	}
+	_, found := s.findInterval(key)
+	for found != nil && found.sequence > sequence {
+		found = found.previous
+	}
+	return found
+}
+
+// findWrite returns the last point write of key up to batch sequence, unless a range delete
+// followed it. isChanged reports whether there was either.
+func (s *segment) findWrite(key string, hash, sequence uint64) (write *pointWrite, isChanged bool) {
+	deleted := s.findRangeDelete(key, sequence)
+	index, ok := s.newestWrites[hash]
+	for ; ok && index != noIndex && (deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
+		if write := &s.writes[index]; write.sequence <= sequence && write.key == key {
+			return write, true
+		}
+	}
+	return nil, deleted != nil
+}
