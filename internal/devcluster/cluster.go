@@ -3,6 +3,7 @@ package devcluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -54,7 +55,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 // New reserves ports and builds each Process without starting it, so that the caller can change
 // commands and environments. The caller must call Close or Stop.
 func New(options Options) (*Cluster, error) {
-	if err := options.normalize(); err != nil {
+	if options.Binary == "" || options.Directory == "" {
+		return nil, errors.New("options must have a Binary and a Directory")
+	}
+	if err := options.Normalize(); err != nil {
 		return nil, err
 	}
 	saved, err := loadLayout(&options)

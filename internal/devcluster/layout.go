@@ -36,7 +36,7 @@ func Exists(directory string) bool {
 // loadLayout returns the layout saved in options.Directory, or a new one.
 func loadLayout(options *Options) (*layout, error) {
 	result := &layout{
-		Backend:    options.getBackend(),
+		Backend:    options.Backend,
 		StoreCount: cmp.Or(options.StoreCount, defaultStoreCount),
 		Ports:      map[string]int{},
 	}
@@ -48,8 +48,8 @@ func loadLayout(options *Options) (*layout, error) {
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("read %s: %w", path, err)
-	case result.Backend != options.getBackend():
-		return nil, fmt.Errorf("directory %s has a cluster with backend %s, not %s", options.Directory, result.Backend, options.getBackend())
+	case result.Backend != options.Backend:
+		return nil, fmt.Errorf("directory %s has a cluster with backend %s, not %s", options.Directory, result.Backend, options.Backend)
 	case options.StoreCount != 0 && options.StoreCount != result.StoreCount:
 		return nil, fmt.Errorf("directory %s has a cluster of %d stores, not %d", options.Directory, result.StoreCount, options.StoreCount)
 	}

@@ -3,7 +3,6 @@ package devcluster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"path/filepath"
 )
@@ -16,6 +15,12 @@ const (
 
 	// storeMemoryPercent is the share of physical memory that GetStoreMemoryShare divides.
 	storeMemoryPercent = 60
+)
+
+// Backends.
+const (
+	BackendBundled  = "bundled"
+	BackendPostgres = "postgres"
 )
 
 // Options describes a cluster. Only Binary and Directory are required.
@@ -36,7 +41,9 @@ type Options struct {
 	QueuePartitions int
 	SplitKeys       []string
 
-	// PostgresURL, if set, makes the stores gateways to that database.
+	// Backend defaults to BackendBundled. BackendPostgres starts a primary and two standbys from the
+	// programs on PATH, unless PostgresURL, which implies it, names a database.
+	Backend     string
 	PostgresURL string
 	// TLSDirectory, if set, is passed to every process as --tls-dir.
 	TLSDirectory string
@@ -58,24 +65,23 @@ func GetStoreMemoryShare(storeCount int) int64 {
 	return getPhysicalMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, defaultStoreCount))
 }
 
-func (o *Options) getBackend() string {
-	if o.PostgresURL != "" {
-		return "postgres"
+// Normalize validates o and makes its paths absolute, so that commands work from any directory.
+// Errors name the flags of "seqkv dev".
+func (o *Options) Normalize() error {
+	if o.Backend = cmp.Or(o.Backend, BackendBundled); o.Backend == BackendBundled && o.PostgresURL != "" {
+		o.Backend = BackendPostgres
 	}
-	return "bundled"
-}
-
-// normalize validates o and makes its paths absolute, so that commands work from any directory.
-func (o *Options) normalize() error {
 	switch {
-	case o.Binary == "" || o.Directory == "":
-		return errors.New("binary and directory are required")
+	case o.Backend != BackendBundled && o.Backend != BackendPostgres:
+		return fmt.Errorf("--backend is %q, expected %s or %s", o.Backend, BackendBundled, BackendPostgres)
+	case o.StoreMemoryBytes < 0:
+		return fmt.Errorf("--store-memory-mib is %d, expected a positive number", o.StoreMemoryBytes>>20)
 	case o.StoreCount < 0 || o.StoreCount > maxStoreCount:
-		return fmt.Errorf("store count is %d, expected 1 to %d", o.StoreCount, maxStoreCount)
+		return fmt.Errorf("--stores is %d, expected 1 to %d", o.StoreCount, maxStoreCount)
 	case o.NodeCount < 0 || o.NodeCount > maxNodeCount:
-		return fmt.Errorf("node count is %d, expected 0 to %d", o.NodeCount, maxNodeCount)
+		return fmt.Errorf("--nodes is %d, expected 0 to %d", o.NodeCount, maxNodeCount)
 	case o.BasePort < 0 || o.BasePort+o.NodeCount-1 > maxPort:
-		return fmt.Errorf("base port is %d, expected 1 to %d for %d nodes", o.BasePort, maxPort-o.NodeCount+1, o.NodeCount)
+		return fmt.Errorf("--base-port is %d, expected 1 to %d for %d nodes", o.BasePort, maxPort-o.NodeCount+1, o.NodeCount)
 	}
 	for _, path := range []*string{&o.Binary, &o.Directory, &o.TLSDirectory} {
 		if *path == "" {

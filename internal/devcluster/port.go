@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -42,16 +43,19 @@ func ReservePort(number int) (*Port, error) {
 	return nil, fmt.Errorf("no free port in %d attempts: %w", maxPortAttempts, lastError)
 }
 
+// ErrPortInUse marks a failure to reserve a given port.
+var ErrPortInUse = errors.New("port is not available")
+
 func reserveNumber(number int) (*Port, error) {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(number))
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
-		return nil, fmt.Errorf("port %d is in use, probably by another local cluster: %w", number, err)
+		return nil, fmt.Errorf("%w: %d is probably reserved by another local cluster: %w", ErrPortInUse, number, err)
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		_ = reservation.Close()
-		return nil, fmt.Errorf("port %d is not available: %w", number, err)
+		return nil, fmt.Errorf("%w: %w", ErrPortInUse, err)
 	}
 	_ = listener.Close()
 	return &Port{Number: number, Address: address, reservation: reservation}, nil

@@ -32,8 +32,9 @@ type FleetOptions struct {
 	// Environment has NAME=VALUE entries that are added to each worker's environment.
 	Environment []string
 	WorkerCount int
-	// NamePrefix is followed by the worker's number, from 1.
-	NamePrefix   string
+	// Workers are named node-N, with N from FirstNumber. Fleets with disjoint numbers and the same
+	// Seed draw independent transactions.
+	FirstNumber  int
 	LogDirectory string
 	Seed         uint64
 	// Config is encoded as JSON and passed to each worker's OpenFunc.
@@ -69,10 +70,10 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 		config:         config,
 		ledgerCapacity: min(max(fleetRecordCount/options.WorkerCount, minLedgerCapacity), maxLedgerCapacity),
 		stopCollecting: stopCollecting,
-		random:         rand.New(rand.NewPCG(options.Seed, 0)),
+		random:         rand.New(rand.NewPCG(options.Seed, uint64(options.FirstNumber))),
 	}
 	for index := range options.WorkerCount {
-		name := fmt.Sprintf("%s%d", options.NamePrefix, index+1)
+		name := fmt.Sprintf("node-%d", options.FirstNumber+index)
 		fleet.Workers = append(fleet.Workers, &Worker{Name: name, Command: slices.Clone(options.Command), fleet: fleet})
 	}
 	if err := fleet.forEachWorker(ctx, (*Worker).Start); err != nil {
@@ -81,7 +82,7 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 	}
 	go func() {
 		for SleepUntil(collectContext, Now().Add(collectInterval)) == nil {
-			fleet.collect()
+			fleet.Collect()
 		}
 	}()
 	return fleet, nil
@@ -122,14 +123,34 @@ func (f *Fleet) broadcast(ctx context.Context, request Request) error {
 	return f.forEachWorker(ctx, func(worker *Worker, ctx context.Context) error { return worker.Call(ctx, request) })
 }
 
-// collect returns the number of pending transactions.
-func (f *Fleet) collect() (pendingCount int) {
+// Collect reads the workers' finished records, which also happens periodically. It returns the
+// number of transactions in flight.
+func (f *Fleet) Collect() (pendingCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, worker := range f.Workers {
 		pendingCount += worker.collect(false)
 	}
 	return pendingCount
+}
+
+// GetOldestPendingStart returns the earliest intended start of a transaction in flight that is not
+// excluded, or Never.
+func (f *Fleet) GetOldestPendingStart() Time {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	oldest := Never
+	for _, worker := range f.Workers {
+		if worker.collect(false) == 0 {
+			continue
+		}
+		for _, record := range worker.run.ledger.pending {
+			if record.Start >= worker.excludeUntil {
+				oldest = min(oldest, record.Start)
+			}
+		}
+	}
+	return oldest
 }
 
 // addReport adds the growth of a worker's counters, and its errors, to the measurement.
@@ -186,7 +207,7 @@ func (f *Fleet) Finish(ctx context.Context) (*Measurement, error) {
 		return nil, err
 	}
 	deadline := Now().Add(finishTimeout)
-	for pendingCount := f.collect(); pendingCount > 0; pendingCount = f.collect() {
+	for pendingCount := f.Collect(); pendingCount > 0; pendingCount = f.Collect() {
 		if Now() > deadline {
 			return nil, fmt.Errorf("%d transactions have no result %s after the last arrival", pendingCount, finishTimeout)
 		}

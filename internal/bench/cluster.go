@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/security"
+)
+
+const (
+	logDirectoryName    = "logs"
+	certificateValidity = 30 * 24 * time.Hour
+	// tmpfsMagic is the file system type of tmpfs on Linux.
+	tmpfsMagic = 0x01021994
+)
+
+func (r *runner) getLogDirectory() string { return filepath.Join(r.directory, logDirectoryName) }
+
+func (r *runner) getLogPath(name string) string {
+	return filepath.Join(r.getLogDirectory(), name+".log")
+}
+
+// getStores returns the store processes that the benchmark started.
+func (r *runner) getStores() []*devcluster.Process {
+	if r.cluster == nil {
+		return nil
+	}
+	return r.cluster.Stores
+}
+
+func (r *runner) createDirectory() (err error) {
+	if r.directory = r.options.Cluster.Directory; r.directory == "" {
+		if r.directory, err = os.MkdirTemp("", "seqkv-bench-"); err != nil {
+			return err
+		}
+	}
+	return os.MkdirAll(r.getLogDirectory(), 0o700)
+}
+
+// removeDirectory removes a temporary directory, except for the logs of a failed run.
+func (r *runner) removeDirectory(hasFailed bool) {
+	if hasFailed {
+		r.logf("logs are in %s", r.getLogDirectory())
+	}
+	if r.options.Cluster.Directory != "" {
+		return
+	}
+	entries, _ := os.ReadDir(r.directory)
+	for _, entry := range entries {
+		if !hasFailed || entry.Name() != logDirectoryName {
+			_ = os.RemoveAll(filepath.Join(r.directory, entry.Name()))
+		}
+	}
+	_ = os.Remove(r.directory)
+}
+
+func (r *runner) startCluster(ctx context.Context) (err error) {
+	if r.options.isExternal() {
+		return nil
+	}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(r.directory, &fileSystem) == nil && fileSystem.Type == tmpfsMagic {
+		r.logf("warning: %s is in memory, where fsync does nothing; use --dir on a disk", r.directory)
+	}
+	options := r.options.Cluster
+	options.Binary, options.Directory = cmp.Or(r.options.OldBinary, r.options.Binary), r.directory
+	options.StoreMemoryBytes = cmp.Or(options.StoreMemoryBytes, devcluster.GetStoreMemoryShare(options.StoreCount))
+	options.SplitKeys = GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
+	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
+	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
+		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")
+		if _, err := security.GenerateCertificates(r.options.Connection.TLSDirectory, nil, certificateValidity); err != nil {
+			return err
+		}
+	}
+	options.TLSDirectory = r.options.Connection.TLSDirectory
+	r.logf("starting the stores in %s", r.directory)
+	if r.cluster, err = devcluster.Start(ctx, options); err != nil {
+		return err
+	}
+	r.cleanups = append(r.cleanups, r.cluster.Close)
+	r.options.Connection.StoreAddresses = r.cluster.StoreAddresses
+	return nil
+}

@@ -1,0 +1,229 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+// Events that are not faults.
+const (
+	eventRollingRestart = "rolling-restart"
+	eventRollingUpgrade = "rolling-upgrade"
+	eventOverload       = "overload"
+)
+
+// EventSyntax describes the names of events.
+const EventSyntax = "rolling-restart, rolling-upgrade, overload, or ACTION-TARGET[+ACTION-TARGET] with ACTION " +
+	"kill, restart, pause or partition and TARGET sequencer, standby, store-leader, store-follower or both"
+
+const (
+	// A cluster has recovered when no transaction has been in flight for recoveredAge.
+	recoveredAge    = 200 * time.Millisecond
+	recoveryTimeout = 15 * time.Second
+	// settleTime is the load that a trial includes after the cluster is stable again.
+	settleTime = time.Second
+)
+
+// PhaseResult describes the transactions of surviving nodes that finished in one phase of a trial.
+type PhaseResult struct {
+	Name               string  `json:"name"`
+	Seconds            float64 `json:"duration_s"`
+	CommittedPerSecond float64 `json:"committed_per_second"`
+	P99                float64 `json:"p99_ms"`
+	Longest            float64 `json:"longest_stall_ms"`
+	FailedCount        int64   `json:"failed"`
+}
+
+// TrialResult is one injection of an event.
+type TrialResult struct {
+	// Second is the index of the interval in which the trial began.
+	Second  int           `json:"second"`
+	Victims []string      `json:"victims,omitempty"`
+	Phases  []PhaseResult `json:"phases"`
+	// RecoverySeconds is how long after an overload p99 stayed at or above 50 ms.
+	RecoverySeconds *int `json:"recovery_s,omitempty"`
+}
+
+// EventResult is the trials of one event.
+type EventResult struct {
+	Name        string         `json:"name"`
+	Longest     float64        `json:"longest_stall_ms"`
+	MedianStall float64        `json:"median_stall_ms"`
+	WorstP99    float64        `json:"worst_p99_ms"`
+	FailedCount int64          `json:"failed"`
+	Trials      []*TrialResult `json:"trials"`
+}
+
+// trial is the state of one injection.
+type trial struct {
+	*runner
+	schedule loadgen.Schedule
+	// status is the state of the cluster before the trial.
+	status *seqkv.ClusterStatus
+	result TrialResult
+
+	phaseName string
+	phase     *loadgen.Phase
+}
+
+func parseEvent(name string) (func(*trial, context.Context) error, error) {
+	switch name {
+	case eventRollingRestart:
+		return (*trial).runRollingRestart, nil
+	case eventRollingUpgrade:
+		return (*trial).runRollingUpgrade, nil
+	case eventOverload:
+		return (*trial).runOverload, nil
+	}
+	faults, ok := parseFaults(name)
+	if !ok {
+		return nil, fmt.Errorf("--event is %q, expected %s", name, EventSyntax)
+	}
+	return func(t *trial, ctx context.Context) error { return t.runFaults(ctx, faults) }, nil
+}
+
+func (o *Options) validateEvents() error {
+	for _, name := range o.Events {
+		_, err := parseEvent(name)
+		switch {
+		case err != nil:
+			return err
+		case o.Search || !o.StartTime.IsZero():
+			return errors.New("--event excludes --search and --start-at")
+		case o.TrialCount < 1 || o.TrialCount > maxTrialCount:
+			return fmt.Errorf("--trials is %d, expected 1 to %d", o.TrialCount, maxTrialCount)
+		case o.EventDuration < time.Second:
+			return fmt.Errorf("--event-duration is %s, expected at least 1s", o.EventDuration)
+		case name == eventOverload && o.Workload.Name == workload.Mixed:
+			return errors.New("--event overload excludes --workload mixed, which has bursts of its own")
+		case name == eventOverload:
+		case o.isExternal():
+			return fmt.Errorf("--event %s needs a cluster that the benchmark starts, not store addresses", name)
+		case o.NodeCount < 3:
+			return fmt.Errorf("--nodes is %d, expected at least 3 with --event %s", o.NodeCount, name)
+		case name == eventRollingUpgrade && o.OldBinary == "":
+			return errors.New("--event rolling-upgrade requires --old-binary")
+		case o.Cluster.Backend == devcluster.BackendPostgres && (strings.Contains(name, targetStoreLeader) || strings.Contains(name, targetBoth)):
+			return fmt.Errorf("--event %s needs a store leader, which --backend postgres does not have; use store-follower for a gateway", name)
+		}
+	}
+	return nil
+}
+
+// beginPhase ends the current phase, if any, and begins one with the given name.
+func (t *trial) beginPhase(name string) {
+	ended := t.phase
+	t.fleet.Update(func(measurement *loadgen.Measurement) { t.phase = measurement.BeginPhase(loadgen.Now()) })
+	if ended != nil {
+		t.fleet.Collect()
+		t.fleet.Update(func(*loadgen.Measurement) {
+			t.result.Phases = append(t.result.Phases, summarizePhase(t.phaseName, ended, t.phase.Start))
+		})
+	}
+	t.phaseName = name
+}
+
+func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseResult {
+	seconds := end.Sub(phase.Start).Seconds()
+	return PhaseResult{
+		Name: name, Seconds: roundToTenths(seconds),
+		CommittedPerSecond: roundToTenths(float64(phase.Latencies.GetSuccessCount()) / seconds),
+		P99:                loadgen.ToMilliseconds(phase.Latencies.GetQuantile(0.99)),
+		Longest:            loadgen.ToMilliseconds(phase.Latencies.Longest),
+		FailedCount:        phase.Latencies.FailedCount,
+	}
+}
+
+// runEvents injects the events while schedule runs. steady is the phase before the first.
+func (r *runner) runEvents(ctx context.Context, schedule loadgen.Schedule, steady *loadgen.Phase, step *Step) error {
+	first := &trial{runner: r, phase: steady, phaseName: "steady"}
+	first.beginPhase("")
+	step.Steady = &first.result.Phases[0]
+	for _, name := range r.options.Events {
+		event := &EventResult{Name: name}
+		var stalls []float64
+		for index := range r.options.TrialCount {
+			result, err := r.runTrial(ctx, name, schedule)
+			if err != nil {
+				return fmt.Errorf("%s, trial %d: %w", name, index+1, err)
+			}
+			r.logf("%s, trial %d: %s", name, index+1, result.getSummary())
+			var stall float64
+			for _, phase := range result.Phases {
+				stall, event.WorstP99 = max(stall, phase.Longest), max(event.WorstP99, phase.P99)
+				event.FailedCount += phase.FailedCount
+			}
+			stalls, event.Trials = append(stalls, stall), append(event.Trials, result)
+		}
+		slices.Sort(stalls)
+		event.Longest, event.MedianStall = stalls[len(stalls)-1], stalls[len(stalls)/2]
+		step.Events = append(step.Events, event)
+	}
+	return nil
+}
+
+func (r *runner) runTrial(ctx context.Context, name string, schedule loadgen.Schedule) (*TrialResult, error) {
+	r.injection.Lock()
+	defer r.injection.Unlock()
+	inject, err := parseEvent(name)
+	if err != nil {
+		return nil, err
+	}
+	t := &trial{runner: r, schedule: schedule}
+	if t.status, err = r.waitUntilStable(ctx); err != nil {
+		return nil, err
+	}
+	t.result.Second = int((loadgen.Now().Sub(schedule.Start) - r.options.Warmup) / loadgen.IntervalLength)
+	if err := inject(t, ctx); err != nil {
+		return nil, err
+	}
+	if err := t.settle(ctx); err != nil {
+		return nil, err
+	}
+	t.beginPhase("")
+	return &t.result, nil
+}
+
+// settle waits until the delayed effects of the current phase have finished.
+func (t *trial) settle(ctx context.Context) error {
+	if _, err := t.waitUntilStable(ctx); err != nil {
+		return err
+	}
+	return t.waitUntilRecovered(ctx, settleTime)
+}
+
+// waitUntilRecovered waits for minimum, and then until the surviving nodes have no old transaction
+// in flight. It gives up without an error after recoveryTimeout; the stall shows in the result.
+func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) error {
+	next := loadgen.Now().Add(minimum)
+	for deadline := next.Add(recoveryTimeout); next < deadline; next = loadgen.Now().Add(pollInterval) {
+		if err := loadgen.SleepUntil(ctx, next); err != nil {
+			return err
+		}
+		if t.fleet.GetOldestPendingStart() > loadgen.Now().Add(-recoveredAge) {
+			break
+		}
+	}
+	return nil
+}
+
+func (t *TrialResult) getSummary() string {
+	parts := slices.Clone(t.Victims)
+	for _, phase := range t.Phases {
+		parts = append(parts, fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms, p99 %s, failed %d",
+			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, loadgen.FormatLatency(phase.P99), phase.FailedCount))
+	}
+	if t.RecoverySeconds != nil {
+		parts = append(parts, fmt.Sprintf("p99 recovered within %d s", *t.RecoverySeconds))
+	}
+	return strings.Join(parts, "; ")
+}

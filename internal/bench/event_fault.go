@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+// Actions and targets of faults.
+const (
+	actionKill      = "kill"
+	actionRestart   = "restart"
+	actionPause     = "pause"
+	actionPartition = "partition"
+
+	targetSequencer     = "sequencer"
+	targetStandby       = "standby"
+	targetStoreLeader   = "store-leader"
+	targetStoreFollower = "store-follower"
+	// targetBoth is the sequencer and the store leader.
+	targetBoth = "both"
+)
+
+type fault struct{ action, target string }
+
+// parseFaults parses ACTION-TARGET[+ACTION-TARGET...], in which no target repeats.
+func parseFaults(name string) (faults []fault, ok bool) {
+	for text := range strings.SplitSeq(name, "+") {
+		action, target, _ := strings.Cut(text, "-")
+		targets := []string{target}
+		if target == targetBoth {
+			targets = []string{targetSequencer, targetStoreLeader}
+		}
+		for _, target := range targets {
+			if !slices.Contains([]string{actionKill, actionRestart, actionPause, actionPartition}, action) ||
+				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower}, target) ||
+				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
+				return nil, false
+			}
+			faults = append(faults, fault{action: action, target: target})
+		}
+	}
+	return faults, true
+}
+
+// victim is a worker or a store.
+type victim interface {
+	GetChild() *devcluster.Child
+	Kill()
+	Stop() error
+	// Start returns when the process is ready.
+	Start(ctx context.Context) error
+	// ExcludeUntil is loadgen.Worker.ExcludeUntil.
+	ExcludeUntil(until loadgen.Time)
+}
+
+type storeVictim struct{ *devcluster.Process }
+
+func (s storeVictim) Start(ctx context.Context) error { return s.Restart(ctx) }
+func (s storeVictim) ExcludeUntil(loadgen.Time)       {}
+
+func (t *trial) findVictim(target string) (string, victim, error) {
+	name := t.status.GetStoreLeader()
+	switch target {
+	case targetSequencer:
+		name = t.status.GetSequencer()
+	case targetStandby:
+		name = t.status.GetStandby()
+	case targetStoreFollower:
+		if index := slices.IndexFunc(t.cluster.Stores, func(store *devcluster.Process) bool { return store.Name != name }); index >= 0 {
+			name = t.cluster.Stores[index].Name
+		}
+	}
+	if worker := t.fleet.FindWorker(name); worker != nil {
+		return name, worker, nil
+	}
+	if store := t.cluster.FindProcess(name); store != nil {
+		return name, storeVictim{store}, nil
+	}
+	return "", nil, fmt.Errorf("the %s is %q, which is not a process of the benchmark", target, name)
+}
+
+// runFaults injects faults at once. It undoes them only after the cluster has recovered without the
+// victims, so that their return cannot shorten the stall.
+func (t *trial) runFaults(ctx context.Context, faults []fault) error {
+	var injections, repairs []func() error
+	for _, fault := range faults {
+		name, victim, err := t.findVictim(fault.target)
+		if err != nil {
+			return err
+		}
+		t.result.Victims = append(t.result.Victims, name)
+		inject, repair := t.prepareFault(ctx, fault.action, name, victim)
+		injections, repairs = append(injections, inject), append(repairs, repair)
+	}
+	t.beginPhase("fault")
+	if err := runConcurrently(injections); err != nil {
+		return err
+	}
+	if err := t.waitUntilRecovered(ctx, t.options.EventDuration); err != nil {
+		return err
+	}
+	t.beginPhase("return")
+	return runConcurrently(repairs)
+}
+
+func (t *trial) prepareFault(ctx context.Context, action, name string, victim victim) (inject, repair func() error) {
+	inject, repair = victim.Stop, func() error { return victim.Start(ctx) }
+	switch action {
+	case actionRestart:
+		// A node that is stopped with SIGTERM must finish its transactions, so they are timed.
+		return inject, repair
+	case actionKill:
+		inject = func() error { victim.Kill(); return nil }
+	case actionPause:
+		inject = func() error { return victim.GetChild().Signal(syscall.SIGSTOP) }
+		repair = func() error { return victim.GetChild().Signal(syscall.SIGCONT) }
+	case actionPartition:
+		inject = func() error { return t.setPartitioned(name, true) }
+		repair = func() error { return t.setPartitioned(name, false) }
+	}
+	excludeAndInject := func() error {
+		victim.ExcludeUntil(loadgen.Never)
+		return inject()
+	}
+	repairAndInclude := func() error {
+		// The victim's own clients wait while it reconnects and works off its backlog.
+		defer func() { victim.ExcludeUntil(loadgen.Now().Add(settleTime)) }()
+		return repair()
+	}
+	return excludeAndInject, repairAndInclude
+}
+
+func runConcurrently(functions []func() error) error {
+	var group errgroup.Group
+	for _, function := range functions {
+		group.Go(function)
+	}
+	return group.Wait()
+}
+
+func (t *trial) setPartitioned(string, bool) error {
+	return fmt.Errorf("partitions are not supported yet")
+}

@@ -1,0 +1,75 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+const (
+	// waveCount is the number of waves in which the nodes restart.
+	waveCount = 20
+	// waveGap is the time between waves, and between stores.
+	waveGap = 200 * time.Millisecond
+)
+
+func (t *trial) runRollingRestart(ctx context.Context) error {
+	t.beginPhase("nodes")
+	if err := t.restartNodes(ctx, ""); err != nil {
+		return err
+	}
+	t.beginPhase("stores")
+	return t.restartStores(ctx, "")
+}
+
+// runRollingUpgrade upgrades the stores and then the nodes, and rolls back in the opposite order.
+func (t *trial) runRollingUpgrade(ctx context.Context) error {
+	t.beginPhase("upgrade")
+	for _, restart := range []func(context.Context, string) error{t.restartStores, t.restartNodes} {
+		if err := restart(ctx, t.options.Binary); err != nil {
+			return err
+		}
+	}
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	t.beginPhase("rollback")
+	if err := t.restartNodes(ctx, t.options.OldBinary); err != nil {
+		return err
+	}
+	return t.restartStores(ctx, t.options.OldBinary)
+}
+
+// restartNodes restarts the workers in waves with SIGTERM. An empty binary keeps the current one.
+func (t *trial) restartNodes(ctx context.Context, binary string) error {
+	for wave := range slices.Chunk(t.fleet.Workers, (len(t.fleet.Workers)+waveCount-1)/waveCount) {
+		var restarts []func() error
+		for _, worker := range wave {
+			restarts = append(restarts, func() error {
+				if err := worker.Stop(); err != nil {
+					return err
+				}
+				worker.Command[0] = cmp.Or(binary, worker.Command[0])
+				return worker.Start(ctx)
+			})
+		}
+		if err := cmp.Or(runConcurrently(restarts), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartStores restarts one store at a time with SIGTERM, and waits for its readiness.
+func (t *trial) restartStores(ctx context.Context, binary string) error {
+	for _, store := range t.cluster.Stores {
+		store.Command = slices.Concat([]string{cmp.Or(binary, store.Command[0])}, store.Command[1:])
+		if err := cmp.Or(store.Restart(ctx), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+)
+
+const (
+	// datasetKey has the player count. It marks the players' keys as disposable.
+	datasetKey = "bench/players"
+	// loadedPrefix is followed by the first player and the end of each range that is loaded.
+	loadedPrefix = "bench/loaded/"
+	loadedFormat = loadedPrefix + "%09d-%09d"
+
+	// A chunk of 400 players is 4,000 puts and 0.5 MB.
+	loadChunkPlayers = 400
+	// DefaultLoadConcurrency is the number of load transactions in flight.
+	DefaultLoadConcurrency = 16
+	MaxLoadConcurrency     = 256
+
+	// transientTimeout bounds the retries of one request outside the measurement.
+	transientTimeout = 2 * time.Minute
+	maxRetryDelay    = 100 * time.Millisecond
+)
+
+// LoadOptions describes a bulk load.
+type LoadOptions struct {
+	Connection  Connection
+	PlayerCount int
+	Part        Part
+	Concurrency int
+	Progress    io.Writer
+}
+
+// Load writes one part of the data set, unless it is loaded already.
+func Load(ctx context.Context, options LoadOptions) error {
+	db, err := options.Connection.open(ctx, "", nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(loadPart(ctx, db, options), db.Close())
+}
+
+func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
+	if err := claimDataset(ctx, db, options.PlayerCount); err != nil {
+		return err
+	}
+	first, end := options.Part.getRange(options.PlayerCount)
+	first, err := findUnloadedPlayer(ctx, db, first)
+	if err != nil {
+		return err
+	}
+	if first >= end {
+		fmt.Fprintln(options.Progress, "load: the players are loaded already")
+		return nil
+	}
+	chunks := ChunkOptions{
+		Description: "load", Progress: options.Progress,
+		First: first, End: end, ChunkSize: loadChunkPlayers, Concurrency: options.Concurrency,
+	}
+	err = ForEachChunk(ctx, chunks, func(ctx context.Context, first, end int) error {
+		mutations := make([]seqkv.Mutation, 0, (end-first)*workload.ItemsPerPlayer)
+		workload.GenerateRows(first, end, func(key, value []byte) {
+			mutations = append(mutations, seqkv.Mutation{Kind: seqkv.MutationPut, Key: key, Value: value})
+		})
+		return commitMutations(ctx, db, mutations)
+	})
+	if err != nil {
+		return err
+	}
+	return commitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: fmt.Appendf(nil, loadedFormat, first, end)}})
+}
+
+// claimDataset writes datasetKey, unless the cluster has player keys that a benchmark did not write.
+func claimDataset(ctx context.Context, db *seqkv.DB, playerCount int) error {
+	expected, keys := strconv.Itoa(playerCount), workload.GetKeyRange(0, playerCount)
+	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
+		return db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+			marker, err := tx.Get(ctx, []byte(datasetKey))
+			if err != nil {
+				return err
+			}
+			if marker.Exists {
+				if string(marker.Value) != expected {
+					return fmt.Errorf("--players is %d, but the cluster has a data set of %.20q players", playerCount, marker.Value)
+				}
+				return nil
+			}
+			page, err := tx.Scan(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: 1})
+			if err != nil {
+				return err
+			}
+			if len(page.Entries) > 0 {
+				return fmt.Errorf("the cluster has key %q, which no benchmark wrote; the data set would overwrite keys from %q to %q",
+					page.Entries[0].Key, keys.Start, keys.End)
+			}
+			tx.Put([]byte(datasetKey), []byte(expected))
+			return nil
+		})
+	})
+	return err
+}
+
+// findUnloadedPlayer returns the first player from start on whom no finished load covers.
+func findUnloadedPlayer(ctx context.Context, db *seqkv.DB, start int) (int, error) {
+	page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) {
+		return db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte(loadedPrefix)})
+	})
+	if err != nil {
+		return 0, err
+	}
+	for _, item := range page.Entries {
+		var first, end int
+		if _, err := fmt.Sscanf(string(item.Key), loadedFormat, &first, &end); err != nil {
+			return 0, fmt.Errorf("key %q is not a loaded range: %w", item.Key, err)
+		}
+		if first <= start {
+			start = max(start, end)
+		}
+	}
+	return start, nil
+}
+
+// commitMutations resends one ID until it is decided, so that no write can land after it returns.
+func commitMutations(ctx context.Context, db *seqkv.DB, mutations []seqkv.Mutation) error {
+	transaction := &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
+	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
+		outcome, err := db.Commit(ctx, transaction)
+		if err == nil && outcome.Status != seqkv.StatusCommitted {
+			transaction = &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
+			err = &seqkv.OutcomeError{Outcome: outcome}
+		}
+		return outcome, err
+	})
+	return err
+}
+
+// retryTransient repeats call while it fails for overload or unavailability.
+func retryTransient[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	deadline := time.Now().Add(transientTimeout)
+	for {
+		result, err := call()
+		isTransient := errors.Is(err, seqkv.ErrOverloaded) || errors.Is(err, seqkv.ErrUnavailable) ||
+			errors.Is(err, seqkv.ErrDeadlineExceeded) || errors.Is(err, seqkv.ErrAborted)
+		if !isTransient || time.Now().After(deadline) {
+			return result, err
+		}
+		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(rand.N(maxRetryDelay))); err != nil {
+			return result, err
+		}
+	}
+}

@@ -1,0 +1,128 @@
+// Package bench runs the benchmark of seqkv: it starts a cluster and worker processes, loads the
+// data set, offers load, injects events and checks the answers.
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+const (
+	maxNodeCount  = 4000
+	maxRate       = 10_000_000
+	maxTrialCount = 1000
+
+	defaultReplicaCount = 3
+)
+
+// Options describes a run. docs/benchmarking.md describes the flag for each field.
+type Options struct {
+	// Binary is the seqkv executable. OldBinary, if set, runs the processes until an upgrade event.
+	Binary, OldBinary string
+	// Workload gets defaults for a zero PlayerCount and a zero Seed.
+	Workload workload.Spec
+	// NodeCount and Rates are totals over all parts.
+	NodeCount int
+	Rates     []float64
+	// Search finds the sustained rate, starting from Rates[0].
+	Search           bool
+	Warmup, Duration time.Duration
+	// NodeProcs is the GOMAXPROCS of a worker. Zero selects 1, or 2 if there are enough cores.
+	NodeProcs int
+
+	// Connection selects an existing cluster if it has store addresses.
+	Connection Connection
+	// Cluster describes the cluster to start otherwise. An empty Directory selects a temporary one.
+	Cluster devcluster.Options
+	// ShardCount splits the players evenly. Zero selects one shard per store if there are more stores
+	// than replicas.
+	ShardCount int
+	UseTLS     bool
+
+	// Each of Events is injected TrialCount times, after Duration of steady load.
+	Events     []string
+	TrialCount int
+	// EventDuration is the least time that a fault or an overload lasts.
+	EventDuration time.Duration
+
+	// Part and StartTime divide a run among machines.
+	Part      Part
+	StartTime time.Time
+
+	// SkipScan leaves the totals of the data set out of the check.
+	SkipScan         bool
+	ProfileDirectory string
+	Progress         io.Writer
+}
+
+func (o *Options) isExternal() bool { return len(o.Connection.StoreAddresses) > 0 }
+
+// Normalize fills in defaults and validates o. Errors name flags.
+func (o *Options) Normalize() error {
+	if len(o.Rates) == 0 {
+		return errors.New("--rate is empty")
+	}
+	for _, rate := range o.Rates {
+		if !(rate >= 1 && rate <= maxRate) {
+			return fmt.Errorf("--rate is %g, expected 1 to %d", rate, maxRate)
+		}
+	}
+	o.Part = cmp.Or(o.Part, Whole)
+	o.Workload.PlayerCount = cmp.Or(o.Workload.PlayerCount, workload.GetDefaultPlayerCount(slices.Max(o.Rates)))
+	if !o.StartTime.IsZero() {
+		// Every part needs the same seed.
+		o.Workload.Seed = cmp.Or(o.Workload.Seed, uint64(o.StartTime.Unix()))
+	}
+	// 53 bits survive any JSON parser.
+	o.Workload.Seed = cmp.Or(o.Workload.Seed, rand.Uint64()>>11)
+	if err := o.Cluster.Normalize(); err != nil {
+		return err
+	}
+	if o.Cluster.StoreCount > cmp.Or(o.Cluster.Replicas, defaultReplicaCount) {
+		o.ShardCount = cmp.Or(o.ShardCount, o.Cluster.StoreCount)
+	}
+	if o.OldBinary != "" {
+		if _, err := exec.LookPath(o.OldBinary); err != nil {
+			return fmt.Errorf("--old-binary: %w", err)
+		}
+	}
+	switch {
+	case o.NodeCount < o.Part.Count || o.NodeCount > maxNodeCount:
+		return fmt.Errorf("--nodes is %d, expected %d to %d", o.NodeCount, o.Part.Count, maxNodeCount)
+	case o.Duration < time.Second || o.Duration%time.Second != 0:
+		return fmt.Errorf("--duration is %s, expected a whole number of seconds", o.Duration)
+	case o.Warmup < 0:
+		return fmt.Errorf("--warmup is %s, expected at least 0s", o.Warmup)
+	case o.NodeProcs < 0:
+		return fmt.Errorf("--node-procs is %d, expected at least 1", o.NodeProcs)
+	case o.ShardCount < 0 || o.ShardCount > o.Workload.PlayerCount:
+		return fmt.Errorf("--shards is %d, expected 1 to --players (%d)", o.ShardCount, o.Workload.PlayerCount)
+	case o.Search && len(o.Rates) > 1:
+		return fmt.Errorf("--rate has %d values, expected 1 with --search", len(o.Rates))
+	case o.Part.Count > 1 && (!o.isExternal() || o.StartTime.IsZero() || o.Search):
+		return errors.New("--part requires --stores with addresses and --start-at, and excludes --search")
+	case !o.StartTime.IsZero() && time.Now().After(o.StartTime):
+		return fmt.Errorf("--start-at is %d, expected a time after now (%d)", o.StartTime.Unix(), time.Now().Unix())
+	case o.isExternal() && o.UseTLS:
+		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
+	}
+	return cmp.Or(o.Workload.Validate(), o.validateEvents())
+}
+
+// GetSplitKeys returns the keys that split playerCount players evenly into shardCount shards.
+func GetSplitKeys(playerCount, shardCount int) []string {
+	var keys []string
+	for index := 1; index < shardCount; index++ {
+		keys = append(keys, string(workload.AppendPlayerPrefix(nil, playerCount*index/shardCount)))
+	}
+	return keys
+}

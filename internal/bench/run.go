@@ -1,0 +1,213 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+const (
+	// stepGap separates the steps of a run with a start time, and precedes its check. It is longer
+	// than any transaction on a healthy cluster.
+	stepGap = 10 * time.Second
+	// stableTimeout bounds the wait for a sequencer, a standby and ready stores.
+	stableTimeout = 2 * time.Minute
+	pollInterval  = 50 * time.Millisecond
+)
+
+// runner is the state of one Run.
+type runner struct {
+	options   Options
+	directory string
+	// cluster is nil for an external cluster.
+	cluster *devcluster.Cluster
+	fleet   *loadgen.Fleet
+	db      *seqkv.DB
+	auditor auditor
+	// sequencers has the names of the workers that were seen as sequencer or standby.
+	sequencers map[string]bool
+	// injection is held while an event may have stopped processes.
+	injection sync.Mutex
+	cleanups  []func()
+	recording Recording
+}
+
+// Run runs the benchmark. options must be normalized. A failed answer check is not an error: see
+// Recording.GetReport.
+func Run(ctx context.Context, options Options) (recording *Recording, err error) {
+	r := &runner{options: options, sequencers: map[string]bool{}}
+	r.recording = Recording{Format: recordingFormat, Part: options.Part, Settings: Settings{
+		Workload: options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
+		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
+		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(), IsSearch: options.Search,
+	}}
+	if err := r.createDirectory(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		for index := len(r.cleanups) - 1; index >= 0; index-- {
+			r.cleanups[index]()
+		}
+		hasFailed := err != nil && ctx.Err() == nil || err == nil && options.Part == Whole && recording.check() != nil
+		r.removeDirectory(hasFailed)
+	}()
+	for _, stage := range []func(context.Context) error{r.startCluster, r.startNodes, r.prepareDataset, r.runSteps, r.gatherEvidence} {
+		if err := stage(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &r.recording, nil
+}
+
+func (r *runner) logf(format string, arguments ...any) {
+	fmt.Fprintf(r.options.Progress, format+"\n", arguments...)
+}
+
+// getNodeRange returns this part's share of the nodes.
+func (r *runner) getNodeRange() (first, end int) { return r.options.Part.getRange(r.options.NodeCount) }
+
+func (r *runner) startNodes(ctx context.Context) (err error) {
+	options := &r.options
+	coordinator := options.Connection
+	coordinator.ExcludeFromLease, coordinator.VerdictHost = true, ""
+	if r.db, err = coordinator.open(ctx, "bench-"+strconv.Itoa(options.Part.Number), nil); err != nil {
+		return err
+	}
+	r.auditor.db = r.db
+
+	first, end := r.getNodeRange()
+	procs := cmp.Or(options.NodeProcs, min(max(runtime.NumCPU()/(end-first), 1), 2))
+	r.logf("starting %d node processes, GOMAXPROCS %d, seed %d", end-first, procs, options.Workload.Seed)
+	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
+		Command:      []string{cmp.Or(options.OldBinary, options.Binary), WorkerCommand},
+		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
+		WorkerCount:  end - first,
+		FirstNumber:  first + 1,
+		LogDirectory: r.getLogDirectory(),
+		Seed:         options.Workload.Seed,
+		Config:       workerConfig{Connection: options.Connection, Workload: options.Workload},
+		Observe:      r.auditor.observe,
+	})
+	if err == nil {
+		r.cleanups = append(r.cleanups, r.fleet.Close)
+	}
+	r.cleanups = append(r.cleanups, func() { _ = r.db.Close() })
+	return err
+}
+
+func (r *runner) prepareDataset(ctx context.Context) error {
+	status, err := r.waitUntilStable(ctx)
+	if err != nil {
+		return err
+	}
+	r.recording.Settings.Backend, r.recording.Settings.StoreCount = status.GetBackend(), len(status.GetStores())
+	playerCount := r.options.Workload.PlayerCount
+	if r.options.Part.Count > 1 {
+		if player, err := findUnloadedPlayer(ctx, r.db, 0); err != nil || player != playerCount {
+			return cmp.Or(err, fmt.Errorf("--players is %d, but %d are loaded; with --part, run 'seqkv load' first", playerCount, player))
+		}
+	} else {
+		options := LoadOptions{PlayerCount: playerCount, Part: Whole, Concurrency: DefaultLoadConcurrency, Progress: r.options.Progress}
+		if err := loadPart(ctx, r.db, options); err != nil {
+			return fmt.Errorf("load: %w", err)
+		}
+	}
+	return r.auditor.recordStart(ctx)
+}
+
+func (r *runner) runSteps(ctx context.Context) error {
+	if r.options.Search {
+		_, err := loadgen.SearchRate(r.options.Rates[0], func(rate float64) (bool, error) { return r.runStep(ctx, rate) })
+		return err
+	}
+	for _, rate := range r.options.Rates {
+		if _, err := r.runStep(ctx, rate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getStepStart returns when the next step begins.
+func (r *runner) getStepStart() loadgen.Time {
+	if r.options.StartTime.IsZero() {
+		return loadgen.Now().Add(r.fleet.GetLeadTime())
+	}
+	stepLength := r.options.Warmup + r.options.Duration + stepGap
+	return loadgen.Time(r.options.StartTime.UnixNano()).Add(time.Duration(len(r.recording.Steps)) * stepLength)
+}
+
+func (r *runner) gatherEvidence(ctx context.Context) error {
+	if r.options.Part.Count > 1 {
+		// The other parts may still have transactions in flight.
+		if err := loadgen.SleepUntil(ctx, r.getStepStart()); err != nil {
+			return err
+		}
+	}
+	err := r.auditor.recordEnd(ctx)
+	if err == nil && !r.options.SkipScan {
+		first, end := r.options.Part.getRange(r.options.Workload.PlayerCount)
+		err = r.auditor.scanTotals(ctx, first, end, r.options.Progress)
+	}
+	r.recording.Evidence = r.auditor.evidence
+	return err
+}
+
+// getStatus also notes which workers are sequencing.
+func (r *runner) getStatus(ctx context.Context) (*seqkv.ClusterStatus, error) {
+	status, err := retryTransient(ctx, func() (*seqkv.ClusterStatus, error) { return r.db.GetStatus(ctx) })
+	r.sequencers[status.GetSequencer()], r.sequencers[status.GetStandby()] = true, true
+	return status, err
+}
+
+// waitUntilStable waits for a sequencer. In a cluster of its own it also waits for a standby and
+// for every store.
+func (r *runner) waitUntilStable(ctx context.Context) (*seqkv.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, stableTimeout, fmt.Errorf("no sequencer, standby or ready stores after %s", stableTimeout))
+	defer cancel()
+	for {
+		if r.cluster != nil {
+			if err := cmp.Or(r.checkProcesses(), r.cluster.WaitUntilReady(ctx)); err != nil {
+				return nil, err
+			}
+		}
+		status, err := r.getStatus(ctx)
+		needsStandby := r.cluster != nil && r.options.NodeCount > 1
+		if err != nil || status.GetSequencer() != "" && (status.GetStandby() != "" || !needsStandby) {
+			return status, err
+		}
+		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(pollInterval)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// checkProcesses returns an error if a process has exited without being stopped.
+func (r *runner) checkProcesses() error {
+	describeExit := func(name string, child *devcluster.Child) error {
+		if child == nil || child.IsRunning() {
+			return nil
+		}
+		return fmt.Errorf("%s exited (%s); end of its log:\n%s", name, child.GetExitStatus(), devcluster.ReadLogTail(r.getLogPath(name)))
+	}
+	for _, worker := range r.fleet.Workers {
+		if err := describeExit(worker.Name, worker.GetChild()); err != nil {
+			return err
+		}
+	}
+	for _, store := range r.getStores() {
+		if err := describeExit(store.Name, store.GetChild()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

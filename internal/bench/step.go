@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+// progressInterval is the time between progress lines. A line describes the second that ended
+// progressLag earlier, whose transactions have normally finished.
+const (
+	progressInterval = 5 * time.Second
+	progressLag      = time.Second
+)
+
+// runStep offers one rate, which is the total over all parts, and reports whether it was sustained.
+func (r *runner) runStep(ctx context.Context, rate float64) (bool, error) {
+	if _, err := r.waitUntilStable(ctx); err != nil {
+		return false, err
+	}
+	options := &r.options
+	first, end := r.getNodeRange()
+	schedule := loadgen.Schedule{Start: r.getStepStart(), Rate: rate * float64(end-first) / float64(options.NodeCount)}
+	if lateness := loadgen.Now().Sub(schedule.Start); lateness > options.Warmup {
+		return false, fmt.Errorf("step %d is ready %s after its start; choose a later --start-at", len(r.recording.Steps)+1, lateness.Round(time.Millisecond))
+	}
+	start := schedule.Start.Add(options.Warmup)
+	steadyEnd := start.Add(options.Duration)
+	schedule.End, schedule.Burst = steadyEnd, options.Workload.GetBurst(start)
+	if len(options.Events) > 0 {
+		schedule.End = loadgen.Never
+	}
+	r.logf("%s at %.0f/s: %s of warm-up, %s measured", options.Workload.Name, rate, options.Warmup, options.Duration)
+	if err := r.fleet.Begin(ctx, schedule, options.Warmup); err != nil {
+		return false, err
+	}
+
+	var steady *loadgen.Phase
+	r.fleet.Update(func(measurement *loadgen.Measurement) { steady = measurement.BeginPhase(start) })
+	step := &Step{}
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	group, groupContext := errgroup.WithContext(monitorContext)
+	group.Go(func() error { return r.monitor(groupContext, start) })
+	group.Go(func() (err error) {
+		if step.Usage, err = r.measureUsage(groupContext, rate, start, steadyEnd); err != nil {
+			return err
+		}
+		if len(options.Events) > 0 {
+			if err = r.runEvents(groupContext, schedule, steady, step); err != nil {
+				return err
+			}
+		}
+		if step.Measurement, err = r.fleet.Finish(groupContext); err == nil {
+			stopMonitor()
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	r.auditor.describeWrongAnswer(step.Measurement.Errors[loadgen.StateWrongAnswer.String()])
+	r.recording.Steps = append(r.recording.Steps, step)
+	result := step.Measurement.GetResult()
+	r.logf("%s", result.GetSummary())
+	return result.IsSustained, r.auditor.resolveUndecided(ctx)
+}
+
+// monitor writes progress lines until ctx ends, and fails when a process exits unexpectedly.
+func (r *runner) monitor(ctx context.Context, start loadgen.Time) error {
+	for second := 1; loadgen.SleepUntil(ctx, loadgen.Now().Add(time.Second)) == nil; second++ {
+		if err := r.checkProcessesUnlessInjecting(); err != nil {
+			return err
+		}
+		moment := loadgen.Now().Add(-progressLag - loadgen.IntervalLength)
+		if moment < start || time.Duration(second)*time.Second%progressInterval != 0 {
+			continue
+		}
+		r.fleet.Update(func(measurement *loadgen.Measurement) {
+			if moment < measurement.End {
+				result := measurement.GetInterval(moment).GetResult(int(moment.Sub(start) / loadgen.IntervalLength))
+				r.logf("  second %d: committed %d, p50 %s, p99 %s, failed %d", result.Second, result.Committed,
+					loadgen.FormatLatency(result.P50), loadgen.FormatLatency(result.P99), result.FailedCount)
+			}
+		})
+	}
+	return nil
+}
+
+func (r *runner) checkProcessesUnlessInjecting() error {
+	if !r.injection.TryLock() {
+		return nil
+	}
+	defer r.injection.Unlock()
+	return r.checkProcesses()
+}

@@ -1,0 +1,227 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+// sampleInterval is the time between samples of memory and directory sizes.
+const sampleInterval = 10 * time.Second
+
+// Roles in a Usage. Each store also appears under its name.
+const (
+	roleNodes       = "nodes"
+	roleSequencer   = "sequencer"
+	roleStandby     = "standby"
+	roleStores      = "stores"
+	roleCoordinator = "coordinator"
+	roleMachine     = "machine"
+)
+
+// Usage is what the steady part of a step cost on this machine. Most figures come from /proc, and
+// are absent on other systems.
+type Usage struct {
+	CoreCount int `json:"cores"`
+	// BusyPercent and StealPercent are shares of all cores.
+	BusyPercent  float64 `json:"busy_percent"`
+	StealPercent float64 `json:"steal_percent"`
+	// CPUMicroseconds is per transaction, by role.
+	CPUMicroseconds map[string]float64 `json:"cpu_us_per_transaction"`
+	// PerTransaction has the machine's context switches and packets, and the stores' disk traffic.
+	PerTransaction map[string]float64 `json:"per_transaction"`
+	// PeakResidentMegabytes is that of the largest process of each role, since the process started.
+	PeakResidentMegabytes map[string]float64 `json:"peak_rss_mb"`
+	Samples               []Sample           `json:"samples"`
+	// StoreCounters is the growth of the stores' metrics.
+	StoreCounters map[string]float64 `json:"store_counters,omitempty"`
+}
+
+// Sample shows whether memory and disk use level off.
+type Sample struct {
+	Second int `json:"second"`
+	// ResidentMegabytes is that of the largest process of each role.
+	ResidentMegabytes map[string]float64 `json:"rss_mb"`
+	// DirectoryMegabytes is by entry of a store's data directory, summed over the stores.
+	DirectoryMegabytes map[string]float64 `json:"directory_mb"`
+}
+
+// measureUsage observes the processes from start until end, and writes their profiles.
+func (r *runner) measureUsage(ctx context.Context, rate float64, start, end loadgen.Time) (*Usage, error) {
+	if err := loadgen.SleepUntil(ctx, start); err != nil {
+		return nil, err
+	}
+	usage := &Usage{CoreCount: runtime.NumCPU(), StoreCounters: map[string]float64{}}
+	roles := r.getRoles(ctx)
+	finishProfiles := r.startProfiles(ctx, rate, roles, end)
+	before := takeSnapshot(roles)
+	storeErr := addStoreCounters(ctx, usage.StoreCounters, r.getStores(), -1)
+	for moment := start.Add(sampleInterval); moment < end; moment = moment.Add(sampleInterval) {
+		if err := loadgen.SleepUntil(ctx, moment); err != nil {
+			return nil, err
+		}
+		usage.Samples = append(usage.Samples, r.takeSample(moment.Sub(start), roles))
+	}
+	if err := loadgen.SleepUntil(ctx, end); err != nil {
+		return nil, err
+	}
+	after := takeSnapshot(roles)
+	if cmp.Or(storeErr, addStoreCounters(ctx, usage.StoreCounters, r.getStores(), 1)) != nil {
+		usage.StoreCounters = nil
+	}
+	usage.Samples = append(usage.Samples, r.takeSample(end.Sub(start), roles))
+	usage.PeakResidentMegabytes = r.getResidentMegabytes(r.getRoles(ctx), func(status *procfs.ProcStatus) uint64 { return status.VmHWM })
+
+	var finishedCount int64
+	r.fleet.Collect()
+	r.fleet.Update(func(measurement *loadgen.Measurement) {
+		for moment := start; moment < end; moment = moment.Add(loadgen.IntervalLength) {
+			finishedCount += measurement.GetInterval(moment).FinishedCount
+		}
+	})
+	// The snapshots are slightly apart from start and end, so the count is scaled to their distance.
+	usage.setDifference(&before, &after, float64(finishedCount)*after.time.Sub(before.time).Seconds()/end.Sub(start).Seconds())
+	return usage, finishProfiles()
+}
+
+// process is a local process with its role.
+type process struct {
+	name, role string
+	pid        int
+}
+
+// getRoles returns the local processes. Without a status, all workers count as ordinary nodes.
+func (r *runner) getRoles(ctx context.Context) []process {
+	statusContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, _ := r.getStatus(statusContext)
+	processes := []process{{name: roleCoordinator, role: roleCoordinator, pid: os.Getpid()}}
+	for _, worker := range r.fleet.Workers {
+		processes = append(processes, process{name: worker.Name, role: getWorkerRole(status, worker.Name), pid: worker.GetChild().GetPID()})
+	}
+	for _, store := range r.getStores() {
+		processes = append(processes, process{name: store.Name, role: roleStores, pid: store.GetPID()})
+	}
+	return processes
+}
+
+func getWorkerRole(status *seqkv.ClusterStatus, name string) string {
+	switch name {
+	case status.GetSequencer():
+		return roleSequencer
+	case status.GetStandby():
+		return roleStandby
+	default:
+		return roleNodes
+	}
+}
+
+// snapshot has cumulative counts.
+type snapshot struct {
+	time       loadgen.Time
+	cpuSeconds map[string]float64
+	counts     map[string]float64
+	machine    procfs.CPUStat
+}
+
+func takeSnapshot(processes []process) snapshot {
+	result := snapshot{time: loadgen.Now(), cpuSeconds: map[string]float64{}, counts: map[string]float64{}}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return result
+	}
+	if stat, err := proc.Stat(); err == nil {
+		cpu := stat.CPUTotal
+		result.machine, result.counts["context_switches"] = cpu, float64(stat.ContextSwitches)
+		result.cpuSeconds[roleMachine] = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	}
+	if devices, err := proc.NetDev(); err == nil {
+		total := devices.Total()
+		result.counts["packets_sent"], result.counts["bytes_sent"] = float64(total.TxPackets), float64(total.TxBytes)
+	}
+	for _, process := range processes {
+		handle, err := proc.Proc(process.pid)
+		if err != nil {
+			continue
+		}
+		stat, _ := handle.Stat()
+		result.cpuSeconds[process.role] += stat.CPUTime()
+		if process.role == roleStores {
+			result.cpuSeconds[process.name] = stat.CPUTime()
+			io, _ := handle.IO()
+			result.counts["disk_bytes_written"] += float64(io.WriteBytes)
+			result.counts["disk_bytes_read"] += float64(io.ReadBytes)
+		}
+	}
+	return result
+}
+
+func (u *Usage) setDifference(before, after *snapshot, transactionCount float64) {
+	divide := func(before, after map[string]float64, scale float64) map[string]float64 {
+		result := map[string]float64{}
+		for name, value := range after {
+			result[name] = roundToTenths((value - before[name]) * scale / max(transactionCount, 1))
+		}
+		return result
+	}
+	u.CPUMicroseconds, u.PerTransaction = divide(before.cpuSeconds, after.cpuSeconds, 1e6), divide(before.counts, after.counts, 1)
+	coreSeconds := after.time.Sub(before.time).Seconds() * float64(u.CoreCount)
+	u.BusyPercent = roundToTenths(100 * (after.cpuSeconds[roleMachine] - before.cpuSeconds[roleMachine]) / coreSeconds)
+	u.StealPercent = roundToTenths(100 * (after.machine.Steal - before.machine.Steal) / coreSeconds)
+}
+
+func roundToTenths(value float64) float64 { return math.Round(value*10) / 10 }
+
+// getResidentMegabytes returns the largest value of field per role. It leaves out ordinary nodes
+// that were sequencing earlier.
+func (r *runner) getResidentMegabytes(processes []process, field func(*procfs.ProcStatus) uint64) map[string]float64 {
+	result := map[string]float64{}
+	for _, process := range processes {
+		handle, err := procfs.NewProc(process.pid)
+		if err != nil || process.role == roleNodes && r.sequencers[process.name] {
+			continue
+		}
+		status, _ := handle.NewStatus()
+		result[process.role] = max(result[process.role], roundToTenths(float64(field(&status))/1e6))
+	}
+	return result
+}
+
+func (r *runner) takeSample(elapsed time.Duration, processes []process) Sample {
+	sample := Sample{
+		Second:             int(elapsed.Seconds()),
+		ResidentMegabytes:  r.getResidentMegabytes(processes, func(status *procfs.ProcStatus) uint64 { return status.VmRSS }),
+		DirectoryMegabytes: map[string]float64{},
+	}
+	for _, store := range r.getStores() {
+		if store.DataDirectory == "" {
+			continue
+		}
+		// The store deletes files meanwhile, so errors are expected.
+		_ = fs.WalkDir(os.DirFS(store.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
+			name, _, isNested := strings.Cut(filepath.ToSlash(path), "/")
+			if err != nil || entry.IsDir() || !isNested {
+				return nil
+			}
+			if info, err := entry.Info(); err == nil {
+				sample.DirectoryMegabytes[name] += float64(info.Size()) / 1e6
+			}
+			return nil
+		})
+	}
+	for name, size := range sample.DirectoryMegabytes {
+		sample.DirectoryMegabytes[name] = roundToTenths(size)
+	}
+	return sample
+}

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+)
+
+// WorkerCommand is the hidden subcommand that runs ServeWorker.
+const WorkerCommand = "bench-worker"
+
+// connectTimeout bounds the first connection to the stores.
+const connectTimeout = 20 * time.Second
+
+// Runtime settings of a worker. The GC percentage of an ordinary node gives its small heap a floor
+// of 8 MiB. See journal/load-generator.md.
+const (
+	nodeGCPercent      = 200
+	sequencerGCPercent = 200
+	// maxSequencerProcs avoids the idle spinning of more threads than the pipeline can use.
+	maxSequencerProcs = 8
+)
+
+// Connection says how nodes reach a cluster. It is part of the worker protocol.
+type Connection struct {
+	StoreAddresses []string `json:"store_addresses"`
+	// VerdictHost is the host on which a node listens for other nodes. Empty means loopback.
+	VerdictHost      string `json:"verdict_host"`
+	ExcludeFromLease bool   `json:"exclude_from_lease"`
+	TLSDirectory     string `json:"tls_directory"`
+	Insecure         bool   `json:"insecure"`
+}
+
+func (c *Connection) open(ctx context.Context, name string, onSequencing func(bool)) (*seqkv.DB, error) {
+	config := seqkv.Config{
+		Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: c.ExcludeFromLease,
+		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing,
+	}
+	if c.VerdictHost != "" {
+		config.VerdictListenAddress = net.JoinHostPort(c.VerdictHost, "0")
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	db, err := seqkv.Open(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to stores %v: %w", c.StoreAddresses, err)
+	}
+	return db, nil
+}
+
+// workerConfig is part of the worker protocol.
+type workerConfig struct {
+	Connection Connection    `json:"connection"`
+	Workload   workload.Spec `json:"workload"`
+}
+
+// ServeWorker is the main function of a worker process: a game server that embeds a node.
+func ServeWorker(ctx context.Context) error { return loadgen.ServeWorker(ctx, openWorker) }
+
+type worker struct {
+	db       *seqkv.DB
+	workload *workload.Workload
+}
+
+func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen.Target, error) {
+	var config workerConfig
+	if err := json.Unmarshal(encodedConfig, &config); err != nil {
+		return nil, err
+	}
+	selected, err := workload.New(config.Workload)
+	if err != nil {
+		return nil, err
+	}
+	// The coordinator sets GOMAXPROCS in the environment, so that no extra thread is ever created.
+	nodeProcs := runtime.GOMAXPROCS(0)
+	configureRuntime := func(isSequencing bool) {
+		if isSequencing {
+			runtime.GOMAXPROCS(max(nodeProcs, min(runtime.NumCPU(), maxSequencerProcs)))
+			debug.SetGCPercent(sequencerGCPercent)
+		} else {
+			runtime.GOMAXPROCS(nodeProcs)
+			debug.SetGCPercent(nodeGCPercent)
+		}
+	}
+	configureRuntime(false)
+	db, err := config.Connection.open(ctx, name, configureRuntime)
+	return &worker{db: db, workload: selected}, err
+}
+
+func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
+	// The library bounds every call, so a transaction needs no context with a timer.
+	ctx := context.Background()
+	transaction := w.workload.NewTransaction(random)
+	var current *loadgen.Record
+	runAttempt := func(tx *seqkv.Txn) error {
+		current.Attempts++
+		err := transaction.Run(ctx, tx)
+		if err == nil {
+			current.ID = tx.ID()
+		}
+		return err
+	}
+	return func(record *loadgen.Record) (loadgen.State, error) {
+		current = record
+		transaction.Draw(record.Start)
+		record.Tag = uint32(transaction.Counter + 1)
+		outcome, err := w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		switch {
+		case err != nil:
+			return classifyFailure(record, err), err
+		case outcome.ID.IsZero():
+			return loadgen.StateReadOnly, nil
+		case outcome.Status != seqkv.StatusCommitted || outcome.ID != record.ID:
+			return loadgen.StateWrongAnswer, fmt.Errorf("transaction %s got %s for ID %s", seqkv.ID(record.ID), outcome.Status, outcome.ID)
+		}
+		record.Version = outcome.Version
+		return loadgen.StateCommitted, nil
+	}
+}
+
+// classifyFailure clears record.ID if err promises that there was no effect. The check then fails
+// if there was one.
+func classifyFailure(record *loadgen.Record, err error) loadgen.State {
+	if errors.Is(err, seqkv.ErrOutcomeUnknown) {
+		return loadgen.StateError
+	}
+	record.ID = seqkv.ID{}
+	switch {
+	case errors.Is(err, workload.ErrWrongAnswer), errors.Is(err, seqkv.ErrConditionFailed), errors.Is(err, seqkv.ErrIDReused):
+		return loadgen.StateWrongAnswer
+	case errors.Is(err, seqkv.ErrOverloaded), errors.Is(err, seqkv.ErrDiskFull):
+		return loadgen.StateRefused
+	case errors.Is(err, seqkv.ErrConflict):
+		return loadgen.StateGivenUp
+	default:
+		return loadgen.StateError
+	}
+}
+
+func (w *worker) GetCounters() map[string]float64 {
+	families, _ := seqkv.GetMetrics().Gather()
+	counters := map[string]float64{}
+	addCounters(counters, families, 1)
+	return counters
+}
+
+func (w *worker) Close() error { return w.db.Close() }

@@ -1,0 +1,155 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/seqkv/seqkv"
+)
+
+// The shape of the data set.
+const (
+	// ItemsPerPlayer is the number of keys that a player starts with.
+	ItemsPerPlayer = 10
+	// MaxPlayerCount is what the eight digits in a key allow.
+	MaxPlayerCount = 100_000_000
+	// ValueBytes is the length of a value, except in the mixed workload.
+	ValueBytes = 100
+	// CounterCount is the number of counters of the hotkey workload.
+	CounterCount = 1000
+)
+
+// A value is a counter, a checksum, and random bytes up to the constant bytes that form the second
+// half of what follows the counter. At 100 bytes, the checksum is 8 of the 46 random bytes.
+const (
+	counterBytes  = 8
+	headerBytes   = counterBytes + 8
+	minValueBytes = 20
+	constantByte  = 'x'
+)
+
+// ErrWrongAnswer marks data that no serial execution of the workload produces.
+var ErrWrongAnswer = errors.New("wrong answer")
+
+func appendDigits(buffer []byte, number, width int) []byte {
+	buffer = append(buffer, "00000000"[:width]...)
+	for index := len(buffer) - 1; number > 0; index, number = index-1, number/10 {
+		buffer[index] = byte('0' + number%10)
+	}
+	return buffer
+}
+
+// AppendPlayerPrefix appends "player/%08d/". player must be below MaxPlayerCount.
+func AppendPlayerPrefix(buffer []byte, player int) []byte {
+	return append(appendDigits(append(buffer, "player/"...), player, 8), '/')
+}
+
+// GetKeyRange returns the keys of the players from first up to end.
+func GetKeyRange(first, end int) seqkv.Range {
+	return seqkv.Range{Start: AppendPlayerPrefix(nil, first), End: seqkv.PrefixRange(AppendPlayerPrefix(nil, end-1)).End}
+}
+
+func appendItemKey(buffer []byte, player int, item uint64) []byte {
+	return strconv.AppendUint(append(AppendPlayerPrefix(buffer, player), "item/"...), item, 10)
+}
+
+// AppendCounterKey appends the key of the hot counter with the given index.
+func AppendCounterKey(buffer []byte, index int) []byte {
+	return appendDigits(append(buffer, "bench/counter/"...), index, 4)
+}
+
+func computeChecksum(key []byte, counter uint64, length int) uint64 {
+	return xxh3.HashSeed(key, counter+uint64(length))
+}
+
+func appendValue(buffer, key []byte, counter uint64, length int, random *rand.Rand) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, length+8)
+	buffer = binary.LittleEndian.AppendUint64(buffer, counter)
+	buffer = binary.LittleEndian.AppendUint64(buffer, computeChecksum(key, counter, length))
+	constantStart := start + max(headerBytes, (length+counterBytes)/2)
+	for len(buffer) < constantStart {
+		buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
+	}
+	buffer = buffer[:start+length]
+	for index := constantStart; index < len(buffer); {
+		index += copy(buffer[index:], constantBytes)
+	}
+	return buffer
+}
+
+var constantBytes = bytes.Repeat([]byte{constantByte}, 256)
+
+// ParseValue returns the counter in value. It fails with ErrWrongAnswer unless the workload wrote
+// that counter, in a value of that length, to key.
+func ParseValue(key, value []byte) (uint64, error) {
+	if len(value) < minValueBytes {
+		return 0, fmt.Errorf("%w: key %q has %d bytes, expected at least %d", ErrWrongAnswer, key, len(value), minValueBytes)
+	}
+	counter := binary.LittleEndian.Uint64(value)
+	if binary.LittleEndian.Uint64(value[counterBytes:]) != computeChecksum(key, counter, len(value)) || value[len(value)-1] != constantByte {
+		return 0, fmt.Errorf("%w: key %q has a value that was not written to it: %.32x", ErrWrongAnswer, key, value)
+	}
+	return counter, nil
+}
+
+// GenerateRows passes the initial rows of the players from first up to end to emit, in key order.
+// The counters of each player sum to zero modulo 2^64, so those of every data set do. emit may keep
+// its arguments.
+func GenerateRows(first, end int, emit func(key, value []byte)) {
+	const maxKeyBytes = len("player/00000000/item/0")
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	buffer := make([]byte, 0, (end-first)*ItemsPerPlayer*(maxKeyBytes+ValueBytes)+8)
+	for player := first; player < end; player++ {
+		var sum uint64
+		for item := range uint64(ItemsPerPlayer) {
+			counter := random.Uint64()
+			if item == ItemsPerPlayer-1 {
+				counter = -sum
+			}
+			sum += counter
+			key := appendItemKey(buffer, player, item)
+			value := appendValue(key[len(key):], key, counter, ValueBytes, random)
+			buffer = value[len(value):]
+			emit(slices.Clip(key), slices.Clip(value))
+		}
+	}
+}
+
+// Totals are the quantities that every workload conserves.
+type Totals struct {
+	RowCount int64 `json:"row_count"`
+	// Sum is the sum of the counters modulo 2^64.
+	Sum uint64 `json:"sum,string"`
+}
+
+// AddRow adds one row, or fails with ErrWrongAnswer.
+func (t *Totals) AddRow(key, value []byte) error {
+	counter, err := ParseValue(key, value)
+	t.Add(Totals{RowCount: 1, Sum: counter})
+	return err
+}
+
+// Add adds the totals of other rows.
+func (t *Totals) Add(other Totals) {
+	t.RowCount += other.RowCount
+	t.Sum += other.Sum
+}
+
+// Check returns an error unless t has the totals of a whole data set of playerCount players.
+func (t *Totals) Check(playerCount int) error {
+	if expected := int64(playerCount) * ItemsPerPlayer; t.RowCount != expected {
+		return fmt.Errorf("the data set has %d rows, expected %d", t.RowCount, expected)
+	}
+	if t.Sum != 0 {
+		return fmt.Errorf("the counters sum to %d, expected 0", int64(t.Sum))
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+const (
+	minReadCount = 5
+	maxReadCount = 2 * ItemsPerPlayer
+
+	// One in matchPeriod transactions of the mixed workload has matchPlayerCount players.
+	matchPeriod      = 1000
+	matchPlayerCount = 100
+
+	// maxCounterValue bounds the hot counters. No run reaches it.
+	maxCounterValue = 1 << 62
+	// maxKeptValueBytes bounds the buffer that a Transaction keeps between runs.
+	maxKeptValueBytes = 8 << 10
+)
+
+// Txn is the part of seqkv.Txn that workloads use. Its methods must copy their arguments.
+type Txn interface {
+	GetMany(ctx context.Context, keys [][]byte) ([]seqkv.Item, error)
+	Scan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error)
+	Put(key, value []byte)
+	Delete(key []byte)
+	Add(key []byte, delta int64, options ...seqkv.AddOption)
+}
+
+// Transaction is a reusable description of one transaction. Draw chooses its keys, and every
+// attempt uses the same ones.
+type Transaction struct {
+	// Keys are the keys to read, in random order. The first WriteCount are rewritten.
+	Keys       [][]byte
+	WriteCount int
+	// Counter is the index of the hot counter to increment, or -1.
+	Counter int
+
+	workload    *Workload
+	random      *rand.Rand
+	players     []int
+	items       [maxReadCount]uint8
+	keyBuffer   []byte
+	valueBuffer []byte
+	addOptions  []seqkv.AddOption
+}
+
+// NewTransaction returns a Transaction that owns random.
+func (w *Workload) NewTransaction(random *rand.Rand) *Transaction {
+	transaction := &Transaction{workload: w, random: random}
+	for index := range transaction.items {
+		transaction.items[index] = uint8(index)
+	}
+	if w.spec.Name == HotKey {
+		transaction.addOptions = []seqkv.AddOption{seqkv.WithMin(0), seqkv.WithMax(maxCounterValue)}
+	}
+	return transaction
+}
+
+// Draw makes t a new transaction that starts at now.
+func (t *Transaction) Draw(now loadgen.Time) {
+	name := t.workload.spec.Name
+	t.Keys, t.keyBuffer, t.WriteCount, t.Counter = t.Keys[:0], t.keyBuffer[:0], 0, -1
+	if name == Mixed && t.random.IntN(matchPeriod) == 0 {
+		t.drawPlayers(now, matchPlayerCount)
+		for _, player := range t.players {
+			t.addKey(player, t.random.IntN(ItemsPerPlayer))
+		}
+		t.WriteCount = len(t.Keys)
+		return
+	}
+	t.drawPlayers(now, 2)
+	if name == Inventory {
+		return
+	}
+	readCount := minReadCount + t.random.IntN(maxReadCount-minReadCount+1)
+	for index := range readCount {
+		other := index + t.random.IntN(maxReadCount-index)
+		t.items[index], t.items[other] = t.items[other], t.items[index]
+		item := int(t.items[index])
+		t.addKey(t.players[item/ItemsPerPlayer], item%ItemsPerPlayer)
+	}
+	t.WriteCount = (readCount + 1) / 2
+	switch {
+	case name == TradeAll:
+		t.WriteCount = readCount
+	case name == HotKey:
+		t.Counter = t.workload.counters.drawRank(t.random)
+	case name == Mixed && t.random.IntN(2) == 0:
+		t.WriteCount = 0
+	}
+}
+
+func (t *Transaction) drawPlayers(now loadgen.Time, count int) {
+	for t.players = t.players[:0]; len(t.players) < count; {
+		if player := t.workload.drawPlayer(now, t.random); !slices.Contains(t.players, player) {
+			t.players = append(t.players, player)
+		}
+	}
+}
+
+func (t *Transaction) addKey(player, item int) {
+	start := len(t.keyBuffer)
+	t.keyBuffer = appendItemKey(t.keyBuffer, player, uint64(item))
+	t.Keys = append(t.Keys, t.keyBuffer[start:])
+}
+
+// Run is one attempt.
+func (t *Transaction) Run(ctx context.Context, tx Txn) error {
+	if t.workload.spec.Name == Inventory {
+		return t.moveItems(ctx, tx)
+	}
+	items, err := tx.GetMany(ctx, t.Keys)
+	if err != nil {
+		return err
+	}
+	if err := t.Rewrite(items, tx); err != nil {
+		return err
+	}
+	if t.Counter >= 0 {
+		t.valueBuffer = AppendCounterKey(t.valueBuffer[:0], t.Counter)
+		tx.Add(t.valueBuffer, 1, t.addOptions...)
+	}
+	return nil
+}
+
+// Writer receives the writes of Rewrite. Put must copy value.
+type Writer interface{ Put(key, value []byte) }
+
+// Rewrite checks the values in items, which correspond to Keys, and changes the first WriteCount
+// counters by random amounts that sum to zero.
+func (t *Transaction) Rewrite(items []seqkv.Item, writer Writer) error {
+	if len(items) != len(t.Keys) {
+		return fmt.Errorf("%w: a read returned %d items, expected %d", ErrWrongAnswer, len(items), len(t.Keys))
+	}
+	var total uint64
+	for index, key := range t.Keys {
+		counter, err := ParseValue(key, items[index].Value)
+		if err != nil {
+			return err
+		}
+		if index >= t.WriteCount {
+			continue
+		}
+		delta := t.random.Uint64()
+		if index == t.WriteCount-1 {
+			delta = -total
+		}
+		total += delta
+		t.putValue(writer, key, counter+delta)
+	}
+	return nil
+}
+
+func (t *Transaction) putValue(writer Writer, key []byte, counter uint64) {
+	value := appendValue(t.valueBuffer[:0], key, counter, t.drawValueLength(), t.random)
+	writer.Put(key, value)
+	if cap(value) <= maxKeptValueBytes {
+		t.valueBuffer = value
+	}
+}
+
+// drawValueLength is log-uniform within each of three size classes in the mixed workload.
+func (t *Transaction) drawValueLength() int {
+	if t.workload.spec.Name != Mixed {
+		return ValueBytes
+	}
+	low, high := float64(minValueBytes), 400.0
+	switch class := t.random.IntN(1000); {
+	case class == 0:
+		low, high = 8<<10, seqkv.MaxValueBytes
+	case class < 50:
+		low, high = 400, 8<<10
+	}
+	return int(math.Round(low * math.Pow(high/low, t.random.Float64())))
+}
+
+// moveItems scans the first player's items and moves up to a third of them to new keys of the
+// second player. Moving a share keeps inventories near their initial size. A last item gets a new
+// key of the same player, so that every transaction writes.
+func (t *Transaction) moveItems(ctx context.Context, tx Txn) error {
+	t.keyBuffer = AppendPlayerPrefix(t.keyBuffer[:0], t.players[0])
+	page, err := tx.Scan(ctx, seqkv.ScanRequest{Prefix: t.keyBuffer})
+	if err != nil {
+		return err
+	}
+	items, receiver := page.Entries, t.players[1]
+	switch len(items) {
+	case 0:
+		return fmt.Errorf("%w: prefix %q has no rows, expected at least 1", ErrWrongAnswer, t.keyBuffer)
+	case 1:
+		receiver = t.players[0]
+	}
+	moveCount, firstIndex := 1+t.random.IntN((len(items)+2)/3), t.random.IntN(len(items))
+	for offset := range items {
+		item := &items[(firstIndex+offset)%len(items)]
+		counter, err := ParseValue(item.Key, item.Value)
+		if err != nil {
+			return err
+		}
+		if offset < moveCount {
+			tx.Delete(item.Key)
+			t.keyBuffer = appendItemKey(t.keyBuffer[:0], receiver, t.random.Uint64())
+			t.putValue(tx, t.keyBuffer, counter)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package workload defines the benchmark's data set and transactions. docs/benchmarking.md
+// describes each workload.
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+// Workload names.
+const (
+	Trade     = "trade"
+	TradeAll  = "trade-all"
+	HotKey    = "hotkey"
+	Inventory = "inventory"
+	Mixed     = "mixed"
+)
+
+// Names lists the workloads.
+var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed}
+
+const (
+	// RetryTimeout is how long conflicts are retried.
+	RetryTimeout = 2 * time.Second
+	// MinPlayerCount lets a match draw its distinct players quickly.
+	MinPlayerCount = 2 * matchPlayerCount
+
+	playerExponent  = 0.5
+	counterExponent = 1.2
+
+	// The data set is four times larger above largeDatasetRate.
+	defaultPlayerCount = 1_000_000
+	largeDatasetRate   = 100_000
+)
+
+// GetDefaultPlayerCount returns the player count that the benchmark defines for an offered rate.
+func GetDefaultPlayerCount(rate float64) int {
+	if rate > largeDatasetRate {
+		return 4 * defaultPlayerCount
+	}
+	return defaultPlayerCount
+}
+
+// Spec selects a workload. It is part of the worker protocol.
+type Spec struct {
+	Name        string `json:"name"`
+	PlayerCount int    `json:"player_count"`
+	// OnlineCount, if not zero, limits transactions to a set of that many players, of whom
+	// LoginRate are replaced per second.
+	OnlineCount int     `json:"online_count"`
+	LoginRate   float64 `json:"login_rate"`
+	// Seed permutes the ranks of the players.
+	Seed uint64 `json:"seed"`
+}
+
+// Validate checks s. Errors name the flags that set its fields.
+func (s *Spec) Validate() error {
+	switch {
+	case !slices.Contains(Names, s.Name):
+		return fmt.Errorf("--workload is %q, expected one of %s", s.Name, strings.Join(Names, ", "))
+	case s.PlayerCount < MinPlayerCount || s.PlayerCount > MaxPlayerCount:
+		return fmt.Errorf("--players is %d, expected %d to %d", s.PlayerCount, MinPlayerCount, MaxPlayerCount)
+	case s.OnlineCount != 0 && (s.OnlineCount < MinPlayerCount || s.OnlineCount > s.PlayerCount):
+		return fmt.Errorf("--online-players is %d, expected %d to %d", s.OnlineCount, MinPlayerCount, s.PlayerCount)
+	case !(s.LoginRate >= 0 && s.LoginRate <= float64(s.OnlineCount)):
+		return fmt.Errorf("--login-rate is %g, expected 0 to --online-players (%d)", s.LoginRate, s.OnlineCount)
+	}
+	return nil
+}
+
+// GetBurst returns the bursts of the workload in a measurement that begins at start.
+func (s *Spec) GetBurst(start loadgen.Time) loadgen.Burst {
+	if s.Name != Mixed {
+		return loadgen.Burst{}
+	}
+	return loadgen.Burst{Start: start.Add(4 * time.Second), Length: time.Second, Period: 10 * time.Second, Factor: 3}
+}
+
+// Workload is a validated Spec with its distributions. It is safe for concurrent use.
+type Workload struct {
+	spec        Spec
+	onlineCount int
+	playerRanks zipf
+	counters    zipf
+	// slots maps a rank to a slot of the online set, and players a login number to a player.
+	slots, players permutation
+}
+
+// New returns the workload that spec selects.
+func New(spec Spec) (*Workload, error) {
+	if err := spec.Validate(); err != nil {
+		return nil, err
+	}
+	onlineCount := spec.OnlineCount
+	if onlineCount == 0 {
+		onlineCount = spec.PlayerCount
+	}
+	return &Workload{
+		spec:        spec,
+		onlineCount: onlineCount,
+		playerRanks: newZipf(onlineCount, playerExponent),
+		counters:    newZipf(CounterCount, counterExponent),
+		slots:       newPermutation(onlineCount, spec.Seed),
+		players:     newPermutation(spec.PlayerCount, spec.Seed+1),
+	}, nil
+}
+
+// drawPlayer returns a player who is online at now. Login number n occupies slot n mod onlineCount,
+// so each login replaces the player who has been online longest, and the others keep their ranks.
+func (w *Workload) drawPlayer(now loadgen.Time, random *rand.Rand) int {
+	slot := w.slots.apply(w.playerRanks.drawRank(random))
+	if w.spec.OnlineCount == 0 {
+		return slot
+	}
+	lastLogin := w.onlineCount - 1 + int(time.Duration(now).Seconds()*w.spec.LoginRate)
+	return w.players.apply(lastLogin - (lastLogin-slot)%w.onlineCount)
+}

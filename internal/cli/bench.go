@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/seqkv/seqkv/internal/bench"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+)
+
+// bulkGCPercent suits loading and scanning, which allocate much and keep little.
+const bulkGCPercent = 800
+
+func init() {
+	registerCommand(newBenchCommand)
+	registerCommand(newBenchWorkerCommand)
+}
+
+func newBenchCommand(app *application) *cobra.Command {
+	options := bench.Options{Part: bench.Whole}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure throughput, latency and stalls, and check every answer",
+		Long: `Start a cluster unless --stores has addresses, load players, offer open-loop load from node
+processes, and check the answers. Progress goes to standard error. The exit code is 1 if the
+check fails.`,
+		Example: `  seqkv bench --workload trade --nodes 400 --rate 60000 --duration 60s
+  seqkv bench --nodes 16 --rate 50000 --search
+  seqkv bench --nodes 400 --rate 20000 --event kill-sequencer,rolling-restart --trials 10`,
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.Names, ", "))
+	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes")
+	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000}, "offered transactions per second; several rates run in turn")
+	flags.Lookup("rate").DefValue = "2000"
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time per rate")
+	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured time before each rate")
+	flags.BoolVar(&options.Search, "search", false, "find the sustained rate, starting from --rate")
+	flags.IntVar(&options.Workload.PlayerCount, "players", 0, "players of 10 keys each (default 1000000, or 4000000 above 100000/s)")
+	flags.IntVar(&options.Workload.OnlineCount, "online-players", 0, "trade among only this many players at a time (default: all)")
+	flags.Float64Var(&options.Workload.LoginRate, "login-rate", 0, "online players that are replaced per second")
+	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "seed of arrivals and keys (default: a new one)")
+	isJSON := flags.Bool("json", false, "print the report as JSON")
+	outputPath := flags.String("output", "", "also write the raw data to this file, for 'seqkv bench merge'")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and allocation profiles to this directory")
+	flags.BoolVar(&options.SkipScan, "skip-scan", false, "leave the scan of the whole data set out of the check")
+
+	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
+	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
+	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second, "least duration of a fault or an overload")
+	flags.StringVar(&options.OldBinary, "old-binary", "", "release that runs before and after --event rolling-upgrade")
+
+	stores := flags.StringSlice("stores", nil, "number of store processes to start (default 3), or addresses of a running cluster")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shards of equal player counts (default: one per store if there are more stores than replicas)")
+	addLayoutFlags(flags, &options.Cluster)
+	memoryMebibytes := flags.Int64("store-memory-mib", 0, "memory budget of each store (default: a share of 60% of memory)")
+	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates and use mutual TLS on every link")
+	flags.IntVar(&options.NodeProcs, "node-procs", 0, "GOMAXPROCS of a node that is not sequencing (default 1, or 2 if cores allow)")
+	addMachineFlags(flags, &options.Connection, &options.Part)
+	startSeconds := flags.Int64("start-at", 0, "Unix time in seconds at which every part begins its warm-up")
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if count, err := strconv.Atoi(strings.Join(*stores, ",")); err == nil {
+			options.Cluster.StoreCount = count
+		} else {
+			options.Connection.StoreAddresses = *stores
+		}
+		if *startSeconds != 0 {
+			options.StartTime = time.Unix(*startSeconds, 0)
+		}
+		options.Cluster.StoreMemoryBytes = *memoryMebibytes << 20
+		options.Connection.TLSDirectory, options.Connection.Insecure = app.tlsDirectory, app.insecure
+		options.Progress = command.ErrOrStderr()
+		if options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+		if err := options.Normalize(); err != nil {
+			return newUsageError("%w", err)
+		}
+		if _, err := os.Stat(filepath.Dir(*outputPath)); err != nil {
+			return newUsageError("--output: %w", err)
+		}
+		ctx, cancel := cancelWithGoRun(command.Context(), options.Binary)
+		defer cancel()
+		debug.SetGCPercent(bulkGCPercent)
+		recording, err := bench.Run(ctx, options)
+		if err != nil {
+			return err
+		}
+		if *outputPath != "" {
+			err = recording.WriteFile(*outputPath)
+		}
+		return errors.Join(printBenchReport(command, recording, *isJSON), err)
+	}
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+// addMachineFlags adds the flags that bench and load need on one of several machines.
+func addMachineFlags(flags *pflag.FlagSet, connection *bench.Connection, part *bench.Part) {
+	flags.Var(part, "part", "do only share I of N, with one process per share")
+	flags.StringVar(&connection.VerdictHost, "verdict-host", "", "this machine's host name or IP address, on which its nodes listen (default loopback)")
+	flags.BoolVar(&connection.ExcludeFromLease, "exclude-from-lease", false, "keep this machine's nodes from becoming the sequencer")
+}
+
+func printBenchReport(command *cobra.Command, recording *bench.Recording, isJSON bool) (err error) {
+	report := recording.GetReport()
+	if isJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	if report.HasFailed() {
+		return errors.New("the check " + report.Check)
+	}
+	return err
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the --output files of all parts of a run, and check the answers",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		recording, err := bench.MergeFiles(paths)
+		if err != nil {
+			return err
+		}
+		return printBenchReport(command, recording, *isJSON)
+	}
+	return command
+}
+
+func newBenchWorkerCommand(*application) *cobra.Command {
+	return &cobra.Command{
+		Use:    bench.WorkerCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(command *cobra.Command, _ []string) error { return bench.ServeWorker(command.Context()) },
+	}
+}

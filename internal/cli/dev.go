@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+const (
+	defaultBasePort = 7400
+	// devStoreMemoryBytes leaves most of a laptop's memory to other programs.
+	devStoreMemoryBytes = 512 << 20
+	parentPollInterval  = 200 * time.Millisecond
+)
+
+// exampleTrade is formatted with the program and the flags that select a node.
+const exampleTrade = `%[1]s put player/alice/item/sword iron%[2]s
+%[1]s add player/bob/gold 100%[2]s
+%[1]s txn%[2]s <<EOF
+idempotency-key trade/8812
+require-value player/alice/item/sword iron
+require-absent player/bob/item/sword
+delete player/alice/item/sword
+put player/bob/item/sword iron
+add player/bob/gold -50 min=0
+add player/alice/gold 50
+EOF
+%[1]s scan player/%[2]s
+`
+
+func init() { registerCommand(newDevCommand) }
+
+func newDevCommand(app *application) *cobra.Command {
+	var options devcluster.Options
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster for development",
+		Long: `Run store and node processes on loopback until SIGINT or SIGTERM.
+
+Once the cluster is ready, DIR/cluster.json lists each process with its address, its PID and the
+command that restarts it. The same --dir keeps its data and addresses.`,
+		Example: "  seqkv dev --dir ./data --nodes 5",
+		GroupID: groupProcess,
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	addLayoutFlags(flags, &options)
+	flags.IntVar(&options.NodeCount, "nodes", 3, "number of nodes")
+	flags.IntVar(&options.StoreCount, "stores", 0, "number of store processes (default 3)")
+	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "API port of the first node; 0 selects free ports")
+	flags.StringSliceVar(&options.SplitKeys, "split-keys", nil, "first keys of the second and later shards of a new cluster")
+	memoryMebibytes := flags.Int64("store-memory-mib", devStoreMemoryBytes>>20, "memory budget of each store")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !flags.Changed("base-port") && options.Directory != "" && devcluster.Exists(options.Directory) {
+			options.BasePort = 0
+		}
+		options.TLSDirectory, options.StoreMemoryBytes = app.tlsDirectory, *memoryMebibytes<<20
+		return runDevCluster(command.Context(), options, command.OutOrStdout())
+	}
+	return command
+}
+
+// addLayoutFlags adds the flags that dev and bench share.
+func addLayoutFlags(flags *pflag.FlagSet, options *devcluster.Options) {
+	flags.StringVar(&options.Directory, "dir", "", "directory for data and logs, kept after the exit (default: a temporary one)")
+	flags.StringVar(&options.Backend, "backend", devcluster.BackendBundled, "bundled, or postgres with the PostgreSQL programs on PATH")
+	flags.StringVar(&options.PostgresURL, "postgres-url", "", "use this PostgreSQL database instead of starting one")
+	flags.IntVar(&options.Replicas, "replicas", 0, "copies of each log in a new cluster, 3 or 5 (default 3)")
+	flags.IntVar(&options.QueuePartitions, "queue-partitions", 0, "queue partitions of a new cluster (default: as 'seqkv init')")
+	flags.StringArrayVar(&options.StoreFlags, "store-flag", nil, "extra argument of each store, such as --store-flag=--lease-duration=1s")
+}
+
+func runDevCluster(ctx context.Context, options devcluster.Options, output io.Writer) (err error) {
+	if options.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if options.Directory == "" {
+		if options.Directory, err = os.MkdirTemp("", "seqkv-dev-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(options.Directory)
+	}
+	if err := options.Normalize(); err != nil {
+		return newUsageError("%w", err)
+	}
+	ctx, cancel := cancelWithGoRun(ctx, options.Binary)
+	defer cancel()
+	cluster, err := devcluster.New(options)
+	if errors.Is(err, devcluster.ErrPortInUse) {
+		return fmt.Errorf("%w; stop the program that uses it, or choose another --base-port or --dir", err)
+	}
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	if err := cluster.Start(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	printDevCluster(output, cluster, options)
+	for _, process := range cluster.GetProcesses() {
+		go func() {
+			status := process.GetChild().GetExitStatus()
+			if ctx.Err() == nil {
+				fmt.Fprintf(output, "%s exited (%s). Its log is %s. To restart it:\n%s\n", process.Name, status, process.LogPath, quoteCommand(process.Command))
+			}
+		}()
+	}
+	<-ctx.Done()
+	fmt.Fprintln(output, "Stopping the cluster.")
+	return nil
+}
+
+// cancelWithGoRun also ends ctx when the parent exits, if that is "go run", which does not pass
+// SIGTERM on to the program.
+func cancelWithGoRun(ctx context.Context, binary string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if strings.Contains(binary, "go-build") {
+		parent := os.Getppid()
+		go func() {
+			for ctx.Err() == nil && os.Getppid() == parent {
+				time.Sleep(parentPollInterval)
+			}
+			cancel()
+		}()
+	}
+	return ctx, cancel
+}
+
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster, options devcluster.Options) {
+	fmt.Fprintf(output, "seqkv is ready. Ctrl-C stops it.\n\n  nodes (gRPC and HTTP/JSON)  %s\n  stores (for seqkv.Open)     %s\n  processes and logs          %s\n",
+		strings.Join(cluster.GetNodeAddresses(), ","), strings.Join(cluster.StoreAddresses, ","), filepath.Join(options.Directory, "cluster.json"))
+	if len(cluster.Nodes) == 0 {
+		return
+	}
+	var flags string
+	if address := cluster.Nodes[0].Address; address != defaultEndpoint {
+		flags = " --endpoint " + address
+	}
+	if options.TLSDirectory != "" {
+		flags += " " + quoteCommand([]string{"--tls-dir", options.TLSDirectory})
+	}
+	fmt.Fprint(output, "\nPaste this trade into another terminal:\n\n")
+	fmt.Fprintf(output, exampleTrade, getProgramName(options.Binary), flags)
+}
+
+// getProgramName returns how a shell in any directory runs binary.
+func getProgramName(binary string) string {
+	if path, err := exec.LookPath("seqkv"); err == nil && path == binary {
+		return "seqkv"
+	}
+	return quoteCommand([]string{binary})
+}
+
+var plainShellWord = regexp.MustCompile(`^[A-Za-z0-9_./:,=+@-]+$`)
+
+// quoteCommand returns arguments as a POSIX shell command.
+func quoteCommand(arguments []string) string {
+	words := make([]string, len(arguments))
+	for index, argument := range arguments {
+		if words[index] = argument; !plainShellWord.MatchString(argument) {
+			words[index] = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
+}

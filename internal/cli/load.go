@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/bench"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+)
+
+func init() { registerCommand(newLoadCommand) }
+
+func newLoadCommand(app *application) *cobra.Command {
+	options := bench.LoadOptions{Part: bench.Whole}
+	command := &cobra.Command{
+		Use:   "load",
+		Short: "Load the benchmark's data set into a running cluster",
+		Long: `Load the players that 'seqkv bench' uses. A player is 10 keys and 1.2 kB. A part that is loaded
+already is skipped, and a cluster with other keys in the players' range is refused.`,
+		Example: "  seqkv load --stores 127.0.0.1:7500 --players 82000000 --part 1/4",
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Connection.StoreAddresses, "stores", nil, "addresses of store processes")
+	flags.IntVar(&options.PlayerCount, "players", workload.GetDefaultPlayerCount(0), "number of players in all parts together")
+	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "transactions of 0.5 MB in flight")
+	addMachineFlags(flags, &options.Connection, &options.Part)
+	shardCount := flags.Int("print-split-keys", 0, "load nothing; print the --split-keys of 'seqkv init' for this many shards")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		spec := workload.Spec{Name: workload.Trade, PlayerCount: options.PlayerCount}
+		switch err := spec.Validate(); {
+		case err != nil:
+			return newUsageError("%w", err)
+		case *shardCount < 0 || *shardCount > options.PlayerCount:
+			return newUsageError("--print-split-keys is %d, expected 1 to --players (%d)", *shardCount, options.PlayerCount)
+		case *shardCount > 0:
+			_, err := fmt.Fprintln(command.OutOrStdout(), strings.Join(bench.GetSplitKeys(options.PlayerCount, *shardCount), ","))
+			return err
+		case len(options.Connection.StoreAddresses) == 0:
+			return newUsageError("--stores is required")
+		case options.Concurrency < 1 || options.Concurrency > bench.MaxLoadConcurrency:
+			return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, bench.MaxLoadConcurrency)
+		}
+		options.Connection.TLSDirectory, options.Connection.Insecure = app.tlsDirectory, app.insecure
+		options.Progress = command.ErrOrStderr()
+		debug.SetGCPercent(bulkGCPercent)
+		return bench.Load(command.Context(), options)
+	}
+	return command
+}
