@@ -133,6 +133,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		panic("resolver: Resolve was called before Supply")
 	}
 	r.prepared = slices.Delete(r.prepared, 0, 1)
+	r.hotKeys.decay(now.Monotonic)
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
@@ -153,7 +154,6 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	}
 	r.unacknowledged = append(r.unacknowledged, b)
 	r.window.expire(now.Monotonic)
-	r.hotKeys.decay(now.Monotonic)
 	return write
 }
 

@@ -1,0 +1,123 @@
+package machine_test
+
+import (
+	"fmt"
+	"hash/fnv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/sequencer/machine"
+	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	faultDuration = 20 * time.Second
+	// recoveryTimeout is the promised bound on a stall.
+	recoveryTimeout = 5 * time.Second
+	// plannedStallLimit is the bound on a stall during planned restarts.
+	plannedStallLimit = 100 * time.Millisecond
+)
+
+// injectFault starts one random fault, which ends within three seconds.
+func (s *simulation) injectFault() {
+	n := s.nodes[s.random.IntN(len(s.nodes))]
+	if holder := s.findHolder(); holder != nil && s.random.IntN(2) == 0 {
+		n = holder
+	}
+	duration := s.drawDuration(3 * time.Second)
+	switch s.random.IntN(8) {
+	case 0:
+		n.pausedUntil = s.now + duration
+	case 1:
+		n.sendBlockedUntil, n.receiveBlockedUntil = s.now+duration, s.now+duration
+	case 2:
+		n.sendBlockedUntil = s.now + duration
+	case 3:
+		n.receiveBlockedUntil = s.now + duration
+	case 4:
+		n.crash(s.random.IntN(2) == 0, duration)
+	case 5:
+		n.shutDown(duration)
+	case 6:
+		s.storePausedUntil = s.now + duration
+	case 7:
+		s.clockOffset += s.drawDuration(time.Hour)
+	}
+}
+
+// runWithFaults returns an error if a safety check fails, or if the queue is not consumed within
+// recoveryTimeout of the last fault.
+func runWithFaults(seed uint64) (*simulation, error) {
+	s := newSimulation(seed)
+	s.faultPercent = s.random.IntN(4)
+	s.repeat(2*time.Second, faultDuration, s.injectFault)
+	s.startLoad(faultDuration)
+	s.runUntil(faultDuration)
+	s.faultPercent = 0
+	s.runUntil(faultDuration + 3*time.Second + recoveryTimeout)
+	if depth := s.store.GetQueueDepth(); depth > 0 || s.findHolder() == nil {
+		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout, depth, s.store.State))
+	}
+	s.close()
+	return s, s.err
+}
+
+// Under pauses, partitions, crashes, lost and repeated messages and clock jumps, each applied batch
+// equals serial execution, each verdict is durable, and the cluster recovers.
+func TestSimulationWithFaults(t *testing.T) {
+	expectedCases := []string{
+		"fenced batch", "repeated batch", "batch in doubt", "repeated acquisition", "failed prefetch", "truncated stream",
+		"warm takeover", "cold takeover", machine.PhaseFinishing.String(), txn.StatusAborted.String(), "skipped expired=false",
+	}
+	sequencertest.RunSeeds(t, 100, expectedCases, func(seed uint64) (map[string]int, error) {
+		s, err := runWithFaults(seed)
+		return s.store.Coverage, err
+	})
+}
+
+// With planned restarts only, each entry gets a pushed verdict, no batch is fenced, each takeover
+// is warm, and no entry waits for plannedStallLimit.
+func TestSimulationWithPlannedRestarts(t *testing.T) {
+	sequencertest.RunSeeds(t, 40, []string{"warm takeover", machine.PhaseFinishing.String()}, func(seed uint64) (map[string]int, error) {
+		s := newSimulation(seed)
+		defer s.close()
+		s.runUntil(2 * time.Second)
+		s.startLoad(10 * time.Second)
+		// A restarted node is back before the next one stops.
+		for s.now < 10*time.Second && s.err == nil {
+			n := s.nodes[s.random.IntN(len(s.nodes))]
+			n.shutDown(s.drawDuration(200 * time.Millisecond))
+			for origin := n.candidate.Origin; n.candidate.Origin == origin && s.err == nil; {
+				s.runUntil(s.now + 10*time.Millisecond)
+			}
+			s.runUntil(s.now + s.drawDuration(300*time.Millisecond))
+		}
+		s.runUntil(s.now + time.Second)
+		coverage := s.store.Coverage
+		if s.verdictCount != s.entryCount || s.maxQueueWait >= plannedStallLimit || coverage["fenced batch"]+coverage["cold takeover"] > 0 {
+			s.fail(fmt.Errorf("%d verdicts for %d entries, longest queue wait %s, cases %v", s.verdictCount, s.entryCount, s.maxQueueWait, coverage))
+		}
+		return coverage, s.err
+	})
+}
+
+func TestSimulationReplaysFromItsSeed(t *testing.T) {
+	hashLog := func(seed uint64) uint64 {
+		s, err := runWithFaults(seed)
+		require.NoError(t, err)
+		hash := fnv.New64a()
+		for _, batch := range s.store.Batches {
+			encoded, err := batch.MarshalVT()
+			require.NoError(t, err)
+			hash.Write(encoded)
+		}
+		return hash.Sum64()
+	}
+	for seed := range uint64(3) {
+		require.Equal(t, hashLog(seed), hashLog(seed))
+		require.NotEqual(t, hashLog(seed), hashLog(seed+1))
+	}
+}

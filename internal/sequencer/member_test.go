@@ -1,0 +1,181 @@
+package sequencer_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+var (
+	counterKey = []byte("counter")
+	increment  = txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: counterKey, Delta: 1}}}
+)
+
+func newRead(key []byte, readVersion uint64) txn.Transaction {
+	return txn.Transaction{HasReadVersion: true, ReadVersion: readVersion, ReadKeys: [][]byte{key}}
+}
+
+func (n *node) waitForVerdicts(timeout time.Duration, count int) {
+	n.t.Helper()
+	n.waitUntil(timeout, func() bool { return len(n.verdicts) == count })
+}
+
+func (c *cluster) requireCounter(expected int) {
+	c.t.Helper()
+	var actual []byte
+	c.change(func() { _, actual = c.store.GetRow(counterKey) })
+	require.Equal(c.t, fmt.Sprint(expected), string(actual))
+}
+
+func TestBacklogOnSlowStoreKeepsTheEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 20_000
+		c := startCluster(t, 1)
+		holder := c.startNode(1)
+		c.startNode(1)
+		c.change(func() { c.commitLatency, holder.isPaused = 600*time.Millisecond, true })
+		for range backlog {
+			c.enqueue(0, increment)
+		}
+		start := time.Now()
+		c.change(func() { holder.isPaused = false })
+		holder.waitForVerdicts(time.Minute, backlog)
+		require.Greater(t, time.Since(start), 2*leaseDuration)
+		require.EqualValues(t, 1, c.getState().Epoch)
+		c.requireCounter(backlog)
+	})
+}
+
+func TestSequencerPausedPastItsLeaseLandsAndReportsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		paused, successor := c.startNode(1), c.startNode(1)
+		c.change(func() { paused.areCommitsHeld = true })
+		for range 2 {
+			c.enqueue(0, increment)
+			synctest.Wait()
+		}
+		c.change(func() { paused.isPaused, paused.areCommitsHeld = true, false })
+		successor.waitForVerdicts(leaseDuration+100*time.Millisecond, 2)
+
+		c.change(func() { paused.isPaused = false })
+		c.waitUntil(time.Second, func() bool { return c.fencedCount == 2 && paused.isReadyStandby() })
+		paused.waitForVerdicts(time.Second, 0)
+		require.EqualValues(t, 2, c.getState().Epoch)
+		c.requireCounter(2)
+	})
+}
+
+func TestHolderWhoseBatchesDoNotCommitStopsRenewing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		stuck, successor := c.startNode(1), c.startNode(1)
+		c.change(func() { stuck.areCommitsHeld = true })
+		c.enqueue(0, increment)
+		successor.waitForVerdicts(2*leaseDuration+100*time.Millisecond, 1)
+		c.requireCounter(1)
+	})
+}
+
+func TestHandoffKeepsTheConflictWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		first, second := c.startNode(1), c.startNode(1)
+		c.enqueue(0, increment)
+		synctest.Wait()
+		start := time.Now()
+		first.member.Shutdown(t.Context())
+		first.waitUntil(time.Millisecond, func() bool { return len(first.verdicts) == 1 && !first.isSequencing })
+
+		c.enqueue(0, newRead([]byte("other"), 0))
+		c.enqueue(0, newRead(counterKey, 0))
+		second.waitForVerdicts(time.Second, 2)
+		require.Less(t, time.Since(start), 20*time.Millisecond)
+		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
+		outcome, err := second.verdicts[1].Decode()
+		require.NoError(t, err)
+		require.Equal(t, &txn.Conflict{Reason: txn.ConflictKey, Key: counterKey, Version: 1}, outcome.Conflict)
+
+		time.Sleep(time.Second)
+		require.Nil(t, c.getState().Standby, "a member that has shut down must refuse offers")
+		hotKeys := second.member.GetHotKeys()
+		require.Len(t, hotKeys, 1)
+		require.Equal(t, counterKey, hotKeys[0].Key)
+	})
+}
+
+func TestHigherPriorityTakesOverOnceReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		low, high := c.startNode(1), c.startNode(2)
+		c.waitUntil(2*time.Second, func() bool { return high.isHolder() && low.isReadyStandby() })
+		time.Sleep(3 * leaseDuration)
+		require.EqualValues(t, 2, c.getState().Epoch)
+	})
+}
+
+func TestShutdownEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		n := c.startNode(1)
+		c.change(func() { n.isPaused = true })
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+		defer cancel()
+		start := time.Now()
+		n.member.Shutdown(ctx)
+		require.Equal(t, 30*time.Millisecond, time.Since(start))
+	})
+}
+
+func TestIdleSequencerMovesTheHorizonAndAddsNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		n := c.startNode(1)
+		time.Sleep(10*time.Second + 500*time.Millisecond)
+		state := c.getState()
+		require.EqualValues(t, 10, state.Sequence)
+		require.InDelta(t, c.Now()-(72*time.Hour).Microseconds(), state.Horizon, 1e6)
+
+		start := time.Now()
+		c.enqueue(0, increment)
+		n.waitForVerdicts(time.Second, 1)
+		require.Equal(t, c.commitLatency, time.Since(start))
+	})
+}
+
+func TestBacklogInOnePartitionDoesNotDelayAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 40_000
+		c := startCluster(t, 2)
+		n := c.startNode(1)
+		for range backlog {
+			c.enqueue(0, increment)
+		}
+		synctest.Wait()
+		c.enqueue(1, increment)
+		c.waitUntil(time.Second, func() bool { return len(c.store.State.Cursors) == 2 })
+		require.Less(t, c.getState().Cursors[0], uint64(backlog/2))
+		n.waitForVerdicts(time.Second, backlog+1)
+	})
+}
+
+func TestMemberWithoutOfferOpensNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := sequencer.New(sequencer.Config{OpenLog: func() sequencer.Log {
+			t.Error("OpenLog was called")
+			return nil
+		}})
+		member.ObserveView(&pb.View{State: &pb.State{}})
+		require.Empty(t, member.GetHotKeys())
+		member.Shutdown(t.Context())
+		member.AcceptOffer()
+	})
+}
