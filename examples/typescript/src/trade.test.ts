@@ -1,0 +1,84 @@
+// Needs a running node at SEQKV_ENDPOINT; test.sh starts one.
+import assert from "node:assert/strict";
+import { after, type TestContext, test } from "node:test";
+import { promisify } from "node:util";
+import { Metadata, Server, ServerCredentials, credentials, status } from "@grpc/grpc-js";
+import { Client, OutcomeUnknownError, getReason } from "./client.js";
+import { KVServiceClient, type KVServiceServer, KVServiceService } from "./gen/seqkv/v1/kv.js";
+import { createTrade, getGold, prepareTrade, runTrade } from "./trade.js";
+
+const endpoint = process.env.SEQKV_ENDPOINT;
+assert.ok(endpoint, "SEQKV_ENDPOINT is not set; run test.sh");
+const client = new Client(endpoint);
+after(() => client.close());
+
+type Fault = "lose request" | "lose response" | "refuse" | undefined;
+
+/** Returns a client whose commits pass through a proxy that applies getFault to each one. */
+async function startProxy(t: TestContext, getFault: (commitIndex: number) => Fault, resendTimeoutMs?: number): Promise<Client> {
+  const upstream = new KVServiceClient(endpoint!, credentials.createInsecure());
+  const refusal = new Metadata();
+  refusal.set("seqkv-reason", "OVERLOADED");
+  let commitCount = 0;
+  const handlers: Partial<KVServiceServer> = {
+    read: (call, callback) => upstream.read(call.request, callback),
+    commit: (call, callback) => {
+      const fault = getFault(commitCount++);
+      if (fault === "refuse") {
+        callback({ code: status.RESOURCE_EXHAUSTED, metadata: refusal });
+      } else if (fault === "lose request") {
+        callback({ code: status.UNAVAILABLE });
+      } else {
+        upstream.commit(call.request, (error, response) => callback(fault ? { code: status.UNAVAILABLE } : error, response));
+      }
+    },
+  };
+  const server = new Server();
+  server.addService(KVServiceService, handlers as KVServiceServer);
+  const port = await promisify(server.bindAsync).call(server, "127.0.0.1:0", ServerCredentials.createInsecure());
+  const proxied = new Client(`127.0.0.1:${port}`, { resendTimeoutMs });
+  t.after(() => {
+    proxied.close();
+    server.forceShutdown();
+    upstream.close();
+  });
+  return proxied;
+}
+
+test("concurrent repeats of a trade commit once", async () => {
+  const trade = createTrade();
+  await prepareTrade(client, trade, 100n);
+  const results = await Promise.all(Array.from({ length: 8 }, () => runTrade(client, trade)));
+  assert.deepEqual(results.map((result) => result.kind).sort(), ["committed", ...Array(7).fill("duplicate")]);
+  assert.equal(await getGold(client, trade.buyer), 50n);
+});
+
+test("a buyer without enough gold pays nothing", async () => {
+  const trade = createTrade();
+  await prepareTrade(client, trade, 49n);
+  assert.equal((await runTrade(client, trade)).kind, "condition failed");
+  assert.equal(await getGold(client, trade.buyer), 49n);
+});
+
+test("an invalid request is refused with its reason", async () => {
+  await assert.rejects(client.commit({ transactionId: "1" }), (error) => getReason(error) === "INVALID_ARGUMENT");
+});
+
+for (const faults of [["lose request"], ["lose response"], ["lose response", "refuse"]] satisfies Fault[][]) {
+  test(`a trade commits once after: ${faults.join(", ")}`, async (t) => {
+    const trade = createTrade();
+    await prepareTrade(client, trade, 100n);
+    const proxied = await startProxy(t, (commitIndex) => faults[commitIndex]);
+    assert.equal((await runTrade(proxied, trade)).kind, "committed");
+    assert.equal(await getGold(client, trade.buyer), 50n);
+  });
+}
+
+test("refused resends leave the outcome unknown, and the idempotency key resolves it", async (t) => {
+  const trade = createTrade();
+  await prepareTrade(client, trade, 100n);
+  const proxied = await startProxy(t, (commitIndex) => (commitIndex === 0 ? "lose response" : "refuse"), 500);
+  await assert.rejects(runTrade(proxied, trade), OutcomeUnknownError);
+  assert.equal((await runTrade(client, trade)).kind, "duplicate");
+  assert.equal(await getGold(client, trade.buyer), 50n);
+});
