@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/seqkv/seqkv/internal/bench/vnet"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/security"
 )
@@ -81,11 +82,38 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		}
 	}
 	options.TLSDirectory = r.options.Connection.TLSDirectory
+	if r.options.HasPartition() {
+		if err := r.createNetwork(&options); err != nil {
+			return err
+		}
+	}
 	r.logf("starting the stores in %s", r.directory)
 	if r.cluster, err = devcluster.Start(ctx, options); err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.cluster.Close)
 	r.options.Connection.StoreAddresses = r.cluster.StoreAddresses
+	return nil
+}
+
+// createNetwork gives every process a network namespace. Their addresses are not loopback ones, but
+// are reachable from this process only.
+func (r *runner) createNetwork(options *devcluster.Options) (err error) {
+	var names []string
+	options.StoreCount = cmp.Or(options.StoreCount, devcluster.DefaultStoreCount)
+	for index := range options.StoreCount {
+		names = append(names, devcluster.GetProcessName(devcluster.RoleStore, index+1))
+	}
+	for index := range r.options.NodeCount {
+		names = append(names, devcluster.GetProcessName(devcluster.RoleNode, index+1))
+	}
+	r.logf("creating %d network namespaces", len(names))
+	if r.network, err = vnet.New(names); err != nil {
+		return err
+	}
+	r.cleanups = append(r.cleanups, r.network.Close)
+	options.GetHost = func(name string) (string, []string) { return r.network[name].Address, r.network[name].Launcher }
+	options.Environment = slices.Concat(options.Environment, []string{"SEQKV_INSECURE=true"})
+	r.options.Connection.Insecure = true
 	return nil
 }

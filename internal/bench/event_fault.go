@@ -123,8 +123,8 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 		inject = func() error { return victim.GetChild().Signal(syscall.SIGSTOP) }
 		repair = func() error { return victim.GetChild().Signal(syscall.SIGCONT) }
 	case actionPartition:
-		inject = func() error { return t.setPartitioned(name, true) }
-		repair = func() error { return t.setPartitioned(name, false) }
+		inject = func() error { return t.network.SetPartitioned(name, true) }
+		repair = func() error { return t.network.SetPartitioned(name, false) }
 	}
 	excludeAndInject := func() error {
 		victim.ExcludeUntil(loadgen.Never)
@@ -144,8 +144,4 @@ func runConcurrently(functions []func() error) error {
 		group.Go(function)
 	}
 	return group.Wait()
-}
-
-func (t *trial) setPartitioned(string, bool) error {
-	return fmt.Errorf("partitions are not supported yet")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/vnet"
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/devcluster"
 )
@@ -30,6 +31,8 @@ type runner struct {
 	directory string
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
+	// network is nil unless an event is a partition.
+	network vnet.Network
 	fleet   *loadgen.Fleet
 	db      *seqkv.DB
 	auditor auditor
@@ -94,8 +97,14 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 		FirstNumber:  first + 1,
 		LogDirectory: r.getLogDirectory(),
 		Seed:         options.Workload.Seed,
-		Config:       workerConfig{Connection: options.Connection, Workload: options.Workload},
-		Observe:      r.auditor.observe,
+		Configure: func(worker *loadgen.Worker) {
+			config := workerConfig{Connection: options.Connection, Workload: options.Workload}
+			if host := r.network[worker.Name]; host != nil {
+				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
+			}
+			worker.Config = config
+		},
+		Observe: r.auditor.observe,
 	})
 	if err == nil {
 		r.cleanups = append(r.cleanups, r.fleet.Close)

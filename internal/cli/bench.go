@@ -14,11 +14,17 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/bench"
+	"github.com/seqkv/seqkv/internal/bench/vnet"
 	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
-// bulkGCPercent suits loading and scanning, which allocate much and keep little.
-const bulkGCPercent = 800
+const (
+	// bulkGCPercent suits loading and scanning, which allocate much and keep little.
+	bulkGCPercent = 800
+	// benchPostgresShareCount gives the buffers of three servers a quarter of the stores' memory.
+	benchPostgresShareCount = 12
+)
 
 func init() {
 	registerCommand(newBenchCommand)
@@ -92,8 +98,20 @@ check fails.`,
 		if _, err := os.Stat(filepath.Dir(*outputPath)); err != nil {
 			return newUsageError("--output: %w", err)
 		}
+		if options.HasPartition() {
+			if err := vnet.EnterPrivateNamespace(); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := cancelWithGoRun(command.Context(), options.Binary)
 		defer cancel()
+		if len(options.Connection.StoreAddresses) == 0 {
+			stopPostgres, err := startPostgres(ctx, &options.Cluster, options.Cluster.Directory == "", devcluster.GetStoreMemoryShare(benchPostgresShareCount))
+			if err != nil {
+				return err
+			}
+			defer stopPostgres()
+		}
 		debug.SetGCPercent(bulkGCPercent)
 		recording, err := bench.Run(ctx, options)
 		if err != nil {

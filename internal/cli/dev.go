@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster"
 )
 
 const (
@@ -86,7 +87,8 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}
-	if options.Directory == "" {
+	isTemporary := options.Directory == ""
+	if isTemporary {
 		if options.Directory, err = os.MkdirTemp("", "seqkv-dev-"); err != nil {
 			return err
 		}
@@ -97,6 +99,11 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 	}
 	ctx, cancel := cancelWithGoRun(ctx, options.Binary)
 	defer cancel()
+	stopPostgres, err := startPostgres(ctx, &options, isTemporary, 0)
+	if err != nil {
+		return err
+	}
+	defer stopPostgres()
 	cluster, err := devcluster.New(options)
 	if errors.Is(err, devcluster.ErrPortInUse) {
 		return fmt.Errorf("%w; stop the program that uses it, or choose another --base-port or --dir", err)
@@ -123,6 +130,32 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 	<-ctx.Done()
 	fmt.Fprintln(output, "Stopping the cluster.")
 	return nil
+}
+
+// startPostgres starts a primary and two standbys and sets options.PostgresURL, if options needs a
+// database. stop also removes a temporary one. Zero sharedBuffersBytes selects a small default.
+func startPostgres(ctx context.Context, options *devcluster.Options, isTemporary bool, sharedBuffersBytes int64) (stop func(), err error) {
+	if options.Backend != devcluster.BackendPostgres || options.PostgresURL != "" {
+		return func() {}, nil
+	}
+	if _, err := pgcluster.FindPrograms(); err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(options.Directory, "postgres")
+	if isTemporary {
+		if directory, err = os.MkdirTemp("", "seqkv-postgres-"); err != nil {
+			return nil, err
+		}
+	}
+	database, err := pgcluster.Start(ctx, pgcluster.Options{Directory: directory, SharedBuffersBytes: sharedBuffersBytes})
+	if err != nil {
+		return nil, err
+	}
+	options.PostgresURL = database.GetURL()
+	if isTemporary {
+		return func() { _ = database.Remove() }, nil
+	}
+	return database.Close, nil
 }
 
 // cancelWithGoRun also ends ctx when the parent exits, if that is "go run", which does not pass

@@ -30,6 +30,13 @@ var getStarter = sync.OnceValue(func() chan<- func() {
 	return requests
 })
 
+// NewCommand returns a command whose environment is that of this process plus environment.
+func NewCommand(arguments, environment []string) *exec.Cmd {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), environment...)
+	return command
+}
+
 // StartChild starts command and appends its output to the file at logPath. On Linux the child has
 // its own process group, and is killed when this process dies.
 func StartChild(command *exec.Cmd, logPath string) (*Child, error) {

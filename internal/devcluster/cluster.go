@@ -61,6 +61,9 @@ func New(options Options) (*Cluster, error) {
 	if err := options.Normalize(); err != nil {
 		return nil, err
 	}
+	if options.Backend == BackendPostgres && options.PostgresURL == "" {
+		return nil, errors.New("options with BackendPostgres must have a PostgresURL")
+	}
 	saved, err := loadLayout(&options)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -9,6 +10,9 @@ import (
 )
 
 const logDirectoryName = "logs"
+
+// GetProcessName returns the name of the process with the given number, from 1.
+func GetProcessName(role Role, number int) string { return fmt.Sprintf("%s-%d", role, number) }
 
 func (c *Cluster) createProcesses() error {
 	// Every store's command names all peers, so all addresses are chosen first.
@@ -73,7 +77,7 @@ func (c *Cluster) createNode() (*Process, error) {
 // createProcess returns a process with the flags that both roles share. A zero port selects the
 // saved port or a free one.
 func (c *Cluster) createProcess(role Role, index, port int) (*Process, error) {
-	name := fmt.Sprintf("%s-%d", role, index+1)
+	name := GetProcessName(role, index+1)
 	address, err := c.reserveAddress(name, "listen", port)
 	if err != nil {
 		return nil, err
@@ -83,7 +87,9 @@ func (c *Cluster) createProcess(role Role, index, port int) (*Process, error) {
 		return nil, err
 	}
 	command := []string{c.options.Binary, string(role), "--name", name, "--listen", address, "--admin-listen", adminAddress}
+	_, launcher := c.getHost(name)
 	return &Process{
+		Launcher:     launcher,
 		Name:         name,
 		Role:         role,
 		Address:      address,
@@ -136,7 +142,15 @@ func (c *Cluster) reserveAddress(name, listener string, number int) (string, err
 	}
 	c.ports = append(c.ports, port)
 	c.layout.Ports[key] = port.Number
-	return port.Address, nil
+	host, _ := c.getHost(name)
+	return net.JoinHostPort(host, strconv.Itoa(port.Number)), nil
+}
+
+func (c *Cluster) getHost(name string) (host string, launcher []string) {
+	if c.options.GetHost == nil {
+		return loopbackHost, nil
+	}
+	return c.options.GetHost(name)
 }
 
 func (c *Cluster) releasePorts() {

@@ -37,7 +37,7 @@ func Exists(directory string) bool {
 func loadLayout(options *Options) (*layout, error) {
 	result := &layout{
 		Backend:    options.Backend,
-		StoreCount: cmp.Or(options.StoreCount, defaultStoreCount),
+		StoreCount: cmp.Or(options.StoreCount, DefaultStoreCount),
 		Ports:      map[string]int{},
 	}
 	path := filepath.Join(options.Directory, layoutFileName)

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	defaultStoreCount = 3
+	// DefaultStoreCount is the number of stores in a new directory.
+	DefaultStoreCount = 3
 	maxStoreCount     = 64
 	maxNodeCount      = 2000
 	maxPort           = 65535
@@ -41,8 +42,8 @@ type Options struct {
 	QueuePartitions int
 	SplitKeys       []string
 
-	// Backend defaults to BackendBundled. BackendPostgres starts a primary and two standbys from the
-	// programs on PATH, unless PostgresURL, which implies it, names a database.
+	// Backend defaults to BackendBundled. BackendPostgres makes the stores gateways to PostgresURL,
+	// which implies it. Package pgcluster starts a database.
 	Backend     string
 	PostgresURL string
 	// TLSDirectory, if set, is passed to every process as --tls-dir.
@@ -57,12 +58,15 @@ type Options struct {
 	// Advertise, if set, returns the address under which peers reach the internal listener of a
 	// process, such as that of a proxy. It is called once per process.
 	Advertise func(name, listenAddress string) string
+	// GetHost, if set, returns the host on which a process listens instead of 127.0.0.1, and its
+	// Process.Launcher.
+	GetHost func(name string) (host string, launcher []string)
 }
 
 // GetStoreMemoryShare returns the memory budget per store with which storeCount stores use 60% of
 // physical memory, or zero if the amount of physical memory is unknown.
 func GetStoreMemoryShare(storeCount int) int64 {
-	return getPhysicalMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, defaultStoreCount))
+	return getPhysicalMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, DefaultStoreCount))
 }
 
 // Normalize validates o and makes its paths absolute, so that commands work from any directory.

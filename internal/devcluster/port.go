@@ -8,6 +8,8 @@ import (
 	"strconv"
 )
 
+const loopbackHost = "127.0.0.1"
+
 // Free ports are chosen below the ephemeral ranges of Linux, macOS and Windows, so that no outgoing
 // connection takes the port of a stopped process.
 const (
@@ -47,7 +49,7 @@ func ReservePort(number int) (*Port, error) {
 var ErrPortInUse = errors.New("port is not available")
 
 func reserveNumber(number int) (*Port, error) {
-	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(number))
+	address := net.JoinHostPort(loopbackHost, strconv.Itoa(number))
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %d is probably reserved by another local cluster: %w", ErrPortInUse, number, err)

@@ -7,7 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -48,6 +48,8 @@ type Process struct {
 	LogPath string
 	// Command is the binary and its arguments.
 	Command []string
+	// Launcher, if set, is a command that replaces itself with Command, such as nsenter.
+	Launcher []string
 	// Environment has NAME=VALUE entries that are added to the parent's environment.
 	Environment []string
 
@@ -94,8 +96,7 @@ func (p *Process) startChild() error {
 	if p.child.IsRunning() {
 		return errors.New("process is already running")
 	}
-	command := exec.Command(p.Command[0], p.Command[1:]...)
-	command.Env = append(os.Environ(), p.Environment...)
+	command := NewCommand(slices.Concat(p.Launcher, p.Command), p.Environment)
 	child, err := StartChild(command, p.LogPath)
 	if err == nil {
 		p.child = child

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
 const (
@@ -37,8 +38,8 @@ type FleetOptions struct {
 	FirstNumber  int
 	LogDirectory string
 	Seed         uint64
-	// Config is encoded as JSON and passed to each worker's OpenFunc.
-	Config any
+	// Configure sets the Config, and optionally the Launcher, of each worker before its first start.
+	Configure func(*Worker)
 	// Observe, if set, is called once with every record, one call at a time. It must not keep it.
 	Observe func(*Record)
 }
@@ -48,7 +49,6 @@ type Fleet struct {
 	Workers []*Worker
 
 	options        FleetOptions
-	config         json.RawMessage
 	ledgerCapacity int
 	stopCollecting context.CancelFunc
 
@@ -60,21 +60,18 @@ type Fleet struct {
 
 // StartFleet starts the workers and waits until all have connected. The caller must call Close.
 func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
-	config, err := json.Marshal(options.Config)
-	if err != nil {
-		return nil, err
-	}
 	collectContext, stopCollecting := context.WithCancel(context.Background())
 	fleet := &Fleet{
 		options:        options,
-		config:         config,
 		ledgerCapacity: min(max(fleetRecordCount/options.WorkerCount, minLedgerCapacity), maxLedgerCapacity),
 		stopCollecting: stopCollecting,
 		random:         rand.New(rand.NewPCG(options.Seed, uint64(options.FirstNumber))),
 	}
 	for index := range options.WorkerCount {
-		name := fmt.Sprintf("node-%d", options.FirstNumber+index)
-		fleet.Workers = append(fleet.Workers, &Worker{Name: name, Command: slices.Clone(options.Command), fleet: fleet})
+		name := devcluster.GetProcessName(devcluster.RoleNode, options.FirstNumber+index)
+		worker := &Worker{Name: name, Command: slices.Clone(options.Command), fleet: fleet}
+		options.Configure(worker)
+		fleet.Workers = append(fleet.Workers, worker)
 	}
 	if err := fleet.forEachWorker(ctx, (*Worker).Start); err != nil {
 		fleet.Close()

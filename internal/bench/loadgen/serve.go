@@ -57,7 +57,7 @@ type Target interface {
 	Close() error
 }
 
-// OpenFunc connects the worker with the given name. config is FleetOptions.Config as JSON.
+// OpenFunc connects the worker with the given name. config is Worker.Config as JSON.
 type OpenFunc func(ctx context.Context, name string, config []byte) (Target, error)
 
 // ServeWorker is the main function of a process that a Fleet started. When ctx ends or the

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,8 +27,14 @@ const (
 // of one Worker must not overlap.
 type Worker struct {
 	Name string
-	// Command is the binary and its arguments. A change applies at the next Start.
+	// Changes to the following fields apply at the next Start.
+
+	// Command is the binary and its arguments.
 	Command []string
+	// Launcher, if set, is a command that replaces itself with Command, such as nsenter.
+	Launcher []string
+	// Config is encoded as JSON and passed to the worker's OpenFunc.
+	Config any
 
 	fleet *Fleet
 
@@ -50,6 +56,10 @@ type workerRun struct {
 
 // Start runs the process, waits until it has connected, and gives it the current schedule.
 func (w *Worker) Start(ctx context.Context) error {
+	config, err := json.Marshal(w.Config)
+	if err != nil {
+		return err
+	}
 	run, err := w.startProcess()
 	if err != nil {
 		return fmt.Errorf("start %s: %w", w.Name, err)
@@ -57,7 +67,7 @@ func (w *Worker) Start(ctx context.Context) error {
 	fleet := w.fleet
 	fleet.mutex.Lock()
 	w.run = run
-	request := openRequest{ProtocolVersion: protocolVersion, Name: w.Name, Seed: fleet.random.Uint64(), Config: fleet.config}
+	request := openRequest{ProtocolVersion: protocolVersion, Name: w.Name, Seed: fleet.random.Uint64(), Config: config}
 	fleet.mutex.Unlock()
 	if err := w.call(ctx, request); err != nil {
 		return err
@@ -80,8 +90,7 @@ func (w *Worker) startProcess() (*workerRun, error) {
 		return nil, err
 	}
 	defer controlFile.Close()
-	command := exec.Command(w.Command[0], w.Command[1:]...)
-	command.Env = append(os.Environ(), w.fleet.options.Environment...)
+	command := devcluster.NewCommand(slices.Concat(w.Launcher, w.Command), w.fleet.options.Environment)
 	command.ExtraFiles = []*os.File{controlFile, ledgerFile}
 	child, err := devcluster.StartChild(command, w.getLogPath())
 	if err != nil {

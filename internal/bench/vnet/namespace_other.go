@@ -1,0 +1,10 @@
+//go:build !linux
+
+package vnet
+
+import (
+	"errors"
+	"os"
+)
+
+func createNamespace() (*os.File, error) { return nil, errors.New("network namespaces need Linux") }
