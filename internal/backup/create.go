@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/progress"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// DefaultBytesPerSecond keeps p99 under 50 ms at peak load. See journal/backup.md.
+	DefaultBytesPerSecond = 32 << 20
+	// syncIntervalBytes keeps each sync short, because a store may share the disk.
+	syncIntervalBytes = 4 << 20
+	rateBurstBytes    = 1 << 20
+)
+
+// Source is the part of the store client that a backup uses.
+type Source interface {
+	Now() int64
+	GetStatus(ctx context.Context) (*pb.StoreStatus, error)
+	Backup(ctx context.Context, emit func(*pb.Dump) error) error
+}
+
+var errRestoring = txn.ErrUnavailable.Withf("the cluster is being restored, or its restore was interrupted, so its data is incomplete")
+
+// Create writes a backup of source to path, which it replaces only once the backup is complete and
+// synced. A bytesPerSecond of zero means no limit.
+func Create(ctx context.Context, source Source, path string, bytesPerSecond int64, progressOutput io.Writer) (summary Summary, err error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return Summary{}, txn.ErrInvalidArgument.Withf("output %q exists and is not a regular file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() {
+		if err != nil {
+			_ = file.Close()
+			_ = os.Remove(file.Name())
+		}
+	}()
+	if summary, err = Write(ctx, source, &syncingWriter{file: file}, bytesPerSecond, progressOutput); err != nil {
+		return Summary{}, err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return Summary{}, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return Summary{}, err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, errors.Join(directory.Sync(), directory.Close())
+}
+
+type syncingWriter struct {
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= syncIntervalBytes {
+		w.unsyncedBytes, err = 0, w.file.Sync()
+	}
+	return count, err
+}
+
+// Write writes a backup of source to output. After an error the output lacks the end marker.
+func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond int64, progressOutput io.Writer) (Summary, error) {
+	status, err := source.GetStatus(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	if status.GetState().GetRestoring() {
+		return Summary{}, errRestoring
+	}
+	e, err := newEncoder(output, status.ClusterId, source.Now())
+	if err != nil {
+		return Summary{}, err
+	}
+	limiter := rate.NewLimiter(rate.Inf, rateBurstBytes)
+	if bytesPerSecond > 0 {
+		limiter.SetLimit(rate.Limit(bytesPerSecond))
+	}
+	var advance func(int)
+	finish := func() {}
+	defer func() { finish() }()
+	err = source.Backup(ctx, func(dump *pb.Dump) error {
+		if advance == nil {
+			advance, finish = progress.Start(progressOutput, "backup", int64(dump.EstimatedBytes), progress.Bytes)
+		}
+		// Another restore time means that a restore began after the status was read.
+		if dump.Last && dump.RestoreTime != status.GetState().GetRestoreTime() {
+			return errRestoring
+		}
+		previousBytes := e.summary.ByteCount
+		if err := e.writeChunk(dump); err != nil {
+			return err
+		}
+		// Waiting here stops the reading of the stream, which in turn stops the store.
+		for remaining := int(e.summary.ByteCount - previousBytes); remaining > 0; remaining -= rateBurstBytes {
+			if err := limiter.WaitN(ctx, min(remaining, rateBurstBytes)); err != nil {
+				return err
+			}
+			advance(min(remaining, rateBurstBytes))
+		}
+		return nil
+	})
+	if err != nil {
+		return Summary{}, fmt.Errorf("backup failed after %d bytes: %w", e.summary.ByteCount, err)
+	}
+	return e.summary, nil
+}

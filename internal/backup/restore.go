@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/progress"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// maxBatchBytes is the size after which a batch takes no further row or outcome.
+	maxBatchBytes      = 512 << 10
+	maxBatchesInFlight = 8
+	// commitTimeout is how long a restore waits for one batch.
+	commitTimeout = 2 * time.Minute
+
+	// versionsPerMicrosecond is above the commit rate of any cluster. It keeps versions below 2^53,
+	// the largest exact integer of JavaScript, until the year 2041.
+	versionsPerMicrosecond = 4
+	// versionMargin is added when the clock cannot be trusted. It is 70 days of 180,000 commits per second.
+	versionMargin = 1 << 40
+)
+
+// chooseBaseVersion returns a version above any that the source of the backup has issued, also
+// after the backup.
+//
+// The backup cannot tell how far its cluster went on, or whether it was restored before. But a new
+// cluster starts at 0, a restored one starts at this multiple of its restore time, and both issue
+// versions more slowly than that multiple grows. So the multiple of the current time is above all
+// of them.
+func chooseBaseVersion(summary Summary, now int64) uint64 {
+	base := uint64(now) * versionsPerMicrosecond
+	if now >= summary.Time && base > summary.Version {
+		return base
+	}
+	slog.Warn("the backup is dated after the time of the new cluster; check the clocks",
+		"backup_time", time.UnixMicro(summary.Time).UTC(), "cluster_time", time.UnixMicro(now).UTC())
+	return max(uint64(max(now, summary.Time))*versionsPerMicrosecond, summary.Version) + versionMargin
+}
+
+// Verify checks the whole backup in input, which has byteCount bytes.
+func Verify(ctx context.Context, input io.Reader, byteCount int64, progressOutput io.Writer) (Summary, error) {
+	advance, finish := progress.Start(progressOutput, "verify", byteCount, progress.Bytes)
+	defer finish()
+	return Read(input, func(_ *pb.Dump, chunkBytes int) error {
+		advance(chunkBytes)
+		return ctx.Err()
+	})
+}
+
+// Restore writes the backup in input, for which Verify returned summary, into the new cluster
+// behind log. It returns the version of the restored state; the next commit gets that plus one.
+//
+// The cluster refuses reads and elects no sequencer until the last batch. The first batch moves the
+// version, so that a cluster with partial data no longer counts as new.
+func Restore(ctx context.Context, log store.Log, input io.Reader, summary Summary, progressOutput io.Writer) (uint64, error) {
+	beginContext, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	state, err := log.Update(beginContext, &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
+	if errors.Is(err, txn.ErrFenced) && state.GetRestoring() {
+		return 0, errors.New("the cluster has the partial data of another restore; restore into a new cluster")
+	}
+	if err != nil {
+		return 0, err
+	}
+	r := &restorer{
+		ctx: ctx, log: log, state: state.CloneVT(), baseVersion: chooseBaseVersion(summary, log.Now()),
+		horizon: min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
+	}
+	advance, finish := progress.Start(progressOutput, "restore", summary.ByteCount, progress.Bytes)
+	defer finish()
+	actual, err := Read(input, func(dump *pb.Dump, chunkBytes int) error {
+		advance(chunkBytes)
+		return r.addChunk(dump)
+	})
+	if err == nil && actual != summary {
+		err = fmt.Errorf("%w: it changed after it was verified", ErrDamaged)
+	}
+	if err == nil {
+		err = r.finish()
+	}
+	if err != nil {
+		return 0, fmt.Errorf("restore did not finish; the cluster serves no partial data, and must be replaced by a new one: %w", err)
+	}
+	return r.baseVersion, nil
+}
+
+type restorer struct {
+	ctx context.Context
+	log store.Log
+	// state is the state after the batches sent so far.
+	state       *pb.State
+	baseVersion uint64
+	horizon     int64
+
+	next          *pb.Dump
+	nextBytes     int
+	inFlightCount int
+	results       chan error
+}
+
+func (r *restorer) addChunk(dump *pb.Dump) error {
+	for _, row := range dump.Rows {
+		r.next.Rows = append(r.next.Rows, row)
+		if err := r.addBytes(row.SizeVT()); err != nil {
+			return err
+		}
+	}
+	for _, record := range dump.Outcomes {
+		r.next.Outcomes = append(r.next.Outcomes, record)
+		if err := r.addBytes(len(record)); err != nil {
+			return err
+		}
+	}
+	return r.ctx.Err()
+}
+
+func (r *restorer) addBytes(count int) error {
+	if r.nextBytes += count; r.nextBytes < maxBatchBytes {
+		return nil
+	}
+	return r.sendBatch()
+}
+
+func (r *restorer) finish() error {
+	// The restore time is that of the end, so it is read once everything else is committed.
+	if err := r.waitForBatches(0); err != nil {
+		return err
+	}
+	r.next.Last = true
+	if err := r.sendBatch(); err != nil {
+		return err
+	}
+	return r.waitForBatches(0)
+}
+
+func (r *restorer) sendBatch() error {
+	if err := r.waitForBatches(maxBatchesInFlight - 1); err != nil {
+		return err
+	}
+	// IDs have millisecond resolution, and one created just after the restore must not be expired.
+	now := time.UnixMicro(r.log.Now()).Truncate(time.Millisecond).UnixMicro()
+	r.next.RestoreTime = now
+	batch := &pb.Batch{
+		Epoch: r.state.Epoch, Sequence: r.state.Sequence + 1, FirstVersion: r.state.Version + 1, LastVersion: r.baseVersion,
+		Time: now, Horizon: r.horizon, MaxIdTime: max(r.state.MaxIdTime, now), Restore: r.next,
+	}
+	for _, record := range r.next.Outcomes {
+		batch.MaxIdTime = max(batch.MaxIdTime, txn.Record(record).ID().Time())
+	}
+	if _, err := store.ApplyBatch(r.state, batch); err != nil {
+		return err
+	}
+	r.next, r.nextBytes = &pb.Dump{}, 0
+	r.inFlightCount++
+	r.log.Commit(batch, func(err error) { r.results <- err })
+	return nil
+}
+
+// waitForBatches waits until at most maxCount batches are in flight.
+func (r *restorer) waitForBatches(maxCount int) error {
+	for ; r.inFlightCount > maxCount; r.inFlightCount-- {
+		select {
+		case err := <-r.results:
+			if err != nil {
+				return err
+			}
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		case <-time.After(commitTimeout):
+			return txn.ErrUnavailable.Withf("no batch was committed within %s", commitTimeout)
+		}
+	}
+	return nil
+}
