@@ -21,7 +21,8 @@ func bindToParent(command *exec.Cmd) {
 	}
 }
 
-func getPhysicalMemoryBytes() int64 {
+// GetPhysicalMemoryBytes returns the memory that this process can use, or zero if it is unknown.
+func GetPhysicalMemoryBytes() int64 {
 	var info syscall.Sysinfo_t
 	if syscall.Sysinfo(&info) != nil {
 		return 0

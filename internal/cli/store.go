@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/server"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	defaultStoreAddress = "127.0.0.1:7500"
+	// handoffTimeout limits the wait of SIGTERM for recovering peers and for a new leader.
+	handoffTimeout = time.Minute
+	// checkpointTimeout limits the checkpoint that shortens the next start.
+	checkpointTimeout = 20 * time.Second
+
+	minLeaseDuration    = 100 * time.Millisecond
+	minOutcomeRetention = 10 * time.Second
+)
+
+// storeSettings is what every backend gets from 'seqkv store'.
+type storeSettings struct {
+	endpoint *wire.Endpoint
+	// address is where other processes reach endpoint.
+	address                         string
+	leaseDuration, outcomeRetention time.Duration
+}
+
+// openBackendFunc opens a backend. If that has a method Context() context.Context, the process
+// exits with the cause once that context ends.
+type openBackendFunc func(ctx context.Context, settings storeSettings) (store.Backend, error)
+
+// storeBackends has, per value of --backend, the function that adds the backend's flags. Add to it
+// from an init function.
+var storeBackends = map[string]func(*application, *pflag.FlagSet) openBackendFunc{}
+
+func init() { registerCommand(newStoreCommand) }
+
+func newStoreCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "store",
+		Short: "Run a store process",
+		Long: `Run a store process. Start all stores of a new cluster, then run 'seqkv init' once.
+SIGTERM waits for recovering peers, hands over leadership and moves the nodes to other stores.`,
+		Example: "  seqkv store --name store-1 --listen 127.0.0.1:7500 --data-dir data/store-1 \\\n" +
+			"      --peers 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502",
+		GroupID: groupProcess,
+		Args:    cobra.NoArgs,
+	}
+	var settings storeSettings
+	flags := command.Flags()
+	name := flags.String("name", "", "unique, permanent name of this process (required)")
+	listenAddress := flags.String("listen", defaultStoreAddress, "address for nodes and other stores")
+	flags.StringVar(&settings.address, "advertise", "", "--listen as other processes dial it, if it differs")
+	backendName := flags.String("backend", "bundled", "bundled or postgres")
+	flags.DurationVar(&settings.leaseDuration, "lease-duration", raftstore.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
+	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", raftstore.DefaultOutcomeRetention, "time for which outcomes can be queried")
+	openers := make(map[string]openBackendFunc)
+	for backend, addFlags := range storeBackends {
+		openers[backend] = addFlags(app, flags)
+	}
+	adminFlags := addAdminFlags(command)
+	_ = command.MarkFlagRequired("name")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		switch {
+		case *name == "":
+			return newUsageError("--name is empty")
+		case openers[*backendName] == nil:
+			return newUsageError("--backend is %q, expected one of %q", *backendName, slices.Sorted(maps.Keys(openers)))
+		case settings.leaseDuration < minLeaseDuration:
+			return newUsageError("--lease-duration is %s, minimum is %s", settings.leaseDuration, minLeaseDuration)
+		case settings.outcomeRetention < minOutcomeRetention:
+			return newUsageError("--outcome-retention is %s, minimum is %s", settings.outcomeRetention, minOutcomeRetention)
+		}
+		if settings.endpoint, err = app.newEndpoint(*name); err != nil {
+			return err
+		}
+		listener, err := app.listenInternal("--listen", *listenAddress)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		if settings.address, err = selectAdvertisedAddress(settings.address, *listenAddress, listener.Addr()); err != nil {
+			return err
+		}
+		backend, err := openers[*backendName](command.Context(), settings)
+		if err != nil {
+			return err
+		}
+		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version", buildinfo.GetVersion())
+		return errors.Join(app.serveStore(command.Context(), settings.endpoint, listener, backend, adminFlags), backend.Close())
+	}
+	return command
+}
+
+func selectAdvertisedAddress(advertised, listenAddress string, bound net.Addr) (string, error) {
+	flagName := "--advertise"
+	if advertised == "" {
+		host, _, _ := net.SplitHostPort(listenAddress)
+		_, port, _ := net.SplitHostPort(bound.String())
+		flagName, advertised = "--listen", net.JoinHostPort(host, port)
+	}
+	if host, _, err := net.SplitHostPort(advertised); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", newUsageError("%s is %q, which other processes cannot dial; set --advertise to HOST:PORT", flagName, advertised)
+	}
+	return advertised, nil
+}
+
+// serveStore serves backend until ctx ends or the backend fails.
+func (app *application) serveStore(ctx context.Context, endpoint *wire.Endpoint, listener net.Listener, backend store.Backend, adminFlags *adminFlags) error {
+	stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
+	if err != nil {
+		return err
+	}
+	defer stopAdmin()
+	backendCtx := context.WithoutCancel(ctx)
+	if failable, ok := backend.(interface{ Context() context.Context }); ok {
+		backendCtx = failable.Context()
+	}
+	serveCtx, stopServing := context.WithCancel(backendCtx)
+	defer stopServing()
+	storeServer := server.New(endpoint, backend)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { storeServer.Run(serveCtx) })
+	tasks.Go(func() { endpoint.Serve(serveCtx, listener) })
+	select {
+	case <-backendCtx.Done():
+		return context.Cause(backendCtx)
+	case <-ctx.Done():
+	}
+
+	slog.Info("store is shutting down")
+	handoffCtx, cancel := context.WithTimeout(backendCtx, handoffTimeout)
+	defer cancel()
+	if err := backend.PrepareShutdown(handoffCtx); err != nil {
+		slog.Warn("shutting down without a complete handoff", "error", err)
+	}
+	storeServer.Drain(backendCtx)
+	if checkpointer, ok := backend.(interface{ Checkpoint(context.Context) error }); ok {
+		checkpointCtx, cancel := context.WithTimeout(backendCtx, checkpointTimeout)
+		defer cancel()
+		if err := checkpointer.Checkpoint(checkpointCtx); err != nil {
+			slog.Warn("shutting down without a checkpoint; the next start replays the log", "error", err)
+		}
+	}
+	stopServing()
+	tasks.Wait()
+	return nil
+}

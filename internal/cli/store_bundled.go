@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/raftstore"
+)
+
+const (
+	// fallbackMemoryBytes is the default of --memory where the size of the machine is unknown.
+	fallbackMemoryBytes = 1 << 30
+	// storeGCPercent lets a heap that is far below --memory be collected less often.
+	storeGCPercent = 300
+)
+
+func init() { storeBackends["bundled"] = addBundledFlags }
+
+func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
+	config := raftstore.Config{LogRetentionBytes: raftstore.DefaultLogRetentionBytes, CopyRate: raftstore.DefaultCopyRate}
+	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
+	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a store that is down; one that needs more is rebuilt from its peers")
+	flags.Var((*byteSize)(&config.CopyRate), "copy-rate", "bytes per second that this store reads for rebuilds, moves and backups")
+	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", raftstore.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
+	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
+		if config.MemoryBytes == 0 {
+			if config.MemoryBytes = devcluster.GetPhysicalMemoryBytes() / 4; config.MemoryBytes == 0 {
+				config.MemoryBytes = fallbackMemoryBytes
+			}
+		}
+		switch {
+		case config.Dir == "" || len(config.Peers) == 0:
+			return nil, newUsageError("the bundled backend requires --data-dir and --peers")
+		case config.MemoryBytes < raftstore.MinMemoryBytes:
+			return nil, newUsageError("--memory is %s, minimum is %s", (*byteSize)(&config.MemoryBytes), new(byteSize(raftstore.MinMemoryBytes)))
+		case config.RebuildDelay <= 0:
+			return nil, newUsageError("--rebuild-delay is %s, expected a positive duration", config.RebuildDelay)
+		}
+		if err := checkAddresses("--peers", config.Peers); err != nil {
+			return nil, err
+		}
+		// The limit leaves room for the program text and for memory that the runtime does not count.
+		debug.SetMemoryLimit(config.MemoryBytes - config.MemoryBytes/16)
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(storeGCPercent)
+		}
+		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address, app.FS, app.WallClock
+		config.LeaseDuration, config.OutcomeRetention = settings.leaseDuration, settings.outcomeRetention
+		return raftstore.Open(config)
+	}
+}
+
+func checkAddresses(flagName string, addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newUsageError("%s has %q, expected HOST:PORT", flagName, address)
+		}
+	}
+	return nil
+}
+
+// byteSize is a flag value such as 512MiB.
+type byteSize int64
+
+var byteUnits = []struct {
+	suffix string
+	size   int64
+}{{"TiB", 1 << 40}, {"GiB", 1 << 30}, {"MiB", 1 << 20}, {"KiB", 1 << 10}, {"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"kB", 1e3}, {"B", 1}, {"", 1}}
+
+func (s *byteSize) Type() string { return "size" }
+
+func (s *byteSize) String() string {
+	for _, unit := range byteUnits {
+		if *s != 0 && int64(*s)%unit.size == 0 {
+			return fmt.Sprintf("%d%s", int64(*s)/unit.size, unit.suffix)
+		}
+	}
+	return "0"
+}
+
+func (s *byteSize) Set(text string) error {
+	for _, unit := range byteUnits {
+		if number, ok := strings.CutSuffix(text, unit.suffix); ok {
+			value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+			if value *= float64(unit.size); err == nil && value >= 1 && value < math.MaxInt64/2 {
+				*s = byteSize(value)
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("expected a positive size such as 512MiB or 4GiB")
+}

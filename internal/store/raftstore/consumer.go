@@ -1,0 +1,120 @@
+package raftstore
+
+import (
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// entryCursor reads the entries of one partition for the consumer.
+type entryCursor struct {
+	reader *logReader
+	// buffered are the entries before the reader's position that no batch has taken yet.
+	buffered [][]byte
+}
+
+// consumer joins committed batches with their queue entries and applies them to the engine.
+type consumer struct {
+	*dataStore
+	// cursors, by partition, are filtered for extents.
+	cursors map[uint32]*entryCursor
+	extents extentSet
+
+	entries     []txn.Entry
+	changes     store.Changes
+	spareWrites []store.Write
+}
+
+// consumeBatches returns txn.ErrTruncated if the log no longer has what the engine needs.
+func (d *dataStore) consumeBatches() error {
+	c := &consumer{dataStore: d, cursors: make(map[uint32]*entryCursor)}
+	defer c.closeCursors()
+	reader := d.backend.newLogReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_BATCHES, Start: d.applied.value.Load()})
+	defer reader.close()
+	for {
+		batches, err := reader.readBatches(d.ctx)
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = c.applyBatch(&batches[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *consumer) closeCursors() {
+	for _, cursor := range c.cursors {
+		cursor.reader.close()
+	}
+	clear(c.cursors)
+}
+
+func (c *consumer) applyBatch(batch *pb.Batch) error {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	holdings := c.holdings.Load()
+	if !slices.Equal(holdings.applied, c.extents) {
+		c.closeCursors()
+		c.extents = holdings.applied
+	}
+	clear(c.entries)
+	c.entries = c.entries[:0]
+	for _, span := range batch.Spans {
+		if err := c.appendSpan(span); err != nil {
+			return err
+		}
+	}
+	if err := c.changes.Expand(batch, c.entries); err != nil {
+		return err
+	}
+	if !holdings.appliesEverything {
+		c.spareWrites = filterChanges(&c.changes, c.extents, c.spareWrites)
+	}
+	if c.recentWrites != nil {
+		c.recentWrites.add(c.changes.Writes)
+	}
+	if err := c.engine.Apply(c.ctx, &c.changes, nil); err != nil {
+		return err
+	}
+	c.applied.advance(batch.Sequence)
+	byteCount := batch.SizeVT()
+	for _, entry := range c.entries {
+		byteCount += len(entry)
+	}
+	c.consumedBytes.Add(int64(byteCount))
+	return nil
+}
+
+// appendSpan appends the entries of span to c.entries.
+func (c *consumer) appendSpan(span *pb.Span) error {
+	if len(c.extents) == 0 {
+		c.entries = append(c.entries, make([]txn.Entry, span.Count)...)
+		return nil
+	}
+	cursor := c.cursors[span.Partition]
+	if cursor == nil {
+		// Later spans of the partition continue this one, which the fence has checked.
+		cursor = &entryCursor{reader: c.backend.newLogReader(&clusterpb.StreamRequest{
+			Kind: clusterpb.StreamRequest_KIND_ENTRIES, Partition: span.Partition, Start: span.Start, Extents: c.extents,
+		})}
+		c.cursors[span.Partition] = cursor
+	}
+	for range span.Count {
+		if len(cursor.buffered) == 0 {
+			chunk, err := cursor.reader.readChunk(c.ctx)
+			if err != nil {
+				return err
+			}
+			cursor.buffered = chunk.Entries
+		}
+		var entry txn.Entry
+		if len(cursor.buffered[0]) > 0 {
+			entry = cursor.buffered[0]
+		}
+		c.entries, cursor.buffered = append(c.entries, entry), cursor.buffered[1:]
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package raftstore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/raftlog"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+)
+
+// maxReadLag is the lag, beyond twice that of the best copy, at which reads avoid a copy.
+const maxReadLag = 75 * time.Millisecond
+
+// routing is an immutable summary of the topology and the latest reports.
+type routing struct {
+	// topology is nil before initialization.
+	topology *clusterpb.Topology
+	local    *clusterpb.Report
+	// rank is the index of this process in the topology.
+	rank int
+	// reports has the live processes, and lastReports also those that were live before. Both
+	// include this process.
+	reports, lastReports map[string]*clusterpb.Report
+	peers                map[string]*peer
+
+	leaders []leader
+	// isCutOff reports that neither the leader nor a quorum of partition 0 is live.
+	isCutOff bool
+	// queueLeader gets the entries of this process.
+	queueLeader leader
+	queueDepth  uint64
+	// If not nil, the answers to enqueues.
+	transactionRefusal, queryRefusal error
+
+	shards extentSet
+	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
+	copies [][]*peer
+	// isLocal reports that this process is the first choice for every shard.
+	isLocal bool
+}
+
+func (m *monitor) buildRouting(topology *clusterpb.Topology, local *clusterpb.Report) *routing {
+	r := &routing{
+		topology: topology, local: local, peers: make(map[string]*peer),
+		reports: map[string]*clusterpb.Report{m.name: local}, lastReports: map[string]*clusterpb.Report{m.name: local},
+	}
+	if topology == nil {
+		return r
+	}
+	for index, process := range topology.Processes {
+		p := m.peers[process.Address]
+		if process.Name == m.name {
+			r.rank = index
+		} else if p != nil && p.getName() == process.Name {
+			r.peers[process.Name], r.lastReports[process.Name] = p, p.report.Load().Report
+			if p.isLive() {
+				r.reports[process.Name] = r.lastReports[process.Name]
+			}
+		}
+	}
+	for index := range topology.Partitions {
+		r.leaders = append(r.leaders, r.findLeader(uint32(index), m.getReplica(uint32(index))))
+	}
+	r.queueLeader = r.selectQueueLeader()
+	silent := slices.DeleteFunc(slices.Clone(topology.Partitions[0].Placement.Members), r.isLive)
+	r.isCutOff = !r.isLive(r.leaders[0].name) && len(silent) >= getQuorum(topology)
+	r.isLocal = true
+	missingCount := 0
+	for _, shard := range topology.Shards {
+		copies := r.orderCopies(shard)
+		r.shards, r.copies = append(r.shards, shard.Extent), append(r.copies, copies)
+		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
+		missingCount += len(shard.Placement.Members) - len(r.findCopies(shard.Placement.Members, shard.Extent))
+	}
+	r.decideAdmission()
+	missingCopies.Set(float64(missingCount))
+	queueDepth.Set(float64(r.queueDepth))
+	return r
+}
+
+func (r *routing) isLive(name string) bool { return r.reports[name] != nil }
+
+// getLeader returns a leader without a name if none is known.
+func (r *routing) getLeader(partition uint32) leader {
+	if int(partition) < len(r.leaders) {
+		return r.leaders[partition]
+	}
+	return leader{}
+}
+
+// findReplicaReport returns nil if report, which may be nil, has no replica of partition.
+func findReplicaReport(report *clusterpb.Report, partition uint32) *clusterpb.ReplicaReport {
+	for _, replica := range report.GetReplicas() {
+		if replica.Partition == partition {
+			return replica
+		}
+	}
+	return nil
+}
+
+// findLeader returns the leader of the highest term that local, which may be nil, or a live peer knows.
+func (r *routing) findLeader(partition uint32, local *replica) leader {
+	found := leader{partition: partition}
+	if local != nil {
+		known := local.log.GetLeader()
+		found.term, found.name, found.peer = known.Term, known.Name, r.peers[known.Name]
+		if known.IsLocal {
+			found.replica = local
+		}
+	}
+	for _, name := range getHolders(r.topology.Partitions[partition].Placement) {
+		replica := findReplicaReport(r.reports[name], partition)
+		isNewer := replica.GetTerm() > found.term || (replica.GetTerm() == found.term && found.name == "")
+		if name != r.local.Name && replica.GetRole() == string(raftlog.RoleLeader) && isNewer {
+			found = leader{partition: partition, term: replica.Term, name: name, peer: r.peers[name]}
+		}
+	}
+	return found
+}
+
+// selectQueueLeader prefers a partition that this process leads, which saves a copy of each entry
+// on the network. The other processes are spread evenly over the partitions that have a live leader.
+func (r *routing) selectQueueLeader() leader {
+	var usable []leader
+	for index, candidate := range r.leaders {
+		if report := r.reports[candidate.name]; report != nil && !report.IsDiskFull && r.topology.Partitions[index].IsCreated {
+			if candidate.replica != nil {
+				return candidate
+			}
+			usable = append(usable, candidate)
+		}
+	}
+	if len(usable) == 0 {
+		return r.leaders[0]
+	}
+	preferred := uint32(r.rank * len(r.leaders) / len(r.topology.Processes))
+	if index := slices.IndexFunc(usable, func(candidate leader) bool { return candidate.partition == preferred }); index >= 0 {
+		return usable[index]
+	}
+	return usable[r.rank%len(usable)]
+}
+
+// findSources returns the live peers with a current replica of partition, rotated by the rank of
+// this process so that readers are spread over them.
+func (r *routing) findSources(partition uint32) []*peer {
+	if int(partition) >= len(r.leaders) {
+		return nil
+	}
+	var sources []*peer
+	for _, name := range getHolders(r.topology.Partitions[partition].Placement) {
+		if p := r.peers[name]; p.getLink(linkControl) != nil && findReplicaReport(r.reports[name], partition).GetIsCurrent() {
+			sources = append(sources, p)
+		}
+	}
+	first := r.rank % max(len(sources), 1)
+	return slices.Concat(sources[first:], sources[:first])
+}
+
+// findCopies returns the reports of those of names that are live and have a copy of extent.
+func (r *routing) findCopies(names []string, extent *clusterpb.Extent) (reports []*clusterpb.Report) {
+	for _, name := range names {
+		if report := r.reports[name]; findExtent(report.GetExtents(), extent) != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// orderCopies puts this process first and then keeps the order of the placement, so that each
+// shard's reads meet in one row cache. Copies that are behind, stopping or incomplete go last.
+func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
+	names := slices.DeleteFunc(getHolders(shard.Placement), func(name string) bool { return !r.isLive(name) })
+	bestLag := int64(lagReplaying)
+	for _, report := range r.findCopies(names, shard.Extent) {
+		bestLag = min(bestLag, report.Lag)
+	}
+	getRank := func(name string) int {
+		switch report := r.reports[name]; {
+		case findExtent(report.Extents, shard.Extent) == nil:
+			return 4
+		case (report.Lag-maxReadLag.Microseconds())/2 > bestLag:
+			return 3
+		case name == r.local.Name:
+			return 0
+		case report.IsStopping:
+			return 2
+		default:
+			return 1
+		}
+	}
+	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
+	copies := make([]*peer, len(names))
+	for index, name := range names {
+		copies[index] = r.peers[name]
+	}
+	return copies
+}
+
+// getAddresses returns the addresses of a view.
+func (r *routing) getAddresses() (storeAddresses, leaderAddresses []string) {
+	for _, process := range r.topology.GetProcesses() {
+		if !process.IsRemoving {
+			storeAddresses = append(storeAddresses, process.Address)
+		}
+	}
+	for _, leader := range r.leaders {
+		leaderAddresses = append(leaderAddresses, findProcess(r.topology, leader.name).GetAddress())
+	}
+	return storeAddresses, leaderAddresses
+}
+
+func (r *routing) describe() *clusterpb.Description {
+	description := &clusterpb.Description{Topology: r.topology, Reports: []*clusterpb.Report{r.local}}
+	for _, process := range r.topology.GetProcesses() {
+		if report := r.reports[process.Name]; report != nil && report != r.local {
+			description.Reports = append(description.Reports, report)
+		}
+	}
+	return description
+}
