@@ -12,8 +12,6 @@ type cursor struct {
 	leafIndex int
 	leaf      *leaf
 	slot      int
-	// prefetchSum keeps the loads of leaf.prefetch alive.
-	prefetchSum uint64
 }
 
 func (c *cursor) release() {
@@ -42,12 +40,9 @@ func (c *cursor) seekBelow(key []byte) {
 }
 
 func (c *cursor) searchSegment(key []byte, isStrict bool) (isExact bool) {
-	s, previous := c.segment, c.leaf
+	s := c.segment
 	c.moveToLeaf(searchHeads(s.heads[:s.leafCount], key, s.prefixLength, isStrict,
 		func(index int) []byte { return c.table.getFirstKey(s.leaves[index]) }))
-	if c.leaf != previous {
-		c.prefetchSum += c.leaf.prefetch()
-	}
 	c.slot, isExact = c.leaf.search(key, isStrict)
 	return isExact
 }
@@ -70,7 +65,6 @@ func (c *cursor) moveToNextLeaf() bool {
 		return false
 	}
 	c.moveToLeaf(c.leafIndex + 1)
-	c.prefetchSum += c.leaf.prefetch()
 	return true
 }
 

@@ -3,7 +3,9 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
+	"sort"
 )
 
 // maxBlockSegments bounds the part of the directory that a split or a merge copies.
@@ -31,21 +33,23 @@ func getCommonPrefixLength(a, b []byte) int {
 // always qualifies. getKey is called only where heads cannot decide.
 func searchHeads(heads []uint64, key []byte, prefixLength int, isStrict bool, getKey func(int) []byte) int {
 	head := getHead(key, prefixLength)
-	low, high := 1, len(heads)
-	for low < high {
-		middle := int(uint(low+high) / 2)
-		qualifies := heads[middle] < head
-		if heads[middle] == head {
-			order := bytes.Compare(getKey(middle), key)
-			qualifies = order < 0 || (order == 0 && !isStrict)
-		}
-		if qualifies {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+	// This search has no branch on the data, which would be mispredicted half of the time.
+	last := 0
+	for length := len(heads); length > 1; length -= length / 2 {
+		_, isAbove := bits.Sub64(head, heads[last+length/2], 0)
+		last += length / 2 & (int(isAbove) - 1)
 	}
-	return low - 1
+	if heads[last] != head {
+		return last
+	}
+	first := last
+	for first > 0 && heads[first] == head {
+		first--
+	}
+	return first + sort.Search(last-first, func(offset int) bool {
+		order := bytes.Compare(getKey(first+1+offset), key)
+		return order > 0 || (order == 0 && isStrict)
+	})
 }
 
 // rangeList is an immutable list of items that cover consecutive key ranges.

@@ -36,15 +36,6 @@ func (l *leaf) hasRoom(size int) bool {
 	return leafHeaderBytes+(l.getRowCount()+1)*slotBytes+size <= int(l.heapStart)
 }
 
-// prefetch loads the header of every row. The loads are independent, so their cache misses overlap,
-// unlike those of a binary search. The result only keeps the compiler from removing them.
-func (l *leaf) prefetch() (sum uint64) {
-	for _, offset := range l.offsets[:l.rowCount] {
-		sum += (*row)(unsafe.Add(unsafe.Pointer(l), offset)).gapAndUndoOffset
-	}
-	return sum
-}
-
 // search returns the last slot whose key is at most key, or with isStrict below key. The first
 // row must qualify.
 func (l *leaf) search(key []byte, isStrict bool) (slot int, isExact bool) {

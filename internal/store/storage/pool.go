@@ -38,7 +38,10 @@ func newPagePool() *pagePool {
 	return pool
 }
 
-func (p *pagePool) getPage(id pageID) *page { return &(*p.chunks.Load())[id/chunkPages][id%chunkPages] }
+// getPage avoids indexing the chunk, whose nil check would be a cache miss.
+func (p *pagePool) getPage(id pageID) *page {
+	return (*page)(unsafe.Add(unsafe.Pointer((*p.chunks.Load())[id/chunkPages]), id%chunkPages*pageBytes))
+}
 
 func (p *pagePool) getLeaf(id pageID) *leaf { return (*leaf)(unsafe.Pointer(p.getPage(id))) }
 

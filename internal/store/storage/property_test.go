@@ -99,7 +99,10 @@ func (s *simulation) checkRandomRead(random *rand.Rand) error {
 func ageSnapshots(e *Engine, keptCount int) {
 	e.history.mutex.Lock()
 	defer e.history.mutex.Unlock()
-	for _, s := range e.history.snapshots[:max(len(e.history.snapshots)-1-keptCount, 0)] {
+	for _, s := range slices.Backward(e.history.snapshots[:max(len(e.history.snapshots)-1-keptCount, 0)]) {
+		if s.supersededAt.IsZero() {
+			return
+		}
 		s.supersededAt = time.Time{}
 	}
 }

@@ -34,9 +34,10 @@ type miss struct {
 
 // reader has the reusable buffers of one Read.
 type reader struct {
-	engine   *Engine
-	snapshot *snapshot
-	scanner  scanner
+	engine     *Engine
+	snapshot   *snapshot
+	scanner    scanner
+	prefetcher prefetcher
 
 	values, loadedValues, largeValue []byte
 	misses                           []miss
@@ -113,6 +114,8 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 	if scan, s := request.Scan, &r.scanner; scan != nil {
 		s.table, s.stamp, s.reverse, s.isCached = r.engine.rows, r.snapshot.stamp, scan.Reverse, true
 		s.maxRows, s.maxBytes = int(scan.Limit), txn.MaxScanBytes
+		r.prefetcher.add(scan.Start)
+		r.prefetcher.run(s.table)
 		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
 		result.Rows, result.More = s.result.cloneRows(), s.hasMore
 	}
@@ -138,7 +141,15 @@ func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
 // readValues returns one store.AppendValue record per key, in new memory.
 func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, error) {
 	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
-	r.readCachedValues(t, keys)
+	for remaining := keys; len(remaining) > 0 && !r.isTooLarge(); {
+		count := 0
+		for count < len(remaining) && r.prefetcher.add(remaining[count]) {
+			count++
+		}
+		r.prefetcher.run(t)
+		r.readCachedValues(t, remaining[:count])
+		remaining = remaining[count:]
+	}
 	if t.keyspace == rowKeyspace {
 		cacheHitCounter.Add(float64(len(keys) - len(r.misses)))
 		if len(r.misses) > 0 {

@@ -19,6 +19,8 @@ type segment struct {
 	leafCount    int
 	prefixLength int
 	lower, upper []byte
+	// shortBounds backs lower and upper if they fit, which saves a cache miss.
+	shortBounds [96]byte
 	// lastWrite is the highest stamp of a write, and lastDelete that of a delete.
 	lastWrite, lastDelete stamp
 	// heads has getHead of the first key of each leaf, after the common prefix of the bounds.
@@ -56,9 +58,9 @@ func newTable(space keyspace, pool *pagePool, isEmpty bool) *table {
 
 // newLockedSegment returns a segment that inherits the stamps of sources.
 func (t *table) newLockedSegment(lower, upper []byte, leaves []pageID, sources ...*segment) *segment {
-	// One allocation for both bounds costs one cache miss.
-	bounds := append(append(make([]byte, 0, len(lower)+len(upper)), lower...), upper...)
-	s := &segment{lower: bounds[:len(lower):len(lower)], upper: bounds[len(lower):], prefixLength: getCommonPrefixLength(lower, upper)}
+	s := &segment{prefixLength: getCommonPrefixLength(lower, upper)}
+	bounds := append(append(s.shortBounds[:0], lower...), upper...)
+	s.lower, s.upper = bounds[:len(lower):len(lower)], bounds[len(lower):len(bounds):len(bounds)]
 	for _, source := range sources {
 		s.lastWrite, s.lastDelete = max(s.lastWrite, source.lastWrite), max(s.lastDelete, source.lastDelete)
 	}
@@ -76,12 +78,17 @@ func (t *table) setLeaves(s *segment, leaves []pageID) {
 	}
 }
 
-// lockSegment returns the segment that contains key, or with isStrict the keys just below it.
+// findSegment returns the segment that contains key, or with isStrict the keys just below it.
+func (t *table) findSegment(key []byte, isStrict bool) *segment {
+	root := t.root.Load()
+	segments := root.items[root.search(key, isStrict)]
+	return segments.items[segments.search(key, isStrict)]
+}
+
+// lockSegment locks and returns the result of findSegment.
 func (t *table) lockSegment(key []byte, isStrict bool) *segment {
 	for {
-		root := t.root.Load()
-		segments := root.items[root.search(key, isStrict)]
-		s := segments.items[segments.search(key, isStrict)]
+		s := t.findSegment(key, isStrict)
 		s.mutex.Lock()
 		if !s.isReplaced {
 			return s

@@ -8,11 +8,15 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+// maxWritesPerLock bounds the time for which a read waits for a segment.
+const maxWritesPerLock = 256
+
 // writer changes the tables. It updates rows in place and keeps their previous states in undo
 // pages, which are freed in allocation order as snapshots expire. Engine.writeMutex guards it.
 type writer struct {
 	pool           *pagePool
 	rows, outcomes cursor
+	prefetcher     prefetcher
 
 	// stamp belongs to the snapshot that is being written.
 	stamp stamp
@@ -35,22 +39,34 @@ func (w *writer) release() {
 }
 
 func (w *writer) applyChanges(changes *store.Changes) {
-	for index := range changes.Writes {
-		switch write := &changes.Writes[index]; write.Kind {
-		case txn.MutationPut:
-			w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, write.Version, write.Value)
-		case txn.MutationDelete:
-			w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, versionAbsent, nil)
-		case txn.MutationDeleteRange:
-			for start, end := write.Key, normalizeEnd(write.Value); isBelow(start, end); {
-				start = w.deleteInSegment(&w.rows, start, end)
-			}
+	for writes := changes.Writes; len(writes) > 0; {
+		count := 0
+		for count < min(len(writes), maxWritesPerLock) && w.prefetcher.add(writes[count].Key) {
+			count++
 		}
+		w.prefetcher.run(w.rows.table)
+		for index := range count {
+			w.applyWrite(&writes[index])
+		}
+		w.rows.release()
+		writes = writes[count:]
 	}
-	w.rows.release()
 	for _, record := range changes.Outcomes {
 		id := record[:idBytes]
 		w.setRow(&w.outcomes, w.outcomes.seek(id), id, outcomeVersion, record[idBytes:])
+	}
+}
+
+func (w *writer) applyWrite(write *store.Write) {
+	switch write.Kind {
+	case txn.MutationPut:
+		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, write.Version, write.Value)
+	case txn.MutationDelete:
+		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, versionAbsent, nil)
+	case txn.MutationDeleteRange:
+		for start, end := write.Key, normalizeEnd(write.Value); isBelow(start, end); {
+			start = w.deleteInSegment(&w.rows, start, end)
+		}
 	}
 }
 
