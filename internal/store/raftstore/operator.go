@@ -143,6 +143,11 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 			addPending("shard %.64q: leaving %q", shard.Extent.Start, shard.Placement.Leaving)
 		}
 	}
+	for _, process := range description.Topology.Processes {
+		if process.IsRemoving {
+			addPending("store %q: being removed", process.Name)
+		}
+	}
 	return progress
 }
 

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+)
+
+// progressPrintInterval is the time between progress lines while the pending work is the same.
+const progressPrintInterval = 2 * time.Second
+
+func init() { registerCommand(newClusterCommand) }
+
+// clusterCommand is the state that the subcommands of 'seqkv cluster' share.
+type clusterCommand struct {
+	app       *application
+	addresses []string
+}
+
+func newClusterCommand(app *application) *cobra.Command {
+	c := &clusterCommand{app: app}
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Show and change the stores, shards and queue partitions",
+		Long: `Show and change the layout of the bundled store. Changes are online, and their copies
+continue if the command is interrupted.`,
+		GroupID: groupOperate,
+	}
+	command.PersistentFlags().StringSliceVar(&c.addresses, "stores", nil, "addresses of one or more store processes (required)")
+	command.AddCommand(
+		c.newStatusCommand(),
+		c.newChangeCommand(&cobra.Command{
+			Use: "add ADDRESS...", Short: "Add running, empty stores; 'rebalance' or 'set-replicas' then gives them copies", Args: cobra.MinimumNArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
+			request.AddAddresses = arguments
+			return checkAddresses("ADDRESS", arguments)
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "remove NAME...", Short: "Move all copies off stores, running or lost, and remove them", Args: cobra.MinimumNArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
+			request.RemoveNames = arguments
+			return nil
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "replace NAME ADDRESS", Short: "Add the store at ADDRESS and remove the store NAME", Args: cobra.ExactArgs(2),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
+			request.RemoveNames, request.AddAddresses = arguments[:1], arguments[1:]
+			return checkAddresses("ADDRESS", request.AddAddresses)
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "split KEY...", Short: "Start a new shard at each key; no data moves until 'rebalance'", Args: cobra.MinimumNArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
+			request.SplitKeys = convertKeys(arguments)
+			return nil
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "rebalance", Short: "Even out the number of shards and queue partitions per store", Args: cobra.NoArgs,
+		}, func(request *clusterpb.ChangeRequest, _ []string) error {
+			request.Rebalance = true
+			return nil
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "set-replicas COUNT", Short: "Keep 3 or 5 copies of each shard and queue partition", Args: cobra.ExactArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
+			request.ReplicaCount, err = parseCount(arguments[0])
+			return err
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "set-partitions COUNT", Short: "Raise the number of queue partitions", Args: cobra.ExactArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
+			request.PartitionCount, err = parseCount(arguments[0])
+			return err
+		}),
+		c.newRecoverCommand(),
+	)
+	return command
+}
+
+func parseCount(text string) (uint32, error) {
+	count, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || count == 0 {
+		return 0, newUsageError("COUNT is %q, expected a positive integer", text)
+	}
+	return uint32(count), nil
+}
+
+// newChangeCommand makes command send the request that fillRequest builds and wait for its copies.
+func (c *clusterCommand) newChangeCommand(command *cobra.Command, fillRequest func(*clusterpb.ChangeRequest, []string) error) *cobra.Command {
+	skipsWait := command.Flags().Bool("no-wait", false, "return once the change is committed, without waiting for its copies")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := &clusterpb.ChangeRequest{}
+		if err := fillRequest(request, arguments); err != nil {
+			return err
+		}
+		operator, err := c.app.newOperator(c.addresses)
+		if err != nil {
+			return err
+		}
+		start := time.Now()
+		version, err := operator.Change(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "committed topology version %d\n", version)
+		if *skipsWait {
+			return nil
+		}
+		var lastPrinted time.Time
+		lastCount := 0
+		err = operator.WaitUntilSettled(command.Context(), version, func(progress raftstore.Progress) {
+			if count := len(progress.Pending); count > 0 && (count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
+				lastPrinted, lastCount = time.Now(), count
+				fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %d pending, %d MiB in running copies  %s\n",
+					time.Since(start).Seconds(), count, progress.CopiedBytes>>20, progress.Pending[0])
+			}
+		})
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "complete after %.1fs\n", time.Since(start).Seconds())
+		}
+		return err
+	}
+	return command
+}
+
+func (c *clusterCommand) newRecoverCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "recover",
+		Short: "Stop waiting for replicas that will not return",
+		Long: `A restarted replica waits for enough peers to prove that its disk is current. This command makes
+the stores in --stores recover from the quorum that is running instead. If their disks are stale,
+commits that only the missing stores have are lost. With less than a quorum running, first start
+the lost stores again with their old names and addresses and an empty --data-dir.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			operator, err := c.app.newOperator(c.addresses)
+			if err == nil {
+				err = operator.ForceRecovery(command.Context())
+			}
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), "no replica on these stores is recovering any more")
+			}
+			return err
+		},
+	}
+}
