@@ -13,7 +13,6 @@ import (
 	"github.com/seqkv/seqkv"
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/api/convert"
-	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 const storeStatusTimeout = 5 * time.Second
@@ -56,11 +55,7 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 func (app *application) getStoreStatus(ctx context.Context, addresses []string) (*seqkv.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeStatusTimeout)
 	defer cancel()
-	endpoint, err := app.newEndpoint("seqkv status")
-	if err != nil {
-		return nil, err
-	}
-	store, err := client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses})
+	store, err := app.openStoreClient(ctx, "seqkv status", addresses)
 	if err != nil {
 		return nil, err
 	}

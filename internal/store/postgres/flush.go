@@ -27,9 +27,6 @@ const (
 	maxDeleteRows = 10_000
 	// maxPackedOutcomeBytes keeps a row of the outcomes table within one page.
 	maxPackedOutcomeBytes = 7 << 10
-	// rotationInterval is the lifetime of the active log table, and the least time for which a
-	// record stays in the log.
-	rotationInterval = 4 * time.Second
 )
 
 // mergeQuery is the merged write. Version 0 deletes.
@@ -102,7 +99,7 @@ func (f *flusher) flushDueSegments(ctx context.Context) error {
 		if err := f.rotateLog(ctx); err != nil {
 			return err
 		}
-		due := g.replica.Load().overlay.getFlushable(f.claimed.state.Sequence)
+		due := g.replica.Load().overlay.getFlushable(f.claimed.state.Sequence, g.config.timing.flushDelay)
 		if due == nil {
 			return nil
 		}
@@ -140,7 +137,7 @@ func (f *flusher) runFenced(ctx context.Context, s *session, queue func(*pgx.Bat
 // rotateLog truncates before it rotates, so that a table is kept for at least rotationInterval
 // after its last record.
 func (f *flusher) rotateLog(ctx context.Context) error {
-	if time.Since(f.lastRotation) < rotationInterval {
+	if time.Since(f.lastRotation) < f.gateway.config.timing.rotationInterval {
 		return nil
 	}
 	s := f.sessions[0]

@@ -55,7 +55,24 @@ type Config struct {
 	IgnoredSettings []string
 	// WallClock defaults to time.Now. It is read only if no other gateway is running.
 	WallClock func() time.Time
+
+	// timing is replaced by tests.
+	timing timing
 }
+
+// timing sets when batches move from the log to the tables.
+type timing struct {
+	// segmentDuration is the age at which a segment takes no further batch.
+	segmentDuration time.Duration
+	// flushDelay is the age of the last batch of a segment at which it is flushed. It must be at
+	// least segmentDuration.
+	flushDelay time.Duration
+	// rotationInterval is the lifetime of the active log table, and the least time for which a
+	// record stays in the log.
+	rotationInterval time.Duration
+}
+
+var defaultTiming = timing{segmentDuration: time.Second, flushDelay: txn.SnapshotAge, rotationInterval: 4 * time.Second}
 
 // Gateway is one store process on PostgreSQL. It is safe for concurrent use.
 type Gateway struct {
@@ -93,6 +110,7 @@ var _ store.Backend = (*Gateway)(nil)
 // ctx bounds only the start. No error or log line of a gateway has the password.
 func Open(ctx context.Context, config Config) (*Gateway, error) {
 	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.timing = cmp.Or(config.timing, defaultTiming)
 	if config.WallClock == nil {
 		config.WallClock = time.Now
 	}

@@ -12,11 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// A segment takes batches until it has either age or size.
-const (
-	segmentDuration = time.Second
-	maxSegmentBytes = 128 << 20
-)
+// maxSegmentBytes is the size at which a segment takes no further batch.
+const maxSegmentBytes = 128 << 20
 
 // overlay has every change after its floor, by batch. The tables have every change up to the floor.
 type overlay struct {
@@ -38,7 +35,7 @@ func (o *overlay) reset(floor *pb.State) {
 func (o *overlay) getApplied() *pb.State { return o.applied.Load() }
 
 // apply adds the next batch. Only one goroutine calls it.
-func (o *overlay) apply(changes *store.Changes) error {
+func (o *overlay) apply(changes *store.Changes, segmentDuration time.Duration) error {
 	// The batch passed the fence when it was appended, so the lease fields are taken from it.
 	state := o.getApplied().CloneVT()
 	state.Epoch, state.Restoring = changes.Batch.Epoch, changes.Batch.Restore != nil
@@ -74,14 +71,14 @@ func (o *overlay) dropSegments(flushedSequence uint64) *pb.State {
 	return o.floor
 }
 
-// getFlushable returns the first segment that ends after flushedSequence, if every snapshot before
-// its end has expired. That segment no longer changes.
-func (o *overlay) getFlushable(flushedSequence uint64) *segment {
+// getFlushable returns the first segment that ends after flushedSequence, if its last batch is
+// older than flushDelay. That segment no longer changes.
+func (o *overlay) getFlushable(flushedSequence uint64, flushDelay time.Duration) *segment {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
 	for _, candidate := range o.segments {
 		if candidate.getLastState().Sequence > flushedSequence {
-			if time.Since(candidate.lastApplyTime) < txn.SnapshotAge {
+			if time.Since(candidate.lastApplyTime) < flushDelay {
 				return nil
 			}
 			return candidate

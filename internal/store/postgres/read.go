@@ -12,7 +12,10 @@ import (
 // readTimeout bounds one call of Read, including its wait for a batch.
 const readTimeout = 4 * time.Second
 
-var errReadTimeout = txn.ErrUnavailable.Withf("gateway could not serve the read within %s", readTimeout)
+var (
+	errReadTimeout = txn.ErrUnavailable.Withf("gateway could not serve the read within %s", readTimeout)
+	errRestoring   = txn.ErrUnavailable.Withf("the cluster is being restored from a backup")
+)
 
 // read is one request in progress.
 type read struct {
@@ -109,6 +112,11 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 	}
 	if r.snapshot, err = g.getSnapshot(r.request.Version); err != nil {
 		return err
+	}
+	// The server checks its view too, which may be older or newer than this snapshot. An empty
+	// request is its health probe.
+	if r.snapshot.state.Restoring && (len(r.request.Keys) > 0 || len(r.request.OutcomeIds) > 0 || r.request.Scan != nil) {
+		return errRestoring
 	}
 	if r.request.Scan != nil {
 		if r.scanner = newScanner(r.snapshot, r.request.Scan); !r.scanner.isDone() {

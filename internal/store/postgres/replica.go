@@ -221,7 +221,7 @@ func (g *Gateway) runApplier() {
 			err = changes.Expand(batch, entries)
 		}
 		if err == nil {
-			err = r.overlay.apply(&changes)
+			err = r.overlay.apply(&changes, g.config.timing.segmentDuration)
 		}
 		if err != nil {
 			g.stop(txn.ErrMalformed.Withf("apply batch %d: %w", applied.Sequence+1, err))

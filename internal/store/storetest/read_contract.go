@@ -72,6 +72,31 @@ func testRangeDelete(t *testing.T, d *Driver) {
 	checkSnapshot(t, d, after, keys...)
 }
 
+// NewRandomDecisions returns a few winners and losers that put and delete keys, which are sorted.
+func (d *Driver) NewRandomDecisions(random *rand.Rand, keys []string) []*Decision {
+	var decisions []*Decision
+	for range 1 + random.IntN(6) {
+		var mutations []txn.Mutation
+		for range 1 + random.IntN(4) {
+			index := random.IntN(len(keys))
+			switch kind := random.IntN(20); {
+			case kind == 0:
+				mutations = append(mutations, DeleteRange(keys[index], keys[min(index+random.IntN(10), len(keys)-1)]))
+			case kind < 5:
+				mutations = append(mutations, Delete(keys[index]))
+			default:
+				mutations = append(mutations, Put(keys[index], strings.Repeat(fmt.Sprint(random.Uint32()), random.IntN(5))))
+			}
+		}
+		if random.IntN(4) == 0 {
+			decisions = append(decisions, d.NewLoser(mutations...))
+		} else {
+			decisions = append(decisions, d.NewWinner(mutations...))
+		}
+	}
+	return decisions
+}
+
 // testRandomBatches compares random batches over a few keys with the model, at every snapshot.
 func testRandomBatches(t *testing.T, d *Driver) {
 	seed := rand.Uint64()
@@ -83,27 +108,7 @@ func testRandomBatches(t *testing.T, d *Driver) {
 	}
 	var versions []uint64
 	for range 30 {
-		var decisions []*Decision
-		for range 1 + random.IntN(6) {
-			var mutations []txn.Mutation
-			for range 1 + random.IntN(4) {
-				index := random.IntN(len(keys))
-				switch kind := random.IntN(20); {
-				case kind == 0:
-					mutations = append(mutations, DeleteRange(keys[index], keys[min(index+random.IntN(10), len(keys)-1)]))
-				case kind < 5:
-					mutations = append(mutations, Delete(keys[index]))
-				default:
-					mutations = append(mutations, Put(keys[index], strings.Repeat(fmt.Sprint(random.Uint32()), random.IntN(5))))
-				}
-			}
-			if random.IntN(4) == 0 {
-				decisions = append(decisions, d.NewLoser(mutations...))
-			} else {
-				decisions = append(decisions, d.NewWinner(mutations...))
-			}
-		}
-		versions = append(versions, d.Apply(decisions...).LastVersion)
+		versions = append(versions, d.Apply(d.NewRandomDecisions(random, keys)...).LastVersion)
 		random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 		checkSnapshot(t, d, versions[random.IntN(len(versions))], keys[:5]...)
 		slices.Sort(keys)
