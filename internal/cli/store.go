@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/raftstore"
 	"github.com/seqkv/seqkv/internal/store/server"
@@ -29,6 +33,11 @@ const (
 
 	minLeaseDuration    = 100 * time.Millisecond
 	minOutcomeRetention = 10 * time.Second
+
+	// fallbackMemoryBytes is the default of --memory where the size of the machine is unknown.
+	fallbackMemoryBytes = 1 << 30
+	// storeGCPercent lets a heap that is far below --memory be collected less often.
+	storeGCPercent = 300
 )
 
 // storeSettings is what every backend gets from 'seqkv store'.
@@ -37,6 +46,21 @@ type storeSettings struct {
 	// address is where other processes reach endpoint.
 	address                         string
 	leaseDuration, outcomeRetention time.Duration
+	memoryBytes                     int64
+}
+
+// applyMemoryBudget gives memoryBytes its default and configures the garbage collector for it.
+func (s *storeSettings) applyMemoryBudget() error {
+	s.memoryBytes = cmp.Or(s.memoryBytes, devcluster.GetPhysicalMemoryBytes()/4, fallbackMemoryBytes)
+	if s.memoryBytes < raftstore.MinMemoryBytes {
+		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(raftstore.MinMemoryBytes)))
+	}
+	// The limit leaves room for the program text and for memory that the runtime does not count.
+	debug.SetMemoryLimit(s.memoryBytes - s.memoryBytes/16)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(storeGCPercent)
+	}
+	return nil
 }
 
 // openBackendFunc opens a backend. If that has a method Context() context.Context, the process
@@ -68,6 +92,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
 	flags.DurationVar(&settings.leaseDuration, "lease-duration", raftstore.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
 	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", raftstore.DefaultOutcomeRetention, "time for which outcomes can be queried")
+	flags.Var((*byteSize)(&settings.memoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
@@ -84,6 +109,9 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return newUsageError("--lease-duration is %s, minimum is %s", settings.leaseDuration, minLeaseDuration)
 		case settings.outcomeRetention < minOutcomeRetention:
 			return newUsageError("--outcome-retention is %s, minimum is %s", settings.outcomeRetention, minOutcomeRetention)
+		}
+		if err := settings.applyMemoryBudget(); err != nil {
+			return err
 		}
 		if settings.endpoint, err = app.newEndpoint(*name); err != nil {
 			return err

@@ -5,23 +5,13 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
-	"runtime/debug"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
 
-	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/raftstore"
-)
-
-const (
-	// fallbackMemoryBytes is the default of --memory where the size of the machine is unknown.
-	fallbackMemoryBytes = 1 << 30
-	// storeGCPercent lets a heap that is far below --memory be collected less often.
-	storeGCPercent = 300
 )
 
 func init() { storeBackends["bundled"] = addBundledFlags }
@@ -30,34 +20,21 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	config := raftstore.Config{LogRetentionBytes: raftstore.DefaultLogRetentionBytes, CopyRate: raftstore.DefaultCopyRate}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a store that is down; one that needs more is rebuilt from its peers")
 	flags.Var((*byteSize)(&config.CopyRate), "copy-rate", "bytes per second that this store reads for rebuilds, moves and backups")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", raftstore.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
-		if config.MemoryBytes == 0 {
-			if config.MemoryBytes = devcluster.GetPhysicalMemoryBytes() / 4; config.MemoryBytes == 0 {
-				config.MemoryBytes = fallbackMemoryBytes
-			}
-		}
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:
 			return nil, newUsageError("the bundled backend requires --data-dir and --peers")
-		case config.MemoryBytes < raftstore.MinMemoryBytes:
-			return nil, newUsageError("--memory is %s, minimum is %s", (*byteSize)(&config.MemoryBytes), new(byteSize(raftstore.MinMemoryBytes)))
 		case config.RebuildDelay <= 0:
 			return nil, newUsageError("--rebuild-delay is %s, expected a positive duration", config.RebuildDelay)
 		}
 		if err := checkAddresses("--peers", config.Peers); err != nil {
 			return nil, err
 		}
-		// The limit leaves room for the program text and for memory that the runtime does not count.
-		debug.SetMemoryLimit(config.MemoryBytes - config.MemoryBytes/16)
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(storeGCPercent)
-		}
 		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address, app.FS, app.WallClock
-		config.LeaseDuration, config.OutcomeRetention = settings.leaseDuration, settings.outcomeRetention
+		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
 		return raftstore.Open(config)
 	}
 }

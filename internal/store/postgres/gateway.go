@@ -51,6 +51,8 @@ type Config struct {
 	Name, Address string
 	// MemoryBytes is the memory budget. Half of it limits the batches that are not flushed yet.
 	MemoryBytes int64
+	// LeaseDuration and OutcomeRetention are passed on in each view.
+	LeaseDuration, OutcomeRetention time.Duration
 	// IgnoredSettings is a subset of IgnorableSettings.
 	IgnoredSettings []string
 	// WallClock defaults to time.Now. It is read only if no other gateway is running.

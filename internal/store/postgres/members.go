@@ -122,7 +122,10 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
 	for ctx.Err() == nil {
 		changed := g.viewChanged.getChannel()
-		emit(&pb.View{State: g.head.Load().state, StoreAddresses: g.membership.Load().addresses, LeaderAddresses: []string{""}})
+		emit(&pb.View{
+			State: g.head.Load().state, StoreAddresses: g.membership.Load().addresses, LeaderAddresses: []string{""},
+			LeaseDuration: g.config.LeaseDuration.Microseconds(), OutcomeRetention: g.config.OutcomeRetention.Microseconds(),
+		})
 		select {
 		case <-changed:
 		case <-ctx.Done():

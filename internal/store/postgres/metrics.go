@@ -25,7 +25,7 @@ var (
 		Name: "seqkv_postgres_flushed_rows_total", Help: "Puts and deletes sent to the rows table.",
 	})
 	retainedBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
-		Name: "seqkv_postgres_retained_bytes", Help: "Memory of entries and batches that are not flushed. Enqueues are refused at half of --memory.",
+		Name: "seqkv_postgres_retained_bytes", Help: "Memory of entries and batches that are not flushed. Enqueues are refused at half of --memory, or 2 GiB.",
 	})
 	queueDepth = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "seqkv_postgres_queue_depth", Help: "Queue entries that no batch has consumed.",

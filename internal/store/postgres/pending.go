@@ -14,7 +14,9 @@ const (
 	maxPendingBytes       = 64 << 20
 	maxQueueDepth         = 200_000
 	queryAllowanceDivisor = 8
-	maxPendingBatches     = 1024
+	// maxRetainedBytes bounds the log that a new gateway replays, however much memory there is.
+	maxRetainedBytes  = 2 << 30
+	maxPendingBatches = 1024
 	// maxAppendBytes is the size after which a round takes no further entries, and no further batches.
 	maxAppendBytes = 2 << 20
 )
@@ -90,7 +92,7 @@ func (g *Gateway) admitEntry(entry txn.Entry) error {
 }
 
 // getRetentionLimit leaves half of the memory budget to the garbage collector.
-func (g *Gateway) getRetentionLimit() int64 { return g.config.MemoryBytes / 2 }
+func (g *Gateway) getRetentionLimit() int64 { return min(g.config.MemoryBytes/2, maxRetainedBytes) }
 
 func (g *Gateway) getQueueDepth() uint64 {
 	head := g.head.Load()

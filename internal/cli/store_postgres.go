@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/postgres"
+)
+
+func init() { storeBackends["postgres"] = addPostgresFlags }
+
+func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
+	var config postgres.Config
+	flags.StringVar(&config.URL, "postgres-url", "", "URL of the primary and its standbys (required for the postgres backend); "+
+		"pass a password in SEQKV_POSTGRES_URL or a passfile, which other users cannot see")
+	flags.StringVar(&config.Schema, "postgres-schema", postgres.DefaultSchema, "schema of the cluster's tables, created on the first start")
+	flags.StringSliceVar(&config.IgnoredSettings, "postgres-ignore-setting", nil,
+		"start although this setting is unsafe: "+strings.Join(postgres.IgnorableSettings, " or "))
+	return func(ctx context.Context, settings storeSettings) (store.Backend, error) {
+		if config.URL == "" {
+			return nil, newUsageError("the postgres backend requires --postgres-url")
+		}
+		config.Name, config.Address, config.WallClock = settings.endpoint.Name, settings.address, app.WallClock
+		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
+		gateway, err := postgres.Open(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		settings.endpoint.SetClusterID(gateway.GetClusterID())
+		return gateway, nil
+	}
+}
