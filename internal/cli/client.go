@@ -54,6 +54,8 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(context.Contex
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("%w\nSet --endpoint to a running node, or start a local cluster with 'seqkv dev'", err)
+	case errors.Is(err, seqkv.ErrUnavailable) && config.TLSDirectory == "":
+		return fmt.Errorf("%w\nIf the node uses TLS, set --tls-dir", err)
 	case errors.Is(err, seqkv.ErrUnauthenticated):
 		return seqkv.ErrUnauthenticated.Withf("missing or unknown token; set SEQKV_TOKEN or --token-file")
 	case err != nil:

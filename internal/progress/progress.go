@@ -24,7 +24,9 @@ const Bytes = "bytes"
 func Start(output io.Writer, description string, total int64, unit string) (advance func(count int), finish func()) {
 	start := time.Now()
 	var done atomic.Int64
-	finish = func() { fmt.Fprintf(output, "%s: %d %s in %.1f s\n", description, done.Load(), unit, time.Since(start).Seconds()) }
+	finish = func() {
+		fmt.Fprintf(output, "%s: %d %s in %.1f s\n", description, done.Load(), unit, time.Since(start).Seconds())
+	}
 	if file, ok := output.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) {
 		lines := rate.NewLimiter(rate.Every(lineInterval), 1)
 		lines.Allow()

@@ -33,7 +33,9 @@ func (w *workload) drawPlayers() (players [2]int) {
 	return players
 }
 
-func getItemKey(player, item int) []byte { return fmt.Appendf(nil, "player/%08d/item/%d", player, item) }
+func getItemKey(player, item int) []byte {
+	return fmt.Appendf(nil, "player/%08d/item/%d", player, item)
+}
 
 func (w *workload) drawTrade() *txn.Transaction {
 	t, players := &txn.Transaction{HasReadVersion: true}, w.drawPlayers()

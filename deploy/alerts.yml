@@ -1,0 +1,77 @@
+# Prometheus alert rules for one cluster whose processes are scraped as the jobs seqkv-store and seqkv-node.
+groups:
+  - name: seqkv
+    rules:
+      - alert: SeqkvStoreDown
+        expr: up{job="seqkv-store"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Store {{ $labels.instance }} is down. With three replicas, a second failure stops commits."}
+      - alert: SeqkvLogWithoutLeader
+        expr: max by (group) (seqkv_log_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Log {{ $labels.group }} has no leader. 'seqkv status --ask-stores' names the awaited replicas."}
+      - alert: SeqkvDiskFull
+        expr: seqkv_log_disk_full == 1
+        labels: {severity: page}
+        annotations: {summary: "Store {{ $labels.instance }} refuses writes until disk space is freed."}
+      - alert: SeqkvCommitLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(seqkv_node_request_seconds_bucket{stage="commit"}[5m]))) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Commit p99 is above 50 ms. Compare the stages of seqkv_sequencer_stage_seconds."}
+      - alert: SeqkvOverloaded
+        expr: sum(rate(seqkv_admission_refusals_total[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Nodes are refusing {{ $value }} transactions per second."}
+      - alert: SeqkvTransactionsAborted
+        expr: sum(rate(seqkv_sequencer_entries_total{result="aborted"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Transactions wait more than 4 s in the queue, or clients get no verdicts."}
+      - alert: SeqkvReplicaRecovering
+        expr: seqkv_log_recovering == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Store {{ $labels.instance }} does not count toward a quorum. Pause rolling restarts."}
+      - alert: SeqkvReplicaLag
+        expr: seqkv_log_replica_lag_entries > 10000
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Replica {{ $labels.member }} is behind in log {{ $labels.group }}."}
+      - alert: SeqkvSlowFsync
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(seqkv_log_sync_seconds_bucket[5m]))) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Fsync p99 on {{ $labels.instance }} is above 20 ms."}
+      - alert: SeqkvStorageStalled
+        expr: rate(seqkv_storage_stall_seconds_sum[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Writes on {{ $labels.instance }} wait for memory. Raise --memory or add stores."}
+      - alert: SeqkvPostgresFailures
+        expr: rate(seqkv_postgres_round_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "PostgreSQL does not confirm the writes of {{ $labels.instance }}."}
+      - alert: SeqkvLeaseChurn
+        expr: sum(increase(seqkv_sequencer_phase_changes_total{phase="holding"}[10m])) > 5
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The sequencer keeps changing. Ignore this during a rolling restart."}
+      - alert: SeqkvConflictRate
+        expr: sum(rate(seqkv_sequencer_entries_total{result="conflict"}[5m])) / sum(rate(seqkv_sequencer_entries_total[5m])) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 10% of commits conflict. 'seqkv status' lists the keys."}
+      - alert: SeqkvVerdictsNotPushed
+        expr: sum(rate(seqkv_fallback_lookups_total[5m])) + sum(rate(seqkv_unparseable_verdicts_total[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Nodes look verdicts up in the store. Check the verdict addresses and the running versions."}
+      - alert: SeqkvCertificateExpiring
+        expr: (seqkv_tls_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}

@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Builds the release archives of HEAD: one with the source, and one with the binary for each platform.
+# Usage: scripts/release.sh VERSION [OUTPUT_DIRECTORY [OS/ARCH...]]
+set -euo pipefail
+
+version=${1:-}
+if [[ ! $version =~ ^v[0-9]+\.[0-9]+\.[0-9]+(-[0-9A-Za-z.-]+)?$ ]]; then
+  echo "usage: $0 VERSION [OUTPUT_DIRECTORY [OS/ARCH...]]; VERSION is '$version', expected the form v1.2.3" >&2
+  exit 2
+fi
+repository=$(cd "$(dirname "$0")/.." && pwd)
+mkdir -p "${2:-$repository/dist}"
+output_directory=$(cd "${2:-$repository/dist}" && pwd)
+platforms=("${@:3}")
+if ((${#platforms[@]} == 0)); then
+  platforms=(linux/amd64 linux/arm64 darwin/arm64)
+fi
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+source_archive=$output_directory/seqkv-$version-source.tar.gz
+git -C "$repository" archive --prefix="seqkv-$version/" --output="$source_archive" HEAD
+tar -xzf "$source_archive" -C "$work_directory"
+cd "$work_directory/seqkv-$version"
+
+export CGO_ENABLED=0
+build_binary() {
+  go build -trimpath -ldflags "-X github.com/seqkv/seqkv/internal/buildinfo.release=$version" -o "$1" ./cmd/seqkv
+}
+build_binary "$work_directory/seqkv"
+mkdir completions
+for shell in bash zsh fish; do
+  "$work_directory/seqkv" completion "$shell" > "completions/seqkv.$shell"
+done
+
+for platform in "${platforms[@]}"; do
+  name=seqkv-$version-${platform/\//-}
+  mkdir -p "$work_directory/$name/proto/seqkv"
+  GOOS=${platform%/*} GOARCH=${platform#*/} build_binary "$work_directory/$name/seqkv"
+  cp -R ./*.md completions deploy docs "$work_directory/$name"
+  cp -R proto/seqkv/v1 "$work_directory/$name/proto/seqkv"
+  tar -czf "$output_directory/$name.tar.gz" -C "$work_directory" "$name"
+done
+
+cd "$output_directory"
+sha256sum "seqkv-$version"-*.tar.gz | tee "seqkv-$version.sha256"
