@@ -68,6 +68,14 @@ func (r *Recording) GetReport() *Report {
 	return report
 }
 
+// GetSteps returns every step, even if there is only one.
+func (r *Report) GetSteps() []StepReport {
+	if r.Steps == nil {
+		return []StepReport{r.StepReport}
+	}
+	return r.Steps
+}
+
 // HasFailed reports whether the check found a violation.
 func (r *Report) HasFailed() bool { return r.Check != CheckOK && r.Check != CheckPending }
 
@@ -76,10 +84,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s: %d nodes, %d %s stores, %d players, TLS %t, seed %d\n\n",
 		r.Workload, r.NodeCount, r.StoreCount, r.Backend, r.PlayerCount, r.UsesTLS, r.Seed)
-	steps := r.Steps
-	if steps == nil {
-		steps = []StepReport{r.StepReport}
-	}
+	steps := r.GetSteps()
 	format := loadgen.FormatLatency
 	fmt.Fprintln(table, "offered/s\tcommitted/s\tp50\tp99\tp99.9\tmax\t>100 ms\tfailed\tconflicts\tCPU busy\tsustained")
 	for _, step := range steps {

@@ -78,6 +78,9 @@ func (r *runner) logf(format string, arguments ...any) {
 // getNodeRange returns this part's share of the nodes.
 func (r *runner) getNodeRange() (first, end int) { return r.options.Part.getRange(r.options.NodeCount) }
 
+// GetDefaultProcs returns the GOMAXPROCS of each of processCount load generators on this machine.
+func GetDefaultProcs(processCount int) int { return min(max(runtime.NumCPU()/processCount, 1), 2) }
+
 func (r *runner) startNodes(ctx context.Context) (err error) {
 	options := &r.options
 	coordinator := options.Connection
@@ -88,7 +91,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	r.auditor.db = r.db
 
 	first, end := r.getNodeRange()
-	procs := cmp.Or(options.NodeProcs, min(max(runtime.NumCPU()/(end-first), 1), 2))
+	procs := cmp.Or(options.NodeProcs, GetDefaultProcs(end-first))
 	r.logf("starting %d node processes, GOMAXPROCS %d, seed %d", end-first, procs, options.Workload.Seed)
 	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
 		Command:      []string{cmp.Or(options.OldBinary, options.Binary), WorkerCommand},
@@ -135,8 +138,7 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 
 func (r *runner) runSteps(ctx context.Context) error {
 	if r.options.Search {
-		_, err := loadgen.SearchRate(r.options.Rates[0], func(rate float64) (bool, error) { return r.runStep(ctx, rate) })
-		return err
+		return loadgen.SearchRate(r.options.Rates[0], func(rate float64) (*loadgen.Result, error) { return r.runStep(ctx, rate) })
 	}
 	for _, rate := range r.options.Rates {
 		if _, err := r.runStep(ctx, rate); err != nil {

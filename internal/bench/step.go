@@ -17,16 +17,16 @@ const (
 	progressLag      = time.Second
 )
 
-// runStep offers one rate, which is the total over all parts, and reports whether it was sustained.
-func (r *runner) runStep(ctx context.Context, rate float64) (bool, error) {
+// runStep offers one rate, which is the total over all parts.
+func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, error) {
 	if _, err := r.waitUntilStable(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
 	options := &r.options
 	first, end := r.getNodeRange()
 	schedule := loadgen.Schedule{Start: r.getStepStart(), Rate: rate * float64(end-first) / float64(options.NodeCount)}
 	if lateness := loadgen.Now().Sub(schedule.Start); lateness > options.Warmup {
-		return false, fmt.Errorf("step %d is ready %s after its start; choose a later --start-at", len(r.recording.Steps)+1, lateness.Round(time.Millisecond))
+		return nil, fmt.Errorf("step %d is ready %s after its start; choose a later --start-at", len(r.recording.Steps)+1, lateness.Round(time.Millisecond))
 	}
 	start := schedule.Start.Add(options.Warmup)
 	steadyEnd := start.Add(options.Duration)
@@ -36,7 +36,7 @@ func (r *runner) runStep(ctx context.Context, rate float64) (bool, error) {
 	}
 	r.logf("%s at %.0f/s: %s of warm-up, %s measured", options.Workload.Name, rate, options.Warmup, options.Duration)
 	if err := r.fleet.Begin(ctx, schedule, options.Warmup); err != nil {
-		return false, err
+		return nil, err
 	}
 
 	var steady *loadgen.Phase
@@ -61,13 +61,13 @@ func (r *runner) runStep(ctx context.Context, rate float64) (bool, error) {
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return false, err
+		return nil, err
 	}
 	r.auditor.describeWrongAnswer(step.Measurement.Errors[loadgen.StateWrongAnswer.String()])
 	r.recording.Steps = append(r.recording.Steps, step)
 	result := step.Measurement.GetResult()
 	r.logf("%s", result.GetSummary())
-	return result.IsSustained, r.auditor.resolveUndecided(ctx)
+	return &result, r.auditor.resolveUndecided(ctx)
 }
 
 // monitor writes progress lines until ctx ends, and fails when a process exits unexpectedly.

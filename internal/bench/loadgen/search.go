@@ -6,29 +6,35 @@ const (
 	searchGrowth = 1.5
 	// searchPrecision is the ratio of the lowest failed rate to the sustained rate that ends a search.
 	searchPrecision = 1.05
-	maxSearchSteps  = 16
-	minSearchRate   = 10
+	// A system that commits less than saturatedFraction of the offered rate is saturated.
+	saturatedFraction = 0.95
+	maxSearchSteps    = 24
+	minSearchRate     = 10
 )
 
-// SearchRate returns the highest rate that isSustained accepted, or zero. From initialRate it moves
-// by factors of 1.5 until the answer changes, and then bisects to within 5%. It tries no rate
-// twice, so a rate that failed once counts as failed.
-func SearchRate(initialRate float64, isSustained func(rate float64) (bool, error)) (float64, error) {
+// SearchRate calls measure with rates that lead to the sustained rate, which is the highest that
+// was sustained. From initialRate it multiplies the rate by 1.5 until the system is saturated or
+// two rates in a row are not sustained, so that one disturbed step does not end the search. It then
+// bisects to within 5%, or first divides by 1.5 if no rate was sustained. No rate is tried twice.
+func SearchRate(initialRate float64, measure func(rate float64) (*Result, error)) error {
 	sustained, failed := 0.0, math.Inf(1)
-	rate := initialRate
+	rate, isRising := initialRate, true
 	for range maxSearchSteps {
-		ok, err := isSustained(rate)
+		result, err := measure(rate)
 		if err != nil {
-			return sustained, err
+			return err
 		}
-		if ok {
-			sustained = rate
+		if result.IsSustained {
+			if sustained = rate; isRising {
+				failed = math.Inf(1)
+			}
 		} else {
-			failed = rate
+			isRising = isRising && math.IsInf(failed, 1) && result.CommittedPerSecond >= saturatedFraction*rate
+			failed = min(failed, rate)
 		}
 		switch {
-		case math.IsInf(failed, 1):
-			rate = roundRate(sustained * searchGrowth)
+		case isRising:
+			rate = roundRate(rate * searchGrowth)
 		case sustained == 0:
 			rate = roundRate(failed / searchGrowth)
 		default:
@@ -38,7 +44,7 @@ func SearchRate(initialRate float64, isSustained func(rate float64) (bool, error
 			break
 		}
 	}
-	return sustained, nil
+	return nil
 }
 
 // roundRate rounds to three significant digits.

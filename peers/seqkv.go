@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"github.com/seqkv/seqkv/internal/bench"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+)
+
+// measureSeqkv runs "seqkv bench" with default settings.
+func measureSeqkv(ctx context.Context, directory string, options *options) ([]loadgen.Result, error) {
+	binary := options.seqkvBinary
+	if binary == "" {
+		binary = filepath.Join(directory, "seqkv")
+		if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/seqkv").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build seqkv from the parent directory (or set --seqkv): %w: %s", err, output)
+		}
+	}
+	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--search", "--json", "--dir="+filepath.Join(directory, "cluster"),
+		fmt.Sprint("--nodes=", options.processCount), fmt.Sprint("--players=", options.playerCount), fmt.Sprint("--rate=", options.initialRate),
+		fmt.Sprint("--warmup=", options.warmup), fmt.Sprint("--duration=", options.duration))
+	command.Stderr = os.Stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	output, err := command.Output()
+	if err != nil {
+		return nil, err
+	}
+	var report bench.Report
+	if err := json.Unmarshal(output, &report); err != nil {
+		return nil, err
+	}
+	var results []loadgen.Result
+	for _, step := range report.GetSteps() {
+		results = append(results, step.Result)
+	}
+	return results, nil
+}
