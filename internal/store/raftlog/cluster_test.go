@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -143,6 +144,16 @@ type testCluster struct {
 	configure func(*Config)
 }
 
+func useSmallCache(config *Config) { config.CacheBytes = 4 << 10 }
+
+// useRealDisk suits large entries, for which the memory file system is too slow.
+func useRealDisk(t testing.TB, cacheBytes int) func(*Config) {
+	directory := t.TempDir()
+	return func(config *Config) {
+		config.FS, config.Dir, config.CacheBytes = vfs.Default, filepath.Join(directory, config.Name), cacheBytes
+	}
+}
+
 // newCluster starts count uninitialized replicas.
 func newCluster(t testing.TB, count int, configure func(*Config)) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -188,11 +199,12 @@ func (c *testCluster) getAddresses() (addresses []string) {
 func (c *testCluster) startReplica(replica *testReplica) {
 	config := replica.config
 	replica.machine = newChecksumMachine()
-	config.FS, config.Endpoint = errorfs.Wrap(replica.memory, &replica.faults), &wire.Endpoint{Name: config.Name}
+	config.FS, config.Endpoint = replica.memory, &wire.Endpoint{Name: config.Name}
 	config.Seeds, config.StateMachine = c.getAddresses(), replica.machine
 	if c.configure != nil {
 		c.configure(&config)
 	}
+	config.FS = errorfs.Wrap(config.FS, &replica.faults)
 	var err error
 	replica.Log, err = Open(config)
 	require.NoError(c.t, err)

@@ -37,6 +37,8 @@ type leadership struct {
 	// formerLeaderID is the last leader that this replica knew.
 	formerLeaderID uint64
 	role           raft.StateType
+	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
+	resignedTerm uint64
 	// leaderTick is when the leader was last heard from.
 	leaderTick   int64
 	campaignTick int64

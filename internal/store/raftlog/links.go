@@ -238,9 +238,8 @@ func (l *Log) serveLink(conn *wire.Conn) {
 	defer l.update(func(r *replica) {
 		if l.inbound[key] == conn {
 			delete(l.inbound, key)
-			if !key.isBulk {
-				r.observeDisconnect(key.address)
-			}
+			// Each link reports its end: a last append may arrive after the control link has closed.
+			r.observeDisconnect(key.address)
 		}
 	})
 	for {

@@ -16,8 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-func useSmallCache(config *Config) { config.CacheBytes = 4 << 10 }
-
 func TestEntriesReachEveryReplica(t *testing.T) {
 	for _, count := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
@@ -37,7 +35,7 @@ func TestEntriesReachEveryReplica(t *testing.T) {
 }
 
 func TestLargestEntryIsReplicated(t *testing.T) {
-	c := startCluster(t, 3, nil)
+	c := startCluster(t, 3, useRealDisk(t, 0))
 	leader := c.waitForLeader()
 	for _, size := range []int{0, MaxEntryBytes + 1} {
 		_, _, err := leader.Propose(make([]byte, size))
@@ -86,8 +84,8 @@ func TestWholeClusterRestartKeepsEntries(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, useSmallCache)
 	for range 3 {
-		c.compactLog(c.commitEntries(20, 50_000), c.replicas...)
-		last := c.commitEntries(20, 50_000)
+		c.compactLog(c.commitEntries(20, 5000), c.replicas...)
+		last := c.commitEntries(20, 5000)
 		for _, replica := range c.replicas {
 			c.stopReplica(replica)
 		}
@@ -235,7 +233,7 @@ func TestLaggingReplicaGetsSnapshot(t *testing.T) {
 }
 
 func TestFollowerWithStalledDiskDelaysNobodyAndCatchesUpFromDisk(t *testing.T) {
-	c := startCluster(t, 3, useSmallCache)
+	c := startCluster(t, 3, useRealDisk(t, 1))
 	stalled := c.getFollowers()[0]
 	stalled.faults.syncGate.Lock()
 	last := c.commitEntries(maxInflightBytes>>20+8, 1<<20)

@@ -154,6 +154,7 @@ func (r *replica) receive(address string, message *logpb.Message) {
 	case message.Kind == logpb.Kind_KIND_RAFT:
 		r.handleRaftMessage(address, message)
 	case message.Kind == logpb.Kind_KIND_RESIGN && message.Term == r.term:
+		r.resignedTerm = r.term
 		r.forgetLeader(address)
 	default:
 		r.handleReadMessage(address, message)
@@ -168,7 +169,7 @@ func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
 		r.needsRecovery = message.To >= r.id
 		return
 	}
-	if len(message.Entries) > 0 && r.getUnsyncedBytes() > 2*maxPendingBytes {
+	if isBulkMessage(message) && (message.Term == r.resignedTerm || r.getUnsyncedBytes() > 2*maxPendingBytes) {
 		return
 	}
 	r.addresses[message.From] = address
@@ -212,7 +213,7 @@ func (r *replica) tick() {
 	r.advance()
 }
 
-// observeDisconnect reports that the link from address has closed.
+// observeDisconnect reports that a link from address has closed.
 func (r *replica) observeDisconnect(address string) {
 	if known := r.peers[address]; known != nil {
 		known.isConnected = false
