@@ -25,7 +25,7 @@ const (
 	recordHeaderBytes    = 9
 	// entryHeaderBytes is the index and the term that precede the data of an entry.
 	entryHeaderBytes = 16
-	stateBytes       = 24
+	stateBytes       = 32
 )
 
 type recordKind uint8
@@ -37,7 +37,7 @@ const (
 	recordCompaction
 	// recordReset is a logpb.Snapshot that replaces all entries.
 	recordReset
-	// recordState is term, vote and commit index.
+	// recordState is term, vote, commit index and last index.
 	recordState
 )
 
@@ -118,8 +118,8 @@ func appendWriteRecord(buffer []byte, salt uint64, change *write) []byte {
 	return appendRecord(buffer, salt, kind, data)
 }
 
-func appendStateRecord(buffer []byte, salt uint64, state hardState) []byte {
-	return appendRecord(buffer, salt, recordState, nil, state.term, state.vote, state.commit)
+func appendStateRecord(buffer []byte, salt uint64, state storedState) []byte {
+	return appendRecord(buffer, salt, recordState, nil, state.term, state.vote, state.commit, state.lastIndex)
 }
 
 // record is a decoded record. Its kind says which other fields are set.
@@ -131,7 +131,7 @@ type record struct {
 	// data aliases the input.
 	data     []byte
 	snapshot *logpb.Snapshot
-	state    hardState
+	state    storedState
 }
 
 // decodeRecord decodes the record at the start of data. Any error but errChecksum means that the
@@ -158,7 +158,7 @@ func decodeRecord(data []byte, salt uint64) (record, error) {
 		isValid = decoded.snapshot.UnmarshalVT(payload) == nil && decoded.snapshot.Membership != nil
 	case recordState:
 		if isValid = len(payload) == stateBytes; isValid {
-			readUint64s(payload, &decoded.state.term, &decoded.state.vote, &decoded.state.commit)
+			readUint64s(payload, &decoded.state.term, &decoded.state.vote, &decoded.state.commit, &decoded.state.lastIndex)
 		}
 	}
 	if !isValid {

@@ -60,7 +60,7 @@ func (d *diskLog) loadSegments(logger *slog.Logger) (*entryLog, hardState, error
 		for _, scanned := range chain {
 			replay.applySegment(scanned)
 		}
-		if replay.snapshot != nil && replay.baseIndex == replay.snapshot.Index {
+		if replay.isComplete() {
 			if err := d.adoptSegments(replay.segments, chain[len(chain)-1].tailOffset); err != nil {
 				return nil, hardState{}, err
 			}
@@ -190,7 +190,7 @@ type logReplay struct {
 	// slots are the entries that follow baseIndex.
 	baseIndex uint64
 	slots     []slot
-	state     hardState
+	state     storedState
 }
 
 func (p *logReplay) applySegment(scanned *scannedSegment) {
@@ -231,6 +231,11 @@ func (p *logReplay) applySnapshot(snapshot *logpb.Snapshot, isReset bool) {
 	}
 }
 
+// isComplete reports whether the replay has a snapshot and every entry that followed it.
+func (p *logReplay) isComplete() bool {
+	return p.snapshot != nil && p.baseIndex == p.snapshot.Index && p.baseIndex+uint64(len(p.slots)) == p.state.lastIndex
+}
+
 func (p *logReplay) buildLog() (*entryLog, hardState, error) {
 	log := &entryLog{snapshot: p.snapshot}
 	for _, next := range p.slots {
@@ -242,5 +247,5 @@ func (p *logReplay) buildLog() (*entryLog, hardState, error) {
 	if p.state.commit < p.snapshot.Index || p.state.commit > log.getLastIndex() {
 		return nil, hardState{}, fmt.Errorf("commit index %d is outside the log [%d, %d]", p.state.commit, p.snapshot.Index, log.getLastIndex())
 	}
-	return log, p.state, nil
+	return log, p.state.hardState, nil
 }

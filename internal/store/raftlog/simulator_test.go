@@ -184,7 +184,7 @@ func (s *simulator) startNode(node *simulatedNode) {
 	scanned := &scannedSegment{segment: &segment{segmentHeader: segmentHeader{salt: simulatedSalt}}}
 	err := scanned.scanRecords(node.disk)
 	var replay logReplay
-	if replay.applySegment(scanned); err == nil && replay.snapshot != nil {
+	if replay.applySegment(scanned); err == nil && replay.isComplete() {
 		log, state, err = replay.buildLog()
 	}
 	if err != nil {

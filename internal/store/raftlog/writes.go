@@ -20,10 +20,16 @@ type write struct {
 	location location
 }
 
+// storedState ends a batch. lastIndex reveals entries that were lost with an earlier segment.
+type storedState struct {
+	hardState
+	lastIndex uint64
+}
+
 // batch is one group commit. The disk stores its writes and its state atomically.
 type batch struct {
 	writes []write
-	state  hardState
+	state  storedState
 
 	isDirty   bool
 	weight    int64
@@ -118,7 +124,7 @@ func (r *replica) takeBatch() *batch {
 		return nil
 	}
 	r.writing, r.open = r.open, &batch{}
-	r.writing.state, r.writing.startTick = r.hardState, r.now
+	r.writing.state, r.writing.startTick = storedState{hardState: r.hardState, lastIndex: r.log.getLastIndex()}, r.now
 	return r.writing
 }
 
