@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,8 +49,8 @@ func decodeIdentity(data []byte) (*clusterpb.Identity, error) {
 
 // openDirectory locks the data directory and loads the topology from the identity file.
 func (b *Backend) openDirectory() (err error) {
-	if err := b.config.FS.MkdirAll(b.config.Dir, 0o700); err != nil {
-		return err
+	if err := createDirectory(b.config.FS, filepath.Clean(b.config.Dir)); err != nil {
+		return fmt.Errorf("cannot create data directory %q: %w", b.config.Dir, err)
 	}
 	if b.directoryLock, err = b.config.FS.Lock(b.getPath(lockFileName)); err != nil {
 		return fmt.Errorf("cannot lock data directory %q, which another process may be using: %w", b.config.Dir, err)
@@ -99,7 +100,7 @@ func (b *Backend) writeIdentity(topology *clusterpb.Topology) error {
 	if err := b.config.FS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return b.syncDirectory()
+	return syncDirectory(b.config.FS, b.config.Dir)
 }
 
 // removeDirectory deletes path so that a crash cannot leave a part of it under that name.
@@ -113,14 +114,29 @@ func (b *Backend) removeDirectory(path string) error {
 	} else if err != nil {
 		return err
 	}
-	if err := b.syncDirectory(); err != nil {
+	if err := syncDirectory(b.config.FS, b.config.Dir); err != nil {
 		return err
 	}
 	return b.config.FS.RemoveAll(removed)
 }
 
-func (b *Backend) syncDirectory() error {
-	directory, err := b.config.FS.OpenDir(b.config.Dir)
+// createDirectory creates path and its missing parents so that they survive a power loss.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
