@@ -8,11 +8,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 )
+
+// diskFullRetryDelay separates two attempts to open storage on a full disk.
+const diskFullRetryDelay = time.Second
 
 // holdings is an immutable description of what the engine contains.
 type holdings struct {
@@ -75,7 +80,10 @@ func (b *Backend) runStorage() {
 			storageRebuilds.Inc()
 			err = b.removeDirectory(b.getPath(storageDirectoryName))
 		}
-		if err != nil {
+		if isDiskFull(err) {
+			slog.Warn("storage waits for disk space", "error", err)
+			sleep(b.ctx, diskFullRetryDelay)
+		} else if err != nil {
 			b.fail("storage: %w", err)
 		}
 	}
@@ -178,8 +186,20 @@ func (d *dataStore) storeHoldings(served extentSet) error {
 	if err := d.engine.SetMetadata(encodeStored(&clusterpb.Holdings{Extents: served})); err != nil {
 		return err
 	}
-	_, err := d.engine.Checkpoint(d.ctx)
-	return err
+	return d.makeCheckpoint()
+}
+
+// makeCheckpoint waits while the disk is full.
+func (d *dataStore) makeCheckpoint() error {
+	for {
+		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !sleep(d.ctx, placementInterval) {
+			return err
+		}
+	}
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, txn.ErrDiskFull) || errors.Is(err, syscall.ENOSPC)
 }
 
 func (d *dataStore) setHoldings(next *holdings) {
@@ -201,7 +221,7 @@ func (d *dataStore) forceCheckpoints() error {
 		})
 		isLogLarge := d.consumedBytes.Load() > d.backend.config.LogRetentionBytes/2
 		if isAwaited || isLogLarge || (d.backend.isDiskFull.Load() && durableSequence < d.applied.value.Load()) {
-			if _, err := d.engine.Checkpoint(d.ctx); err != nil {
+			if err := d.makeCheckpoint(); err != nil {
 				return err
 			}
 		}

@@ -26,10 +26,10 @@ type transformFunc func(buffer []byte, entry txn.Entry) ([]byte, error)
 
 // newTransform returns nil if the stream carries elements as they are in the log.
 func newTransform(request *clusterpb.StreamRequest) transformFunc {
-	switch {
-	case request.Kind == clusterpb.StreamRequest_KIND_SUMMARIES:
+	switch request.Kind {
+	case clusterpb.StreamRequest_KIND_SUMMARIES:
 		return new(txn.Summarizer).AppendSummary
-	case request.Kind == clusterpb.StreamRequest_KIND_ENTRIES:
+	case clusterpb.StreamRequest_KIND_ENTRIES:
 		return (&entryFilter{extents: request.Extents}).appendFiltered
 	default:
 		return nil
