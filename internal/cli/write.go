@@ -116,14 +116,14 @@ func newTxnCommand(app *application) *cobra.Command {
 		Long: "Commit a transaction from FILE or standard input. Each line is one of:\n\n" + txntext.GetSyntax() + `
 Lines that start with # are comments. Put an argument that is empty or has spaces in double
 quotes, with Go escapes such as \n and \xff, or in backquotes, without escapes.`,
-		Example: `  seqkv txn <<EOF
-  idempotency-key trade/8812
-  require-value player/alice/item/sword iron
-  delete player/alice/item/sword
-  put player/bob/item/sword iron
-  add player/bob/gold -50 min=0
-  add player/alice/gold 50
-  EOF`,
+		Example: `seqkv txn <<EOF
+idempotency-key trade/8812
+require-value player/alice/item/sword iron
+delete player/alice/item/sword
+put player/bob/item/sword iron
+add player/bob/gold -50 min=0
+add player/alice/gold 50
+EOF`,
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
 	}
