@@ -172,6 +172,20 @@ func BenchmarkRead(b *testing.B) {
 	}
 }
 
+// BenchmarkCheckpoint writes all rows. Run it with -benchtime 1x.
+func BenchmarkCheckpoint(b *testing.B) {
+	engine, _ := openLoadedEngine(b)
+	startBytes := getMetric(b, "checkpoint_bytes_total")
+	startCPU, _ := getResourceUsage()
+	b.ResetTimer()
+	_, err := engine.Checkpoint(b.Context())
+	require.NoError(b, err)
+	endCPU, _ := getResourceUsage()
+	rowCount := float64(*playerCount * itemsPerPlayer)
+	b.ReportMetric(float64(endCPU-startCPU)/rowCount, "cpu-ns/row")
+	b.ReportMetric((getMetric(b, "checkpoint_bytes_total")-startBytes)/rowCount, "bytes/row")
+}
+
 // BenchmarkGenerate is the part of BenchmarkApply that is not the engine.
 func BenchmarkGenerate(b *testing.B) {
 	w := newWorkload(Position{})

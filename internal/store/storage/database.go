@@ -6,32 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/txn"
-)
-
-const (
-	tableFileSuffix                          = ".sst"
-	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
-
-	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
-	// files are written back every bytesPerSync, and written and deleted at a limited rate.
-	bytesPerSync        = 512 << 10
-	writeBytesPerSecond = 128 << 20
-	// At urgentSublevels in level 0, compactions are behind and the rate is not limited.
-	urgentSublevels      = 8
-	deleteBytesPerSecond = 256 << 20
-	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
-	writeErrorDelay = 200 * time.Millisecond
 )
 
 func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
@@ -64,12 +46,14 @@ func (e *Engine) openDatabase() (err error) {
 		options.TargetFileSizes[level] = maxIngestedFileBytes
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:    8 << 10,
-			Compression:  func() *sstable.CompressionProfile { return sstable.FastestCompression },
+			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 			FilterPolicy: bloom.FilterPolicy(10),
 		}
 	}
 	// The filters of the last level would not fit in the block cache.
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	// Row blocks take 40% less CPU to write than columnar blocks, and are smaller here.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.EnsureDefaults()
 	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
 		return err
@@ -136,53 +120,4 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.Errorf(format, arguments...)
 	panic("storage: " + fmt.Sprintf(format, arguments...))
-}
-
-// pacedFS limits the rate at which table files are written.
-type pacedFS struct {
-	vfs.FS
-	engine  *Engine
-	limiter *rate.Limiter
-}
-
-func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
-
-func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	if !strings.HasSuffix(name, tableFileSuffix) {
-		return file, err
-	}
-	if err != nil {
-		f.engine.sleep(writeErrorDelay)
-		return nil, err
-	}
-	return &pacedFile{File: file, fs: f, isCheckpoint: category == checkpointCategory}, nil
-}
-
-type pacedFile struct {
-	vfs.File
-	fs           *pacedFS
-	isCheckpoint bool
-	// unpacedBytes were written since the last wait.
-	unpacedBytes int
-}
-
-func (f *pacedFile) Write(data []byte) (int, error) {
-	e := f.fs.engine
-	length, err := f.File.Write(data)
-	if err != nil {
-		e.sleep(writeErrorDelay)
-	}
-	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
-	if f.isCheckpoint {
-		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(evictionStartPercent+2)
-	}
-	counter.Add(float64(length))
-	for f.unpacedBytes += length; f.unpacedBytes >= bytesPerSync; f.unpacedBytes -= bytesPerSync {
-		if !isUrgent {
-			// The wait ends early when the engine closes.
-			_ = f.fs.limiter.WaitN(e.lifetime, bytesPerSync)
-		}
-	}
-	return length, err
 }

@@ -58,6 +58,8 @@ type rangeList[T interface{ getLower() []byte }] struct {
 	prefix []byte
 	heads  []uint64
 	items  []T
+	// shortPrefix backs prefix if it fits, which saves a cache miss.
+	shortPrefix [56]byte
 }
 
 // block and directory are the two levels above the segments of a table.
@@ -70,7 +72,7 @@ func newRangeList[T interface{ getLower() []byte }](items ...T) *rangeList[T] {
 	list := &rangeList[T]{items: items, heads: make([]uint64, len(items))}
 	if len(items) > 1 {
 		second := items[1].getLower()
-		list.prefix = second[:getCommonPrefixLength(second, items[len(items)-1].getLower())]
+		list.prefix = append(list.shortPrefix[:0], second[:getCommonPrefixLength(second, items[len(items)-1].getLower())]...)
 	}
 	for index := 1; index < len(items); index++ {
 		list.heads[index] = getHead(items[index].getLower(), len(list.prefix))
