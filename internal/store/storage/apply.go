@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -20,7 +19,7 @@ func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []b
 	if err := validateChanges(changes); err != nil {
 		return err
 	}
-	return e.writeWithinBudget(ctx, func(position *Position) error {
+	return e.writeWithinBudget(ctx, writeOptions{isAccessed: true}, func(position *Position) error {
 		batch := changes.Batch
 		if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
 			return txn.ErrBatchGap.Withf("batch %d with last version %d does not follow applied batch %d at version %d",
@@ -33,15 +32,14 @@ func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []b
 		if metadata != nil {
 			position.Metadata = metadata
 		}
-		e.writer.accessedFlag = flagAccessed
-		e.writer.applyChanges(changes)
+		e.writers.applyChanges(changes)
 		return nil
 	})
 }
 
 // SetMetadata replaces Position.Metadata without a batch. It retains metadata.
 func (e *Engine) SetMetadata(metadata []byte) error {
-	return e.write(false, func(position *Position) error {
+	return e.write(writeOptions{}, func(position *Position) error {
 		position.Metadata = metadata
 		return nil
 	})
@@ -50,7 +48,7 @@ func (e *Engine) SetMetadata(metadata []byte) error {
 // SetPosition moves the engine to position and discards all earlier snapshots. It completes the
 // import of a whole engine.
 func (e *Engine) SetPosition(position Position) error {
-	return e.write(true, func(target *Position) error {
+	return e.write(writeOptions{discardsHistory: true}, func(target *Position) error {
 		*target = position
 		return nil
 	})
@@ -62,8 +60,8 @@ func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
 	if err := validateChanges(changes); err != nil {
 		return err
 	}
-	return e.writeWithinBudget(ctx, func(*Position) error {
-		e.writer.applyChanges(changes)
+	return e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
+		e.writers.applyChanges(changes)
 		return nil
 	})
 }
@@ -83,7 +81,7 @@ func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
 	if err := keyRange.Validate(); err != nil {
 		return err
 	}
-	return e.dropRange(ctx, &e.writer.rows, keyRange)
+	return e.dropRange(ctx, e.rows, keyRange)
 }
 
 // Reset calls SetPosition and then deletes all rows and outcomes. Like DropRange it is not atomic.
@@ -91,16 +89,18 @@ func (e *Engine) Reset(ctx context.Context, position Position) error {
 	if err := e.SetPosition(position); err != nil {
 		return err
 	}
-	if err := e.dropRange(ctx, &e.writer.rows, txn.Range{}); err != nil {
+	if err := e.dropRange(ctx, e.rows, txn.Range{}); err != nil {
 		return err
 	}
-	return e.dropRange(ctx, &e.writer.outcomes, txn.Range{})
+	return e.dropRange(ctx, e.outcomes, txn.Range{})
 }
 
-func (e *Engine) dropRange(ctx context.Context, c *cursor, keyRange txn.Range) (err error) {
+func (e *Engine) dropRange(ctx context.Context, t *table, keyRange txn.Range) (err error) {
 	for start, end := keyRange.Start, normalizeEnd(keyRange.End); err == nil && isBelow(start, end); {
-		err = e.writeWithinBudget(ctx, func(*Position) error {
-			start = e.writer.deleteInSegment(c, start, end)
+		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
+			c := cursor{table: t}
+			defer c.release()
+			start = e.writers.writers[0].deleteInSegment(&c, start, end)
 			return nil
 		})
 	}
@@ -134,39 +134,44 @@ func validateChanges(changes *store.Changes) error {
 	return nil
 }
 
-func (e *Engine) writeWithinBudget(ctx context.Context, change func(*Position) error) error {
+type writeOptions struct {
+	// isAccessed treats the written rows as recently used.
+	isAccessed bool
+	// discardsHistory makes all earlier snapshots expire.
+	discardsHistory bool
+}
+
+func (e *Engine) writeWithinBudget(ctx context.Context, options writeOptions, change func(*Position) error) error {
 	if err := e.waitForMemory(ctx); err != nil {
 		return err
 	}
-	return e.write(false, change)
+	return e.write(options, change)
 }
 
-// write publishes the snapshot that change makes with e.writer. change must not fail after it has
+// write publishes the snapshot that change makes with e.writers. change must not fail after it has
 // written a row.
-func (e *Engine) write(discardsHistory bool, change func(*Position) error) error {
+func (e *Engine) write(options writeOptions, change func(*Position) error) error {
 	e.writeMutex.Lock()
 	defer e.writeMutex.Unlock()
-	h, w := &e.history, &e.writer
+	h := &e.history
 	h.mutex.Lock()
-	latest, isClosed := h.getLatest(), h.isClosed
-	w.checkpointStamp = h.checkpointStamp
+	latest, checkpointStamp, isClosed := h.getLatest(), h.checkpointStamp, h.isClosed
 	h.mutex.Unlock()
 	if isClosed {
 		return ErrClosed
 	}
 	next := &snapshot{Position: latest.Position, stamp: latest.stamp + 1}
-	w.stamp, w.baseStamp, w.accessedFlag, w.garbage = next.stamp, e.base.Load().stamp, 0, w.garbage[:0]
-	err := change(&next.Position)
-	w.release()
-	if err != nil {
+	common := writeContext{stamp: next.stamp, baseStamp: e.base.Load().stamp, checkpointStamp: checkpointStamp}
+	if options.isAccessed {
+		common.accessedFlag = flagAccessed
+	}
+	e.writers.begin(common)
+	if err := change(&next.Position); err != nil {
 		return err
 	}
-	next.dirtiedBytes = w.dirtiedBytes
-	if len(w.garbage) > 0 {
-		next.garbage = slices.Clone(w.garbage)
-	}
+	e.writers.finish(next)
 	now := time.Now()
-	h.publish(next, now, discardsHistory)
+	h.publish(next, now, options.discardsHistory)
 	e.expireSnapshots(now, maxExpiriesPerWrite)
 	e.scheduleMaintenance(next)
 	return nil

@@ -16,7 +16,6 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -194,17 +193,6 @@ func BenchmarkGenerate(b *testing.B) {
 			w.makeBatch(100, w.addTransaction)
 		}
 	}
-}
-
-func getMetric(t testing.TB, name string) float64 {
-	families, err := metrics.Registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		if metric := family.GetMetric()[0]; family.GetName() == "seqkv_storage_"+name {
-			return metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + metric.GetHistogram().GetSampleSum()
-		}
-	}
-	return 0
 }
 
 func getResourceUsage() (cpu time.Duration, peakResidentMiB float64) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +58,10 @@ func (e *Engine) openDatabase() (err error) {
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.EnsureDefaults()
 	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
+		// Pebble does not mark missing and truncated files as corruption.
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+			return ErrCorrupt.Withf("storage is corrupt: %w", err)
+		}
 		return err
 	}
 	e.writerOptions = options.MakeWriterOptions(0, e.db.TableFormat())
@@ -72,6 +78,9 @@ func (e *Engine) openDatabase() (err error) {
 func (e *Engine) readPosition() (Position, bool, error) {
 	stored, closer, err := e.db.Get(positionKeyspace.appendKey(nil, nil))
 	if errors.Is(err, pebble.ErrNotFound) {
+		if fileCount := e.db.Metrics().Total().TablesCount; fileCount > 0 {
+			return Position{}, false, ErrCorrupt.Withf("storage has %d table files but no position", fileCount)
+		}
 		return Position{}, false, nil
 	}
 	if err != nil {
@@ -86,6 +95,9 @@ func (e *Engine) getSublevelCount() int64 { return int64(e.db.Metrics().Levels[0
 
 // classifyError returns an ErrCorrupt if err means that stored data is damaged or missing.
 func classifyError(err error) error {
+	if _, isClassified := errors.AsType[*txn.Error](err); isClassified {
+		return err
+	}
 	if pebble.IsCorruptionError(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return ErrCorrupt.Withf("storage is corrupt: %w", err)
 	}

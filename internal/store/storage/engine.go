@@ -75,7 +75,7 @@ type Engine struct {
 	baseMutex sync.RWMutex
 
 	writeMutex sync.Mutex
-	writer     writer
+	writers    writerGroup
 
 	evictionSignal, checkpointSignal, metricsSignal chan struct{}
 
@@ -120,7 +120,9 @@ func (e *Engine) open() error {
 	}
 	e.pool = newPagePool()
 	e.rows, e.outcomes = newTable(rowKeyspace, e.pool, !hasCheckpoint), newTable(outcomeKeyspace, e.pool, !hasCheckpoint)
-	e.writer = writer{pool: e.pool, rows: cursor{table: e.rows}, outcomes: cursor{table: e.outcomes}}
+	for index := range e.writers.writers {
+		e.writers.writers[index] = writer{pool: e.pool, rows: cursor{table: e.rows}, outcomes: cursor{table: e.outcomes}}
+	}
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.base.Store(&baseSnapshot{data: e.db.NewSnapshot()})
 	budgetGauge.Set(float64(e.poolBytes))

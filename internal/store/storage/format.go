@@ -49,7 +49,7 @@ func appendStoredValue(buffer []byte, version uint64, value []byte) []byte {
 
 func decodeStoredValue(stored []byte) (version uint64, value []byte, err error) {
 	version, length := binary.Uvarint(stored)
-	if length <= 0 || version == 0 {
+	if length <= 0 || version == versionAbsent || version == versionUncached {
 		return 0, nil, ErrCorrupt.Withf("stored value of %d bytes does not start with a version", len(stored))
 	}
 	return version, stored[length:], nil

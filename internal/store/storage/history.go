@@ -14,7 +14,7 @@ import (
 type snapshot struct {
 	Position
 	stamp stamp
-	// dirtiedBytes is writer.dirtiedBytes after the write.
+	// dirtiedBytes is the sum of writer.dirtiedBytes after the write.
 	dirtiedBytes int64
 	// pins counts the reads and checkpoints in progress. It is raised under history.mutex only.
 	pins atomic.Int32

@@ -128,7 +128,11 @@ func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
 	now := int64(1e15 + batch.Sequence*700)
 	batch.Horizon = now - 50_000
 	changes := &store.Changes{Batch: batch}
-	for range random.IntN(12) {
+	transactionCount, isParallel := random.IntN(12), random.IntN(12) == 0
+	if isParallel {
+		transactionCount = 40
+	}
+	for range transactionCount {
 		id := txn.NewID(now + 4000 - random.Int64N(10_000))
 		record := txn.AppendRecord(nil, id, txn.Hash{}, txn.StatusAborted, 0, 0, generateValue(random))
 		changes.Outcomes, m.ids = append(changes.Outcomes, record), append(m.ids, id)
@@ -137,6 +141,10 @@ func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
 			batch.LastVersion++
 			changes.Writes = m.appendRandomWrites(changes.Writes, random, batch.LastVersion)
 		}
+	}
+	if isParallel {
+		// A range delete would make the engine apply the batch with one writer.
+		changes.Writes = slices.DeleteFunc(changes.Writes, func(w store.Write) bool { return w.Kind == txn.MutationDeleteRange })
 	}
 	for _, write := range changes.Writes {
 		keys, state := []string{string(write.Key)}, modelRow{sequence: batch.Sequence}

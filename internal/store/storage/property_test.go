@@ -24,7 +24,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of TestEngineMatchesModel")
-	seedCount = flag.Uint64("seeds", 6, "number of seeds of TestEngineMatchesModel")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestEngineMatchesModel")
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -63,7 +63,7 @@ func TestEngineMatchesModel(t *testing.T) {
 			s.options = Options{FS: s.fs, MemoryBytes: memoryBytes, CheckpointInterval: 50 * time.Millisecond}
 			s.engine = openEngine(t, s.options)
 			for round := range 6 {
-				s.runWorkload(150)
+				s.runWorkload(batchesPerRound)
 				if round == 3 {
 					s.copyEngine()
 				} else {
@@ -109,24 +109,27 @@ func ageSnapshots(e *Engine, keptCount int) {
 
 func (s *simulation) runWorkload(batchCount int) {
 	var readers sync.WaitGroup
-	var isStopped atomic.Bool
+	readRequests := make(chan struct{}, 32)
 	defer readers.Wait()
-	defer isStopped.Store(true)
+	defer close(readRequests)
 	for range 2 {
 		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 		readers.Go(func() {
-			for !isStopped.Load() {
+			for range readRequests {
 				if err := s.checkRandomRead(random); err != nil {
 					s.t.Error(err)
-					return
 				}
 			}
 		})
 	}
 	var export *Export
 	for range batchCount {
-		require.NoError(s.t, s.engine.Apply(s.t.Context(), s.model.appendRandomBatch(s.random), nil))
-		for range 4 {
+		changes := s.model.appendRandomBatch(s.random)
+		for range 6 {
+			readRequests <- struct{}{}
+		}
+		require.NoError(s.t, s.engine.Apply(s.t.Context(), changes, nil))
+		for range 2 {
 			require.NoError(s.t, s.checkRandomRead(s.random))
 		}
 		switch s.random.IntN(40) {

@@ -11,19 +11,22 @@ import (
 // maxWritesPerLock bounds the time for which a read waits for a segment.
 const maxWritesPerLock = 256
 
-// writer changes the tables. It updates rows in place and keeps their previous states in undo
-// pages, which are freed in allocation order as snapshots expire. Engine.writeMutex guards it.
-type writer struct {
-	pool           *pagePool
-	rows, outcomes cursor
-	prefetcher     prefetcher
-
-	// stamp belongs to the snapshot that is being written.
+// writeContext is common to all writes of one snapshot.
+type writeContext struct {
 	stamp stamp
-	// baseStamp and checkpointStamp are recent values of those in history.
+	// baseStamp and checkpointStamp are recent values of the engine's.
 	baseStamp, checkpointStamp stamp
 	// accessedFlag is flagAccessed for writes that are likely to be read soon.
 	accessedFlag uint32
+}
+
+// writer changes the tables. It updates rows in place and keeps their previous states in undo
+// pages, which are freed in allocation order as snapshots expire.
+type writer struct {
+	writeContext
+	pool           *pagePool
+	rows, outcomes cursor
+	prefetcher     prefetcher
 
 	undoPage   pageID
 	undoOffset int
@@ -33,28 +36,27 @@ type writer struct {
 	dirtiedBytes int64
 }
 
-func (w *writer) release() {
-	w.rows.release()
-	w.outcomes.release()
-}
-
-func (w *writer) applyChanges(changes *store.Changes) {
-	for writes := changes.Writes; len(writes) > 0; {
+func (w *writer) applyWrites(writes []*store.Write) {
+	for len(writes) > 0 {
 		count := 0
 		for count < min(len(writes), maxWritesPerLock) && w.prefetcher.add(writes[count].Key) {
 			count++
 		}
 		w.prefetcher.run(w.rows.table)
-		for index := range count {
-			w.applyWrite(&writes[index])
+		for _, write := range writes[:count] {
+			w.applyWrite(write)
 		}
 		w.rows.release()
 		writes = writes[count:]
 	}
-	for _, record := range changes.Outcomes {
+}
+
+func (w *writer) applyOutcomes(records []txn.Record) {
+	for _, record := range records {
 		id := record[:idBytes]
 		w.setRow(&w.outcomes, w.outcomes.seek(id), id, outcomeVersion, record[idBytes:])
 	}
+	w.outcomes.release()
 }
 
 func (w *writer) applyWrite(write *store.Write) {

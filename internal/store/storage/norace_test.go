@@ -1,0 +1,9 @@
+//go:build !race
+
+package storage
+
+const (
+	// defaultSeedCount covers each combination of memory budget and key count once.
+	defaultSeedCount = 6
+	batchesPerRound  = 150
+)

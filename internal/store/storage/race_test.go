@@ -1,0 +1,9 @@
+//go:build race
+
+package storage
+
+// The race detector slows the model test about twenty times.
+const (
+	defaultSeedCount = 3
+	batchesPerRound  = 50
+)
