@@ -16,14 +16,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
 )
 
 var (
 	faultDuration = flag.Duration("fault-duration", 0, "how long TestLongFaults injects faults; zero skips it")
 	faultSeed     = flag.Uint64("fault-seed", 0, "seed of the first cluster of TestLongFaults; zero uses the time")
-	faultLayouts  = flag.String("fault-layouts", "three,five", "layout of each cluster of TestLongFaults, repeated up to -fault-clusters")
+	faultLayouts  = flag.String("fault-layouts", "three,five,short-log,sharded", "layout of each cluster of TestLongFaults, repeated up to -fault-clusters")
 	faultClusters = flag.Int("fault-clusters", 4, "number of clusters that TestLongFaults runs at once")
 	faultNames    = flag.String("fault-names", "", "comma-separated faults to which TestLongFaults is restricted")
 )
@@ -34,12 +36,31 @@ const shortRoundCount = 8
 // layout starts a cluster and returns the faults that apply to it.
 type layout func(t *testing.T) (*harness.Cluster, []harness.Fault)
 
+// slowCopyFlags make a store that falls behind copy its shards, and make copies last long enough
+// for faults to hit them.
+var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", "256KiB"}
+
+var shardedOptions = devcluster.Options{
+	StoreCount: 6, QueuePartitions: 2, StoreFlags: slowCopyFlags,
+	SplitKeys: []string{"b", workload.GetPlayerPrefix(6) + "item/3", workload.GetPlayerPrefix(12), workload.GetPlayerPrefix(18)},
+}
+
+func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
+	return func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+		return startCluster(t, harness.Options{Options: options}), slices.Concat(harness.BundledFaults, extraFaults)
+	}
+}
+
+// An element of a catalog that is repeated is drawn more often.
 var layouts = map[string]layout{
-	"three": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
-		return startCluster(t, harness.Options{}), harness.BundledFaults
-	},
-	"five": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
-		return startCluster(t, harness.Options{Options: devcluster.Options{StoreCount: 5, Replicas: 5}}), harness.BundledFaults
+	"three":     newBundledLayout(devcluster.Options{}),
+	"five":      newBundledLayout(devcluster.Options{StoreCount: 5, Replicas: 5}),
+	"short-log": newBundledLayout(devcluster.Options{StoreFlags: slowCopyFlags}),
+	"sharded":   newBundledLayout(shardedOptions, append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)...),
+	"postgres": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+		database := pgtest.StartCluster(t)
+		cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: database.GetURL()}})
+		return cluster, slices.Concat(harness.CommonFaults, slices.Repeat(harness.NewPostgresFaults(database), 2))
 	},
 }
 
@@ -59,23 +80,44 @@ func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults
 // TestEachFault injects each fault alone. Most must not stop the commits of the other nodes.
 func TestEachFault(t *testing.T) {
 	t.Parallel()
-	for faults := range slices.Chunk(harness.BundledFaults, 8) {
-		t.Run(faults[0].Name+" to "+faults[len(faults)-1].Name, func(t *testing.T) {
+	for name, faults := range map[string][]harness.Fault{
+		"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults, "replacement": harness.ReplacementFaults,
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runFaults(t, startCluster(t, harness.Options{}), 1, func(injector *harness.Injector) (err error) {
-				for index := 0; index < len(faults) && err == nil; index++ {
-					err = injector.RunRound(t.Context(), faults[index])
-				}
-				return err
-			})
+			runEachFault(t, startCluster(t, harness.Options{}), faults)
 		})
 	}
+	t.Run("sharding", func(t *testing.T) {
+		t.Parallel()
+		runEachFault(t, startCluster(t, harness.Options{Options: shardedOptions}), slices.Concat(harness.ShardingFaults, harness.ReplacementFaults))
+	})
+	t.Run("postgres", func(t *testing.T) {
+		t.Parallel()
+		database := pgtest.StartCluster(t)
+		runEachFault(t, startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: database.GetURL()}}), harness.NewPostgresFaults(database))
+	})
+}
+
+func runEachFault(t *testing.T, cluster *harness.Cluster, faults []harness.Fault) {
+	runFaults(t, cluster, 1, func(injector *harness.Injector) (err error) {
+		for index := 0; index < len(faults) && err == nil; index++ {
+			err = injector.RunRound(t.Context(), faults[index])
+		}
+		return err
+	})
+}
+
+// TestSequencerThatCannotReceiveLosesLease covers a holder whose renewals arrive unanswered.
+func TestSequencerThatCannotReceiveLosesLease(t *testing.T) {
+	t.Parallel()
+	runEachFault(t, startCluster(t, harness.Options{}), []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
 }
 
 // TestFaults injects a few random combinations of faults into each layout.
 func TestFaults(t *testing.T) {
 	t.Parallel()
-	for index, name := range slices.Sorted(maps.Keys(layouts)) {
+	for index, name := range []string{"five", "three", "short-log", "sharded", "postgres"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, catalog := layouts[name](t)

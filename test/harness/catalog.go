@@ -4,14 +4,19 @@ package harness
 
 import "slices"
 
-// CommonFaults apply to every backend.
-var CommonFaults = []Fault{
-	Kill, KillAndRestart, Terminate, Pause, KillAll, ClockJump,
-	Partition, PartitionInbound, PartitionOutbound, PartitionFromStores, PartitionFromNodes, PartitionPair, PartitionHalves,
-	Delay, ResetConnections,
-}
+// Groups of faults.
+var (
+	ProcessFaults = []Fault{Kill, KillAndRestart, Terminate, Pause, KillAll, ClockJump}
+	NetworkFaults = []Fault{
+		Partition, PartitionInbound, PartitionOutbound, PartitionFromStores, PartitionFromNodes, PartitionPair, PartitionHalves,
+		Delay, ResetConnections,
+	}
+	DiskFaults        = []Fault{SlowSync, FailSync, FullDisk, PowerLoss, PowerLossAll, DiskLoss, DiskRollback, Truncation, Corruption}
+	ReplacementFaults = []Fault{ReplaceStore, ReplaceLostStore}
+	// ShardingFaults need a bundled store with more processes than replicas.
+	ShardingFaults = []Fault{SplitAndMove, AddPartition, ChangeReplicaCount}
 
-// BundledFaults apply to every layout of the bundled store.
-var BundledFaults = slices.Concat(CommonFaults, []Fault{
-	SlowSync, FailSync, FullDisk, PowerLoss, PowerLossAll, DiskLoss, DiskRollback, Truncation, Corruption,
-})
+	// CommonFaults apply to every backend, and BundledFaults to every layout of the bundled store.
+	CommonFaults  = slices.Concat(ProcessFaults, NetworkFaults)
+	BundledFaults = slices.Concat(CommonFaults, DiskFaults, ReplacementFaults)
+)

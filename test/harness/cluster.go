@@ -56,8 +56,10 @@ type Cluster struct {
 	// advertised has the proxy address of each process.
 	advertised map[string]string
 	settings   map[*devcluster.Process]*faultfs.Settings
-	events     *log.Logger
-	eventFile  *os.File
+	// spare is a store outside Stores: one that is being replaced, or the next replacement.
+	spare     *devcluster.Process
+	events    *log.Logger
+	eventFile *os.File
 }
 
 // Start returns a cluster that is ready. The caller must call Close.
@@ -133,6 +135,9 @@ func (c *Cluster) configureProcess(process *devcluster.Process) {
 func (c *Cluster) Close() {
 	for _, client := range c.Clients {
 		_ = client.DB.Close()
+	}
+	if c.spare != nil {
+		c.spare.Kill()
 	}
 	if c.Cluster != nil {
 		c.Cluster.Close()

@@ -70,6 +70,8 @@ type Injector struct {
 	// mayExit has the processes whose exit the current round explains.
 	mayExit     map[*devcluster.Process]bool
 	corruptible *devcluster.Process
+	// afterRecovery has the steps that end the current round on the recovered cluster.
+	afterRecovery []func(context.Context) error
 }
 
 // NewInjector returns an Injector whose choices depend on seed and on who leads the cluster.
@@ -89,6 +91,8 @@ func pickElement[T any](random *rand.Rand, elements []T) T {
 func (i *Injector) pickDuration(limit time.Duration) time.Duration {
 	return time.Duration(i.Random.Int64N(int64(limit)))
 }
+
+func (i *Injector) sleepUpTo(limit time.Duration) { time.Sleep(i.pickDuration(limit)) }
 
 // KillProcess sends SIGKILL to process, which is restarted at the end of the round.
 func (i *Injector) KillProcess(process *devcluster.Process) {
@@ -150,10 +154,10 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 	var targets []*devcluster.Process
 	for index, fault := range faults {
 		if index > 0 {
-			time.Sleep(i.pickDuration(maxFaultGap))
+			i.sleepUpTo(maxFaultGap)
 		}
 		target := i.pickTarget(fault, status)
-		if target != nil && (slices.Contains(targets, target) || !target.IsRunning()) {
+		if target != nil && (slices.Contains(targets, target) || target == i.spare || !target.IsRunning()) {
 			continue
 		}
 		if target != nil {
@@ -172,7 +176,7 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 			heals = append(heals, heal)
 		}
 	}
-	time.Sleep(i.pickDuration(pickElement(i.Random, []time.Duration{maxShortHold, maxLongHold})))
+	i.sleepUpTo(pickElement(i.Random, []time.Duration{maxShortHold, maxLongHold}))
 	if err == nil && len(faults) == 1 && !faults[0].MayBlock {
 		if err = WaitForCommits(ctx, i.GetClientsExcept(targets...)); err != nil {
 			err = fmt.Errorf("during %s alone: %w", faults[0].Name, err)
@@ -201,6 +205,10 @@ func (i *Injector) recoverProcesses(ctx context.Context) (err error) {
 	if recoveryError := i.WaitForRecovery(ctx); recoveryError != nil {
 		err = errors.Join(err, fmt.Errorf("no recovery: %w", recoveryError))
 	}
+	for index := 0; index < len(i.afterRecovery) && err == nil; index++ {
+		err = i.afterRecovery[index](ctx)
+	}
+	i.afterRecovery = nil
 	i.LogEvent("round ends with error: %v", err)
 	return err
 }

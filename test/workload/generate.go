@@ -25,6 +25,12 @@ const (
 // GetPlayerPrefix returns the prefix of one player's keys, which is a useful split key.
 func GetPlayerPrefix(player int) string { return fmt.Sprintf("player/%02d/", player) }
 
+// PickSplitKey returns a new key that falls between two keys of the workload.
+func PickSplitKey(random *rand.Rand) string {
+	g := generator{random}
+	return fmt.Sprint(pickOne(g, g.pickKey(), g.pickKey(), "a/once/", "z/once/"), g.Uint32())
+}
+
 // generator makes the random parts of requests.
 type generator struct{ *rand.Rand }
 
