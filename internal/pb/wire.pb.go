@@ -518,7 +518,7 @@ type Update struct {
 	Candidate *Candidate             `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// KIND_ACQUIRE: the expected current epoch.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// KIND_VACATE: the expected Slot.renewal, or zero for any.
+	// KIND_RENEW and KIND_VACATE: the expected Slot.renewal, or zero for any.
 	Renewal uint64 `protobuf:"varint,4,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// KIND_RENEW: the new Slot.ready.
 	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`

@@ -71,8 +71,8 @@ func IsOccupiedBy(slot *pb.Slot, origin uint64) bool {
 //
 //   - CLAIM_STANDBY takes the standby slot if it is vacant or has a lower priority.
 //   - ACQUIRE raises the epoch by one if it equals update.Epoch, and takes the holder slot.
-//   - RENEW refreshes the candidate's slot.
-//   - VACATE empties the candidate's slot if update.Renewal is zero or equals its renewal.
+//   - RENEW refreshes and VACATE empties the candidate's slot, if update.Renewal is zero or equals
+//     its renewal. So a node that can send but not receive cannot keep a slot by retransmitting.
 //   - FINALIZE raises the cluster version.
 //   - BEGIN_RESTORE raises the epoch of a cluster that has no commits, and blocks ACQUIRE until
 //     the last batch of the restore.
@@ -100,16 +100,13 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 			*occupied = nil
 		}
 		state.Epoch, state.Holder = state.Epoch+1, renewed
-	case pb.Update_KIND_RENEW:
-		if occupied == nil {
-			return txn.ErrFenced.Withf("node %q has no lease slot in epoch %d", update.GetCandidate().GetName(), state.Epoch)
-		}
-		*occupied = renewed
-	case pb.Update_KIND_VACATE:
+	case pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
 		if occupied == nil || (update.Renewal != 0 && update.Renewal != (*occupied).Renewal) {
 			return txn.ErrFenced.Withf("node %q has no lease slot with renewal %d", update.GetCandidate().GetName(), update.Renewal)
 		}
-		*occupied = nil
+		if *occupied = renewed; update.Kind == pb.Update_KIND_VACATE {
+			*occupied = nil
+		}
 	case pb.Update_KIND_FINALIZE:
 		state.ClusterVersion = max(state.ClusterVersion, update.ClusterVersion)
 	case pb.Update_KIND_BEGIN_RESTORE:

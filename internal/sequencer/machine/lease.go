@@ -191,6 +191,10 @@ func (m *Machine) renewIfDue() {
 	}
 	if (m.phase == PhaseStandby && isReady != m.reportedReady) || m.hasReached(m.lastRenewal+interval) {
 		m.isRenewing, m.lastRenewal, m.reportedReady = true, m.now.Monotonic, isReady
-		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_RENEW, Ready: isReady})
+		slot := m.state.GetStandby()
+		if m.isOwnSlot(m.state.GetHolder()) {
+			slot = m.state.Holder
+		}
+		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_RENEW, Renewal: slot.GetRenewal(), Ready: isReady})
 	}
 }
