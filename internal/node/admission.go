@@ -20,8 +20,10 @@ const (
 	// backlog of a short stall drains sooner.
 	congestedIntervals = 3
 	// minTargetLatency is the lowest latency that counts as slow. On a slow network or disk the
-	// threshold is a multiple of the base latency instead.
+	// threshold is a multiple of the base latency instead, up to maxTargetLatency, because a node
+	// that starts during an overload has never seen the true base.
 	minTargetLatency  = 20 * time.Millisecond
+	maxTargetLatency  = 100 * time.Millisecond
 	baseLatencyFactor = 3
 	// A transaction over the limit waits if the queue is shorter than minQueueLength or than the
 	// transactions that finish in maxExpectedWait. Otherwise it is refused at once.
@@ -143,7 +145,7 @@ func (c *admissionController) adjustLimit(elapsed time.Duration) {
 	isCongested := false
 	for index, latency := range c.minLatency {
 		base := &c.baseLatency[index]
-		target := max(minTargetLatency, baseLatencyFactor**base)
+		target := min(max(minTargetLatency, baseLatencyFactor**base), maxTargetLatency)
 		targetSum += target
 		if latency > 0 {
 			isCongested = isCongested || latency > target

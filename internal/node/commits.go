@@ -11,9 +11,13 @@ import (
 	"github.com/seqkv/seqkv/internal/verdict"
 )
 
-// fallbackInterval is the period of the last-resort timer, which looks up and resends an entry
-// that has no verdict although no failure was noticed.
-const fallbackInterval = time.Second
+const (
+	// The last-resort timer looks up and resends an entry that has no verdict although no failure
+	// was noticed. It waits minFallbackDelay longer than verdicts currently take.
+	minFallbackDelay = time.Second
+	// maxCommitTimeout limits the age at which a commit counts as late.
+	maxCommitTimeout = 2 * time.Second
+)
 
 // Commit enqueues transaction and waits for its outcome.
 func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
@@ -113,17 +117,21 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	defer func() { n.waiters.remove(w, sent.Forget()) }()
 	n.requestStoreWait()
 
-	nextFallback := fallbackInterval
+	// lastExplainedAge is the last age at which the delay had a known cause or a fallback was made.
+	var lastExplainedAge time.Duration
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
-	for w.timer.Reset(client.CheckInterval); ; {
+	for w.timer.Reset(n.commitLatency.GetTimeout(maxCommitTimeout)); ; {
 		select {
 		case event := <-w.events:
 			if event.err == nil {
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				n.admission.observeLatency(stageCommit, latency)
+				if lastErr == nil && lastExplainedAge == 0 {
+					n.commitLatency.Observe(latency)
+				}
 				return event.result, nil
 			}
 			if lastErr == nil && isRefusal(event.err) {
@@ -139,15 +147,15 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 			}
 			sent.ReportLate()
-			n.verdicts.ReportLate()
+			n.verdicts.ReportLate(n.store.GetLinkTimeout())
 			n.requestStoreWait()
-			// While the link is down, the cause of the delay is known and waitOnStore covers it.
-			if !n.verdicts.IsLinked() {
-				nextFallback = age + fallbackInterval
-			} else if age >= nextFallback && sent.Forget() {
+			// While a link is down, waitOnStore or the pending retry covers the delay.
+			if !n.verdicts.IsLinked() || retry != nil {
+				lastExplainedAge = age
+			} else if age-lastExplainedAge >= minFallbackDelay+n.commitLatency.GetTimeout(maxCommitTimeout) && sent.Forget() {
 				fallbackLookups.Inc()
 				n.lookups.add([]txn.ID{entry.ID()})
-				nextFallback, lastErr, retry = age+2*fallbackInterval, errNoVerdict, n.store.RequestRetry(sent)
+				lastExplainedAge, lastErr, retry = age, errNoVerdict, n.store.RequestRetry(sent)
 			}
 			w.timer.Reset(client.GetCheckDelay(age))
 		case <-ctx.Done():

@@ -54,6 +54,8 @@ type Node struct {
 	waiters   waiterTable
 	lookups   lookupQueue
 	admission admissionController
+	// commitLatency is the time from an enqueue to its verdict.
+	commitLatency client.Estimator
 
 	ctx       context.Context
 	cancel    context.CancelFunc

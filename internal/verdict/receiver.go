@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// pingTimeout is the silence after which a link is pinged, and the time that the ping has
-	// before the link counts as down.
-	pingTimeout = 20 * time.Millisecond
 	// linkTimeout is the time after which an unanswered ping or subscription closes the link.
 	linkTimeout = 2 * time.Second
 	// minRedialDelay and maxRedialDelay bound the backoff between connection attempts.
@@ -59,8 +56,8 @@ type source struct {
 	cancel context.CancelFunc
 	// caller is nil while there is no subscription.
 	caller atomic.Pointer[wire.Caller]
-	// pingStart is nil unless a ping is unanswered.
-	pingStart atomic.Pointer[time.Time]
+	// pingDeadline is nil unless a ping is unanswered.
+	pingDeadline atomic.Pointer[time.Time]
 }
 
 // NewReceiver returns a Receiver whose links close when ctx ends.
@@ -157,24 +154,25 @@ func (r *Receiver) IsLinked() bool {
 	if holder == nil || holder.caller.Load() == nil {
 		return false
 	}
-	pingStart := holder.pingStart.Load()
-	return pingStart == nil || time.Since(*pingStart) < pingTimeout
+	deadline := holder.pingDeadline.Load()
+	return deadline == nil || time.Until(*deadline) > 0
 }
 
-// ReportLate pings the holder if its link is silent, so that IsLinked notices a pause or partition.
-func (r *Receiver) ReportLate() {
+// ReportLate pings the holder if its link has been silent for pingTimeout. After another
+// pingTimeout without an answer, IsLinked reports false.
+func (r *Receiver) ReportLate(pingTimeout time.Duration) {
 	holder := r.holder.Load()
 	if holder == nil {
 		return
 	}
 	caller := holder.caller.Load()
-	if caller == nil || caller.GetSilence() < pingTimeout || !holder.pingStart.CompareAndSwap(nil, new(time.Now())) {
+	if caller == nil || caller.GetSilence() < pingTimeout || !holder.pingDeadline.CompareAndSwap(nil, new(time.Now().Add(pingTimeout))) {
 		return
 	}
 	timeout := time.AfterFunc(linkTimeout, caller.Close)
 	caller.Start(wire.Frame{Type: wire.TypePing}, nil, func(wire.Frame, error) {
 		timeout.Stop()
-		holder.pingStart.Store(nil)
+		holder.pingDeadline.Store(nil)
 	})
 	caller.Flush()
 }

@@ -45,6 +45,8 @@ type Client struct {
 	// verified is closed and replaced each time a home link has proved that it can serve.
 	verified  atomic.Pointer[chan struct{}]
 	lastError atomic.Pointer[error]
+	// readLatency covers reads and heartbeats.
+	readLatency Estimator
 	// preference selects this client's store process, which spreads the clients evenly.
 	preference  uint64
 	isWithdrawn atomic.Bool

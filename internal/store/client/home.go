@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// CheckInterval is how long a request waits before it has its link verified, and how long
-	// that verification has before other store processes are tried too.
+	// CheckInterval is the least time that a request waits before it has its link verified, and
+	// that this verification has before other store processes are tried too.
 	CheckInterval = 20 * time.Millisecond
 	// heartbeatInterval is the period of verification when no request is late.
 	heartbeatInterval = 500 * time.Millisecond
@@ -115,9 +115,14 @@ func (c *Client) maintainHome() {
 		if err != nil {
 			return
 		}
+		// After an election every process passes at about the same time. Staying avoids resends.
+		if home != current && current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil {
+			home.Close()
+			home = current
+		}
 		c.adoptHome(home, view)
 		if home == current {
-			// This bounds the rate of verifications while many requests are late.
+			// This bounds the rate of verifications while many requests fail.
 			sleep(current.Context(), CheckInterval-time.Since(start))
 		} else if current.isLeaving.Load() {
 			time.AfterFunc(retireDelay, current.Close)
@@ -141,13 +146,24 @@ func (c *Client) returnToPreferred(current *link) {
 	if err != nil {
 		return
 	}
-	view := &pb.View{}
-	if home.Call(ctx, store.TypeHeartbeat, nil, view) != nil {
+	view := c.verifyLink(home)
+	if view == nil {
 		home.Close()
 		return
 	}
 	c.adoptHome(home, view)
 	time.AfterFunc(retireDelay, current.Close)
+}
+
+// verifyLink sends one heartbeat and returns its view, or nil if it failed or was late.
+func (c *Client) verifyLink(l *link) *pb.View {
+	ctx, cancel := context.WithTimeout(c.ctx, c.GetLinkTimeout())
+	defer cancel()
+	view := &pb.View{}
+	if l.Call(ctx, store.TypeHeartbeat, nil, view) != nil {
+		return nil
+	}
+	return view
 }
 
 func (c *Client) adoptHome(home *link, view *pb.View) {
@@ -197,7 +213,7 @@ func (c *Client) findHome(ctx context.Context, current *link) (*link, *pb.View, 
 		select {
 		case <-s.ctx.Done():
 		case <-s.failures:
-		case <-time.After(CheckInterval):
+		case <-time.After(c.GetLinkTimeout()):
 		}
 		if s.ctx.Err() != nil {
 			break
@@ -237,8 +253,10 @@ func (s *search) probeLink(l *link) bool {
 	defer cancel()
 	view := &pb.View{}
 	for {
+		start := time.Now()
 		err := l.Call(ctx, store.TypeHeartbeat, nil, view)
 		if err == nil {
+			s.client.readLatency.Observe(time.Since(start))
 			break
 		}
 		s.recordFailure(err)

@@ -28,8 +28,15 @@ type Request struct {
 // Forget discards the reply. It returns false if the callback has been or is being called.
 func (r Request) Forget() bool { return r.link != nil && r.link.Forget(r.id) != nil }
 
-// ReportLate has the link of r verified. If it fails, the request ends with an error.
-func (r Request) ReportLate() { r.client.requestCheck() }
+// ReportLate has the link of r verified if it is silent. If that fails, r ends with an error.
+func (r Request) ReportLate() {
+	if r.link.GetSilence() >= r.client.GetLinkTimeout() {
+		r.client.requestCheck()
+	}
+}
+
+// GetLinkTimeout returns the time after which a healthy store process would have answered a read.
+func (c *Client) GetLinkTimeout() time.Duration { return c.readLatency.GetTimeout(probeTimeout) }
 
 func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Frame, error)) Request {
 	home := c.home.Load()
@@ -58,9 +65,8 @@ func (c *Client) RequestRetry(r Request) <-chan struct{} {
 }
 
 // GetCheckDelay returns the time until a request of the given age reports itself late again.
-func GetCheckDelay(age time.Duration) time.Duration {
-	return min(max(CheckInterval, age/4), CallTimeout-age)
-}
+// Doubling the age bounds the wake-ups that a stall causes.
+func GetCheckDelay(age time.Duration) time.Duration { return min(age, probeTimeout, CallTimeout-age) }
 
 // NewTimeoutError returns the error of a call that has used up CallTimeout or whose ctx ended.
 func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error {
@@ -105,7 +111,7 @@ func isRetryable(err error) bool {
 // Read sends request on the home link, and again after failures, for at most CallTimeout.
 func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	call := pendingCalls.Get().(*pendingCall)
-	call.timer.Reset(CheckInterval)
+	call.timer.Reset(c.GetLinkTimeout())
 	start := time.Now()
 	frame := wire.Frame{Type: store.TypeRead}
 	sent := c.send(frame, request, call.deliver)
@@ -119,6 +125,9 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				// Only here is it certain that no callback is pending, so other exits drop the call.
 				call.timer.Stop()
 				pendingCalls.Put(call)
+				if lastErr == nil {
+					c.readLatency.Observe(time.Since(start))
+				}
 				return result, err
 			}
 			lastErr, retry = err, c.RequestRetry(sent)
