@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 )
 
 const (
@@ -22,7 +21,7 @@ var errBacklogFull = errors.New("peer does not read: send backlog is full")
 // temporary goroutine sends.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw *rawIO
 
 	mutex        sync.Mutex
 	backlog      []byte
@@ -31,21 +30,16 @@ type socket struct {
 	err          error
 }
 
-func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	if provider, ok := conn.(syscall.Conn); ok {
-		// Without a raw connection every write takes the backlog path.
-		s.raw, _ = provider.SyscallConn()
-	}
-	return s
-}
+func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, raw: newRawIO(conn)} }
+
+func (s *socket) Read(data []byte) (int, error) { return s.raw.Read(data) }
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	remainder := data
-	if s.err == nil && s.backlogBytes == 0 && s.raw != nil {
-		remainder = data[writeNonblocking(s.raw, data):]
+	if s.err == nil && s.backlogBytes == 0 {
+		remainder = data[s.raw.writeNonblocking(data):]
 	}
 	if s.err == nil && s.backlogBytes+len(remainder) > maxBacklogBytes {
 		s.err = errBacklogFull
