@@ -41,7 +41,7 @@ func (d *Decoder) Decode(entry Entry, t *Transaction) error {
 		return err
 	}
 	*t = Transaction{ID: entry.ID()}
-	d.reader, d.previousKey = NewReader(entry[entryHeaderBytes:]), nil
+	d.reader, d.previousKey = NewReader(entry[entryHeaderBytes:]), d.keyBytes[:0]
 	if !entry.IsQuery() {
 		d.readBody(t)
 	}
@@ -80,7 +80,30 @@ func (d *Decoder) readBody(t *Transaction) {
 	}
 }
 
+// shortKeyBytes is the longest key that readKey builds with copies of a constant size, which
+// compile to a few instructions instead of calls.
+const shortKeyBytes = 32
+
 func (d *Decoder) readKey() []byte {
+	data, start := d.reader.data, len(d.keyBytes)
+	if len(data) < 2+shortKeyBytes || cap(d.keyBytes)-start < 2*shortKeyBytes {
+		return d.readAnyKey()
+	}
+	shared, suffixLength := int(data[0]), int(data[1])
+	length := shared + suffixLength
+	if length == 0 || length > shortKeyBytes || shared > len(d.previousKey) || cap(d.previousKey) < shortKeyBytes {
+		return d.readAnyKey()
+	}
+	// The bytes copied beyond the key are overwritten by the next one.
+	key := d.keyBytes[start : start+2*shortKeyBytes]
+	prefix, suffix := [shortKeyBytes]byte(d.previousKey[:shortKeyBytes]), [shortKeyBytes]byte(data[2:])
+	*(*[shortKeyBytes]byte)(key) = prefix
+	*(*[shortKeyBytes]byte)(key[shared:]) = suffix
+	d.keyBytes, d.previousKey, d.reader.data = d.keyBytes[:start+length], key[:length], data[2+suffixLength:]
+	return key[:length:length]
+}
+
+func (d *Decoder) readAnyKey() []byte {
 	shared := d.reader.ReadUvarint()
 	suffix := d.reader.ReadBytes()
 	if shared > uint64(len(d.previousKey)) || int(shared)+len(suffix) > maxBoundBytes {
@@ -90,7 +113,8 @@ func (d *Decoder) readKey() []byte {
 	key := allocate(&d.keyBytes, int(shared)+len(suffix))
 	copy(key, d.previousKey[:shared])
 	copy(key[shared:], suffix)
-	d.previousKey = key
+	// previousKey keeps the capacity of the slab, for readKey.
+	d.previousKey = d.keyBytes[len(d.keyBytes)-len(key):]
 	return key
 }
 

@@ -33,6 +33,10 @@ func (r *Reader) ReadUint8() uint8 {
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (r *Reader) ReadUvarint() uint64 {
+	if data := r.data; len(data) > 0 && data[0] < 0x80 {
+		r.data = data[1:]
+		return uint64(data[0])
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 {
 		r.fail()

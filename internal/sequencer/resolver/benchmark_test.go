@@ -49,13 +49,12 @@ func newBenchmarkRun(c benchmarkCase) *benchmarkRun {
 		benchmarkCase: c, resolver: resolver.New(resolver.DefaultLimits, &pb.State{Version: firstBenchmarkVersion}, 1),
 		versions: []uint64{firstBenchmarkVersion}, batchEntries: max(c.rate/1000, 1),
 	}
-	w, summarizer := newWorkload(sequencertest.NewRandom(1), 4_000_000), txn.Summarizer{}
+	w := newWorkload(sequencertest.NewRandom(1), 4_000_000)
 	// Six seconds of distinct entries, so that none repeats within the window.
 	for range 6 * c.rate {
 		t := c.draw(w)
 		t.ReadVersion = firstBenchmarkVersion
-		summary, _ := summarizer.AppendSummary(nil, txn.EncodeEntry(t, 1))
-		r.entries = append(r.entries, summary)
+		r.entries = append(r.entries, txn.EncodeEntry(t, 1))
 	}
 	// A drain delivers entries that are adjacent in memory.
 	size := 0

@@ -2,7 +2,6 @@ package resolver_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -20,13 +19,15 @@ func newWorkload(random *rand.Rand, playerCount int) *workload {
 	return &workload{random: random, playerCount: playerCount, counters: rand.NewZipf(random, 1.2, 1, 999)}
 }
 
-var benchmarkValue = make([]byte, 100)
+// benchmarkValue is a value of 100 bytes in summary form.
+var benchmarkValue = txn.AppendValueSummary(nil, make([]byte, 100))
 
 // drawPlayers returns two distinct players. Squaring a uniform number gives Zipf exponent 0.5.
 func (w *workload) drawPlayers() (players [2]int) {
 	for players[0] == players[1] {
 		for index := range players {
-			rank := int(math.Pow(w.random.Float64(), 2) * float64(w.playerCount))
+			uniform := w.random.Float64()
+			rank := int(uniform * uniform * float64(w.playerCount))
 			players[index] = rank * 7919 % w.playerCount
 		}
 	}
@@ -34,7 +35,12 @@ func (w *workload) drawPlayers() (players [2]int) {
 }
 
 func getItemKey(player, item int) []byte {
-	return fmt.Appendf(nil, "player/%08d/item/%d", player, item)
+	key := []byte("player/00000000/item/0")
+	for index := len("player/00000000") - 1; player > 0; index, player = index-1, player/10 {
+		key[index] += byte(player % 10)
+	}
+	key[len(key)-1] += byte(item)
+	return key
 }
 
 func (w *workload) drawTrade() *txn.Transaction {
