@@ -29,6 +29,8 @@ func (r record) getDistance() uint64 { return uint64(binary.LittleEndian.Uint32(
 func (r record) getVersion() uint64  { return binary.LittleEndian.Uint64(r[8:]) }
 func (r record) isAbsent() bool      { return binary.LittleEndian.Uint16(r[6:])&absentFlag != 0 }
 
+func (r record) setVersion(version uint64) { binary.LittleEndian.PutUint64(r[8:], version) }
+
 func (r record) getKey() []byte {
 	return r[recordHeaderBytes : recordHeaderBytes+int(binary.LittleEndian.Uint16(r[4:]))]
 }
@@ -80,7 +82,7 @@ func (l *recordLog) appendUnindexed(key, value []byte, version uint64, isAbsent 
 		lengths |= absentFlag << 48
 	}
 	binary.LittleEndian.PutUint64(r, lengths)
-	binary.LittleEndian.PutUint64(r[8:], version)
+	r.setVersion(version)
 	copy(r[recordHeaderBytes:], key)
 	copy(r[recordHeaderBytes+len(key):], value)
 	return position, r

@@ -28,6 +28,9 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		}
 		it := &b.items[index]
 		r.ids.insert(it.transaction.ID, it.idHash)
+		for _, keyRange := range it.transaction.ReadRanges {
+			r.window.prefixes.observeRange(keyRange, r.window.end)
+		}
 		status, detail := store.ReadResult(&results)
 		if status != txn.StatusCommitted {
 			continue

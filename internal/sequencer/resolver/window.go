@@ -21,7 +21,9 @@ type mark struct {
 // and value summaries, so it is also the overlay for prefetched values.
 type window struct {
 	writeLog
-	points rangeIndex
+	// points and prefixes index the puts and deletes for range reads.
+	points   rangeIndex
+	prefixes prefixIndex
 	// ends has, for each version from floor to version, the position after its last write.
 	ends           table
 	floor, version uint64
@@ -35,6 +37,7 @@ func newWindow(limits Limits, version uint64) window {
 	w := window{
 		writeLog:    newWriteLog(limits.BucketBits, limits.PageBits, limits.LeafRecords),
 		points:      rangeIndex{leafRecords: limits.LeafRecords},
+		prefixes:    prefixIndex{limits: limits},
 		ends:        allocateTable(limits.VersionBits),
 		floor:       version,
 		version:     version,
@@ -62,14 +65,21 @@ func (w *window) commit(t *txn.Transaction, hashes []uint64, addResults []txn.Ad
 			summary, addResults = strconv.AppendInt(buffer[:0], addResults[0].Number, 10), addResults[1:]
 		}
 		if position := w.appendMutation(mutation, hashes[index], summary, w.version); position != 0 {
-			w.points.add(&w.recordLog, position)
+			w.indexPoint(mutation.Key, position)
 		}
 	}
 	if key := t.IdempotencyKey; len(key) > 0 {
 		summary := txn.AppendValueSummary(buffer[:0], []byte(t.ID.String()))
-		w.points.add(&w.recordLog, w.append(hashKey(key), key, summary, w.version, false))
+		w.indexPoint(key, w.append(hashKey(key), key, summary, w.version, false))
 	}
 	*w.ends.getSlot(w.version) = w.end
+}
+
+func (w *window) indexPoint(key []byte, position uint64) {
+	w.points.add(&w.recordLog, position)
+	if len(w.prefixes.logs) > 0 {
+		w.prefixes.add(key, position)
+	}
 }
 
 // findConflict reports whether a read of t is invalid, and if so fills conflict. hashes has the
@@ -110,10 +120,20 @@ func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
 		return 0
 	}
 	q := query{log: &w.recordLog, from: from, start: keyRange.Start, end: keyRange.End}
-	if position := w.points.find(&q); position != 0 {
+	if position := w.findPointInRange(&q); position != 0 {
 		return position
 	}
 	return w.rangeDeletes.find(&q)
+}
+
+func (w *window) findPointInRange(q *query) uint64 {
+	keyRange := txn.Range{Start: q.start, End: q.end}
+	if log, prefix := w.prefixes.observeRange(keyRange, w.end); log != nil && q.from >= log.coveredFrom {
+		if position := log.findLastWrite(prefix, q.from); position == 0 || keyRange.Contains(w.getRecord(position).getKey()) {
+			return position
+		}
+	}
+	return w.points.find(q)
 }
 
 // expire raises the floor over the writes that are older than txn.SnapshotAge at the monotonic time
@@ -132,9 +152,11 @@ func (w *window) expire(now time.Duration) {
 	}
 	w.truncate(w.getPositionAfter(w.floor))
 	w.points.truncate(w.start)
+	w.prefixes.truncate(w.start)
 }
 
 func (w *window) free() {
 	w.recordLog.free()
 	w.ends.free()
+	w.prefixes.free()
 }

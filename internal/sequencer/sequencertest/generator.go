@@ -45,24 +45,34 @@ type Generator struct {
 	keyCount int
 	// density is the highest number of operations of each kind in a transaction.
 	density int
-	sent    []txn.Entry
+	// hasPaths selects keys with delimiters.
+	hasPaths bool
+	sent     []txn.Entry
 }
 
 // NewGenerator returns a Generator whose read versions and conditions refer to store.
 func NewGenerator(random *rand.Rand, store *Store) *Generator {
-	return &Generator{random: random, store: store, keyCount: 3 << random.IntN(7), density: 1 + random.IntN(5)}
+	return &Generator{random: random, store: store, keyCount: 3 << random.IntN(7), density: 1 + random.IntN(5), hasPaths: random.IntN(2) == 0}
 }
 
 func (g *Generator) isChosen(percent int) bool { return g.random.IntN(100) < percent }
 
 // drawKey returns keys of which some are prefixes of others.
-func (g *Generator) drawKey() []byte { return fmt.Appendf(nil, "k%d", g.random.IntN(g.keyCount)) }
+func (g *Generator) drawKey() []byte {
+	index := g.random.IntN(g.keyCount)
+	if g.hasPaths {
+		return fmt.Appendf(nil, "p/%d/%d", index/4, index%4*5)
+	}
+	return fmt.Appendf(nil, "k%d", index)
+}
 
 func (g *Generator) drawRange() txn.Range {
 	start, end := g.drawKey(), g.drawKey()
 	switch {
 	case g.isChosen(60):
-		return txn.PrefixRange(start)
+		return txn.PrefixRange(start[:len(start)-g.random.IntN(2)])
+	case g.isChosen(30):
+		return txn.Range{Start: start, End: txn.PrefixRange(start[:len(start)-1]).End}
 	case g.isChosen(20):
 		return txn.Range{Start: start, End: start}
 	case string(start) > string(end):
