@@ -159,7 +159,8 @@ func (r *replica) checkCatchUp() {
 
 func (r *replica) getRole() Role {
 	switch {
-	case r.recovery != nil && r.recovery.local != nil:
+	case r.recovery != nil && findMemberByName(r.recovery.memberships[0], r.name) != nil:
+		// This includes a member that was started with a wrong address.
 		return RoleRecovering
 	case r.recovery != nil && r.log.snapshot.Index == 0:
 		return RoleUninitialized

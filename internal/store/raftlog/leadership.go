@@ -182,9 +182,10 @@ func (r *replica) tickLeader() {
 		r.leaderVersion++
 	}
 	// If the other disks are no better, a new leader would not help.
-	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks
+	trailsFollowers := r.getUnsyncedBytes()-r.log.getWeightAfter(r.commit) > maxPendingBytes*3/4
+	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks || trailsFollowers
 	if hasFaultyDisk && r.now-r.transferTick >= transferRetryTicks && hasQuorum(membership, r.canSucceed) {
-		r.logger.Warn("transferring leadership: the disk is full or stalled", "is_disk_full", r.isDiskFull)
+		r.logger.Warn("transferring leadership: the disk is full, stalled or slow", "is_disk_full", r.isDiskFull)
 		_ = r.transferLeadership("")
 	}
 }

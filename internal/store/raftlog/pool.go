@@ -24,7 +24,7 @@ const (
 	zeroFillStepBytes = 256 << 10
 	zeroFillPause     = 10 * time.Millisecond
 	// spareRetention is how long unused files beyond the first are kept for recycling.
-	spareRetention = 30 * time.Second
+	spareRetention = 2 * time.Minute
 	// maxReserveBytes, or 1/reserveDivisor of a smaller file system, is the free space below which
 	// the disk counts as full.
 	maxReserveBytes = 512 << 20

@@ -273,6 +273,22 @@ func (s *recovery) getCoverage() coverage {
 	return result
 }
 
+// hasEmptyQuorum reports whether a quorum has lost its logs, so that nothing proves the remaining
+// ones complete. Empty logs are expected only while no log has grown since the bootstrap.
+func (r *replica) hasEmptyQuorum() bool {
+	state := r.recovery
+	lastIndex := r.log.getLastIndex()
+	for _, address := range r.getGroupReplies() {
+		lastIndex = max(lastIndex, state.replies[address].LastIndex)
+	}
+	return lastIndex > BootstrapIndex && hasQuorum(state.memberships[0], func(member *logpb.Member) bool {
+		if state.isLocal(member) {
+			return r.log.getLastIndex() == 0
+		}
+		return state.hasAnswered(member) && state.replies[member.Address].LastIndex == 0
+	})
+}
+
 // evaluateReplies moves to the next stage if the current one has enough answers.
 func (r *replica) evaluateReplies() {
 	state := r.recovery
@@ -281,6 +297,9 @@ func (r *replica) evaluateReplies() {
 		return
 	}
 	covered := state.getCoverage()
+	if r.hasEmptyQuorum() {
+		covered = min(covered, coverageQuorum)
+	}
 	if covered == coverageNone || (covered == coverageQuorum && r.now >= state.forceTick) {
 		return
 	}
@@ -332,6 +351,9 @@ func (r *replica) describeRecovery() error {
 	state := r.recovery
 	listed := findMemberByName(state.memberships[0], r.name)
 	switch {
+	case state.local != nil && state.stage < stageCopy && r.hasEmptyQuorum():
+		return txn.ErrUnavailable.Withf("replica %q cannot prove that any log is complete, because a majority of the replicas "+
+			"have empty directories; restore one of them, or force recovery", r.name)
 	case state.local != nil && state.stage < stageCopy:
 		return txn.ErrUnavailable.Withf("replica %q is recovering and awaits %s", r.name, formatMembers(state.getAwaitedMembers()))
 	case state.local != nil:

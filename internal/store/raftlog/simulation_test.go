@@ -402,6 +402,35 @@ func TestLaggingFollowerGetsSnapshotWithoutRestart(t *testing.T) {
 	require.Equal(t, leader.log.snapshot.Index, followers[0].log.snapshot.Index)
 }
 
+func TestEmptyQuorumNeedsTheOverride(t *testing.T) {
+	s, survivor, emptied := startGroup(1, 3, "")
+	for _, node := range emptied {
+		s.stopNode(node, false)
+		s.damageDisk(node, 0)
+	}
+	for _, node := range emptied {
+		s.startNode(node)
+	}
+	s.runFor(5 * time.Second)
+	require.Error(t, survivor.checkReady())
+	for _, node := range emptied {
+		require.ErrorContains(t, node.checkReady(), "empty directories")
+	}
+	emptied[0].recovery.forceTick = emptied[0].now + requestTicks
+	s.healAndVerify()
+}
+
+// The caller deletes the directory of a removed replica.
+func TestMemberWithWrongAddressIsNotReportedAsRemoved(t *testing.T) {
+	s, _, followers := startGroup(1, 3, "")
+	moved := followers[0]
+	s.stopNode(moved, false)
+	moved.config.Address = "9"
+	s.startNode(moved)
+	require.Equal(t, RoleRecovering, moved.getRole())
+	require.ErrorContains(t, moved.checkReady(), "its group lists it at")
+}
+
 // The override can lose entries, but a returning replica must not bring them back or diverge silently.
 func TestReplicaThatDivergedFromForcedRecoveryStops(t *testing.T) {
 	s, leader, followers := startGroup(1, 3, "")

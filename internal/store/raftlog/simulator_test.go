@@ -354,7 +354,7 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 		case s.bug == bugFenceIgnored && message.Kind == logpb.Kind_KIND_PROBE:
 			message.Term = 0
 		case s.bug == bugCopySkipped && message.Kind == logpb.Kind_KIND_PROBE_REPLY && to.log.snapshot.Index != 0:
-			message.LastTerm, message.LastIndex = 0, 0
+			message.LastTerm = 0
 		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
 			message.Term = to.term
 		}
