@@ -71,8 +71,8 @@ func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults
 	err := injectFaults(injector)
 	stop()
 	t.Logf("seed %d, faults %v", seed, injector.Counts)
-	if !assert.NoError(t, err) {
-		require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t, time.Second)), "the history cannot be completed")
+	if !assert.NoError(t, err) && harness.WaitForCommits(newTimeoutContext(t, workload.MaxCallDuration), cluster.Clients) != nil {
+		t.Fatal("the history cannot be completed")
 	}
 	return injector.Counts, checkHistory(t, cluster, withFaults)
 }
@@ -159,6 +159,9 @@ func TestLongFaults(t *testing.T) {
 					}
 					return err
 				})
+				if t.Failed() {
+					return
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				operationTotal += report.OperationCount
@@ -169,5 +172,5 @@ func TestLongFaults(t *testing.T) {
 		})
 	}
 	clusters.Wait()
-	t.Logf("total without a violation: %d faults, %d operations: %v", faultTotal, operationTotal, faultCounts)
+	t.Logf("total of the clusters that passed: %d faults, %d operations: %v", faultTotal, operationTotal, faultCounts)
 }

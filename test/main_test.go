@@ -148,7 +148,7 @@ func callUntilAnswered(t *testing.T, call func(context.Context) history.Operatio
 	ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
 	defer cancel()
 	operation, err := workload.RetryCall(ctx, func() history.Operation { return call(ctx) })
-	if err != nil {
+	if err != nil && !t.Failed() {
 		t.Error(err)
 	}
 	return operation
@@ -158,7 +158,9 @@ func callUntilAnswered(t *testing.T, call func(context.Context) history.Operatio
 func commitWithID(t *testing.T, client *workload.Client, id string, transaction *history.Transaction) history.Outcome {
 	commit := callUntilAnswered(t, func(ctx context.Context) history.Operation { return client.Commit(ctx, id, transaction) })
 	if commit.Outcome == nil {
-		t.Errorf("commit through %s: %s", client.Name, commit.ErrorText)
+		if !t.Failed() {
+			t.Errorf("commit through %s: %s", client.Name, commit.ErrorText)
+		}
 		return history.Outcome{}
 	}
 	return *commit.Outcome

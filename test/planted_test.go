@@ -40,7 +40,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "no fence", path: "internal/store/state.go",
 		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
-		faults: []harness.Fault{harness.ResetConnections.WithTarget(harness.Sequencer), harness.PartitionOutbound.WithTarget(harness.Sequencer)},
+		faults: []harness.Fault{harness.DeposeUnnoticed},
 		rules:  lostCommitRules,
 	},
 	{

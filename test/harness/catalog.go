@@ -9,7 +9,7 @@ var (
 	ProcessFaults = []Fault{Kill, KillAndRestart, Terminate, Pause, KillAll, ClockJump}
 	NetworkFaults = []Fault{
 		Partition, PartitionInbound, PartitionOutbound, PartitionFromStores, PartitionFromNodes, PartitionPair, PartitionHalves,
-		Delay, ResetConnections,
+		Delay, ResetConnections, DeposeUnnoticed,
 	}
 	DiskFaults        = []Fault{SlowSync, FailSync, FullDisk, PowerLoss, PowerLossAll, DiskLoss, DiskRollback, Truncation, Corruption}
 	ReplacementFaults = []Fault{ReplaceStore, ReplaceLostStore}

@@ -252,7 +252,7 @@ func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.
 	return report, err
 }
 
-// SaveHistory writes history.jsonl in the directory of the cluster.
+// SaveHistory writes history.jsonl.gz in the directory of the cluster.
 func (c *Cluster) SaveHistory() error {
-	return history.WriteFile(filepath.Join(c.GetDirectory(), "history.jsonl"), c.Recorder.GetOperations())
+	return history.WriteFile(filepath.Join(c.GetDirectory(), "history.jsonl.gz"), c.Recorder.GetOperations())
 }

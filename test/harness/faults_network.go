@@ -4,14 +4,21 @@ package harness
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/proxy"
 )
 
-const maxLinkDelay = 200 * time.Millisecond
+const (
+	maxLinkDelay = 200 * time.Millisecond
+	// takeoverDelay is enough for a standby to take over a vacated lease.
+	takeoverDelay = 400 * time.Millisecond
+)
 
 // Faults of the network.
 var (
@@ -57,6 +64,26 @@ var (
 		i.LogEvent("delay is %s", delay)
 		return i.addRule(proxy.Rule{Delay: delay, Matches: NewIsolationRule(target.Name).Matches}), nil
 	}}
+
+	// DeposeUnnoticed delivers the batches of a sequencer after its successor has taken over, and
+	// before the sequencer itself can learn that. Only the fence stops it from reporting them.
+	DeposeUnnoticed = Fault{Name: "depose-unnoticed", Target: Sequencer,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			newRule := func(frameTypes ...wire.Type) proxy.Rule {
+				return proxy.Rule{Matches: func(link proxy.Link) bool {
+					return link.From == target.Name && link.Service == store.Service && slices.Contains(frameTypes, link.FrameType)
+				}}
+			}
+			releaseBatches := i.Network.AddRule(newRule(store.TypeCommit))
+			time.Sleep(takeoverDelay / 4)
+			heal := i.addRule(newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister))
+			// The stores vacate the lease of a holder whose connection closes.
+			i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name && link.Service == store.Service })
+			time.Sleep(takeoverDelay)
+			releaseBatches()
+			time.Sleep(takeoverDelay / 4)
+			return heal, nil
+		}}
 
 	ResetConnections = Fault{Name: "connection-reset", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name })

@@ -5,7 +5,7 @@
 package history
 
 import (
-	"bufio"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"os"
@@ -222,16 +222,16 @@ type Failure struct {
 	Number  int64
 }
 
-// WriteFile saves operations at path, one JSON object per line.
+// WriteFile saves operations at path, one JSON object per line, compressed with gzip.
 func WriteFile(path string, operations []Operation) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriter(file)
+	writer, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
 	encoder := json.NewEncoder(writer)
 	for index := 0; index < len(operations) && err == nil; index++ {
 		err = encoder.Encode(&operations[index])
 	}
-	return errors.Join(err, writer.Flush(), file.Close())
+	return errors.Join(err, writer.Close(), file.Close())
 }

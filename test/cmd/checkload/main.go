@@ -34,7 +34,7 @@ var (
 	workerCount   = flag.Int("workers", 8, "workers per node")
 	meanPause     = flag.Duration("pause", 10*time.Millisecond, "mean pause of a worker between scenarios")
 	seed          = flag.Uint64("seed", 1, "seed of the workload")
-	historyPath   = flag.String("history", "history.jsonl", "file that receives the history if the check fails")
+	historyPath   = flag.String("history", "history.jsonl.gz", "file that receives the history if the check fails")
 )
 
 func main() {
