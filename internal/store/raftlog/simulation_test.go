@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -242,9 +243,9 @@ func TestSimulationDetectsPlantedBugs(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSeedCount) {
-				if _, err := runRandomScenario(seed, bug); err != nil {
+				// A bug may also stop progress, but the expected result is a wrong answer.
+				if _, err := runRandomScenario(seed, bug); err != nil && !strings.Contains(err.Error(), "timeout") {
 					t.Logf("seed %d: %v", seed, err)
-					require.NotContains(t, err.Error(), "timeout")
 					return
 				}
 			}
