@@ -14,6 +14,8 @@ import (
 
 const (
 	retransmissionDelay = 100 * time.Millisecond
+	// updateAttemptTimeout is the time after which an unanswered update is sent again.
+	updateAttemptTimeout = 600 * time.Millisecond
 	// maxImmediateSteps detects a Machine that never waits.
 	maxImmediateSteps = 10_000
 )
@@ -178,6 +180,10 @@ func (s *session) Update(update *pb.Update) {
 	}
 	s.send(nil, func() {
 		state, err := s.applyUpdate(update)
+		if s.receiveBlockedUntil > s.now+updateAttemptTimeout && s.node.session == s {
+			s.schedule(s.now+updateAttemptTimeout, func() { s.Update(update) })
+			return
+		}
 		if !s.drawFault() {
 			s.reply(nil, machine.UpdateEvent{Update: update, State: state, Err: err})
 			return
@@ -303,6 +309,10 @@ func (s *stream) serve() {
 		if canTruncate && s.drawFault() && s.random.IntN(10) == 0 {
 			s.store.Coverage["truncated stream"]++
 			event, s.isStopped = machine.StreamErrorEvent{Stream: s, Err: txn.ErrTruncated}, true
+		}
+		if canTruncate && s.drawFault() && s.random.IntN(10) == 0 {
+			// The stream alone stalls, as when its store process is slow.
+			s.link = max(s.link, s.now+s.drawDuration(time.Second))
 		}
 		s.reply(&s.link, event)
 	}

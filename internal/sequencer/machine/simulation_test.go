@@ -104,6 +104,22 @@ func TestSimulationWithPlannedRestarts(t *testing.T) {
 	})
 }
 
+// A holder that can send but not receive retransmits its renewal, which must not extend the lease.
+func TestSimulationWithHolderThatCannotReceive(t *testing.T) {
+	sequencertest.RunSeeds(t, 10, nil, func(seed uint64) (map[string]int, error) {
+		s := newSimulation(seed)
+		defer s.close()
+		s.runUntil(2 * time.Second)
+		holder := s.findHolder()
+		holder.receiveBlockedUntil = time.Hour
+		s.runUntil(s.now + simulatedLease + 500*time.Millisecond)
+		if successor := s.findHolder(); successor == nil || successor == holder {
+			s.fail(fmt.Errorf("lease has not moved: state is %v", s.store.State))
+		}
+		return s.store.Coverage, s.err
+	})
+}
+
 func TestSimulationReplaysFromItsSeed(t *testing.T) {
 	hashLog := func(seed uint64) uint64 {
 		s, err := runWithFaults(seed)

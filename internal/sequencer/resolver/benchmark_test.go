@@ -11,7 +11,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -87,15 +86,7 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 		batch.Add(entry, now.Cluster)
 	}
 	if requests := r.resolver.Prepare(batch); requests != nil {
-		var results []*pb.ReadResult
-		for _, request := range requests {
-			result := &pb.ReadResult{Version: lastVersion, Sequence: *request.MinSequence, Outcomes: make([][]byte, len(request.OutcomeIds))}
-			for range request.Keys {
-				result.Values = store.AppendValue(result.Values, 0, nil)
-			}
-			results = append(results, result)
-		}
-		require.NoError(b, r.resolver.Supply(batch, results))
+		require.NoError(b, r.resolver.Supply(batch, answerAbsent(requests, lastVersion)))
 	}
 	if r.resolver.IsStale(batch) || batch.MalformedCount > 0 {
 		b.Fatal("batch is stale or malformed")
