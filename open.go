@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/api/convert"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 // Config configures [Open]. Only StoreAddresses is required.
@@ -140,6 +141,8 @@ type embeddedBackend struct {
 }
 
 func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	defer cancel()
 	store, sequencer, err := b.Node.GetStatus(ctx)
 	if err != nil {
 		return nil, err

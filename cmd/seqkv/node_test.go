@@ -64,6 +64,17 @@ func TestNodeWaitsForStoreAndStopsOnSIGTERM(t *testing.T) {
 	require.Contains(t, newRunner(t).requireExit(7, "get", "a", "--endpoint", address), "seqkv dev")
 }
 
+func TestStatusExplainsStoreThatCannotServe(t *testing.T) {
+	cli, address := newRunner(t), reserveAddress(t)
+	store := cli.newProcess(os.Args[0], "store", "--name", "store-1", "--listen", address, "--peers", address, "--data-dir", t.TempDir(), "--memory", "256MiB")
+	require.NoError(t, store.Start())
+	defer func() { _, _ = store.Process.Kill(), store.Wait() }()
+	require.Eventually(t, func() bool {
+		return cli.runProgram(os.Args[0], "status", "--ask-stores", address).exitCode == 0
+	}, 30*time.Second, 50*time.Millisecond)
+	require.Regexp(t, `(?s)Health +unavailable.*seqkv init`, cli.requireExit(1, "status", "--ask-stores", address, "--check"))
+}
+
 func TestSecuredCluster(t *testing.T) {
 	cli, directory, tlsDirectory := newRunner(t), t.TempDir(), t.TempDir()
 	tokenPath := filepath.Join(tlsDirectory, "tokens")

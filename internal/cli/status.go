@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -13,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv"
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 const storeStatusTimeout = 5 * time.Second
@@ -40,6 +42,9 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 				status, err = s.db.GetStatus(ctx)
 				return err
 			})
+			if errors.Is(err, seqkv.ErrUnavailable) {
+				err = fmt.Errorf("%w\nWithout a working node, use --ask-stores", err)
+			}
 		}
 		if err == nil {
 			err = printResult(command.OutOrStdout(), clientFlags.isJSON, newStatusJSON(status), formatStatus(status))
@@ -55,10 +60,12 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 func (app *application) getStoreStatus(ctx context.Context, addresses []string) (*seqkv.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeStatusTimeout)
 	defer cancel()
-	store, err := app.openStoreClient(ctx, "seqkv status", addresses)
+	endpoint, err := app.newEndpoint("seqkv status")
 	if err != nil {
 		return nil, err
 	}
+	// The client is not started, because that needs a store that can serve.
+	store := client.New(client.Config{Endpoint: endpoint, Addresses: addresses})
 	defer store.Close()
 	status, err := store.GetStatus(ctx)
 	if err != nil {
@@ -116,7 +123,7 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 		fmt.Fprintln(table, strings.Join(formatted, "\t"))
 	}
 	printRow("Health", getHealth(status))
-	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %d)", status.ClusterId, status.Backend, status.ClusterVersion))
+	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %d)", cmp.Or(status.ClusterId, "none"), status.Backend, status.ClusterVersion))
 	printRow("Sequencer", fmt.Sprintf("%s (epoch %d, standby %s)", cmp.Or(status.Sequencer, "none"), status.Epoch, cmp.Or(status.Standby, "none")))
 	printRow("Store leader", cmp.Or(status.StoreLeader, "none"))
 	printRow("Version", status.Version)

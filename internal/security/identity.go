@@ -6,14 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/internal/metrics"
 )
 
-var certificateExpiry = metrics.Factory.NewGauge(prometheus.GaugeOpts{
-	Name: "seqkv_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the last loaded certificate expires, or 0 without TLS.",
+// lastIdentity is the Identity that the expiry metric reports on.
+var lastIdentity atomic.Pointer[Identity]
+
+var _ = metrics.Factory.NewGaugeFunc(prometheus.GaugeOpts{
+	Name: "seqkv_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate expires, or 0 without TLS.",
+}, func() float64 {
+	if identity := lastIdentity.Load(); identity != nil {
+		return float64(identity.certificate.getValue().Leaf.NotAfter.Unix())
+	}
+	return 0
 })
 
 // File names in a TLS directory.
@@ -83,13 +92,14 @@ func LoadIdentity(directory string) (*Identity, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s and %s: %w", certificatePath, keyPath, err)
 		}
-		certificateExpiry.Set(float64(pair.Leaf.NotAfter.Unix()))
 		return &pair, nil
 	}, certificatePath, keyPath)
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{authority: authority, certificate: certificate}, nil
+	identity := &Identity{authority: authority, certificate: certificate}
+	lastIdentity.Store(identity)
+	return identity, nil
 }
 
 // NewPeerClientConfig returns the configuration for dialing internal links with mutual TLS.

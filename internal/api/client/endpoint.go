@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,10 @@ import (
 const (
 	// maxResponseBytes covers the values and the keys of the largest read.
 	maxResponseBytes = txn.MaxReadBytes + txn.MaxOperations*(txn.MaxKeyBytes+32)
+	// One goroutine on each side handles all frames of an HTTP/2 connection, which limits it to about
+	// 9,000 calls per second. Calls therefore spread over several connections; see journal/network-api.md.
+	maxConnections = 8
+	busyCallCount  = 4
 	// A connection that is silent for pingInterval and then for pingTimeout after a ping is replaced.
 	pingInterval = 10 * time.Second
 	pingTimeout  = 5 * time.Second
@@ -37,11 +42,17 @@ type Config struct {
 
 // endpoint is the HTTP/2 connections to one node.
 type endpoint struct {
-	address string
-	service service
+	address     string
+	connections [maxConnections]connection
 	// ctx ends on close, which closes every connection.
 	ctx   context.Context
 	close context.CancelFunc
+}
+
+// connection is one HTTP/2 connection, which is opened by its first call.
+type connection struct {
+	service   service
+	callCount atomic.Int32
 }
 
 // connectError is a failure to connect, after which no request has been sent.
@@ -74,23 +85,35 @@ func newEndpoint(address string, newTLSConfig func() *tls.Config) *endpoint {
 	// The dial function adds TLS itself, so the transport sees plain HTTP/2 in both modes.
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	transport := &http.Transport{
-		Protocols:          &protocols,
-		DisableCompression: true,
-		MaxConnsPerHost:    1,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			conn, err := e.dial(newTLSConfig)
-			if err != nil {
-				return nil, &connectError{err}
-			}
-			return &ownedConn{Conn: conn, stop: context.AfterFunc(e.ctx, func() { _ = conn.Close() })}, nil
-		},
+	dialContext := func(context.Context, string, string) (net.Conn, error) {
+		conn, err := e.dial(newTLSConfig)
+		if err != nil {
+			return nil, &connectError{err}
+		}
+		return &ownedConn{Conn: conn, stop: context.AfterFunc(e.ctx, func() { _ = conn.Close() })}, nil
 	}
-	e.service = seqkvv1connect.NewKVServiceClient(&http.Client{Transport: transport}, "http://"+address,
-		connect.WithGRPC(), connect.WithCodec(convert.ProtoCodec{}), connect.WithReadMaxBytes(maxResponseBytes),
-		connect.WithAcceptCompression("gzip", nil, nil))
+	for index := range e.connections {
+		transport := &http.Transport{
+			Protocols: &protocols, DialContext: dialContext, DisableCompression: true, MaxConnsPerHost: 1,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+		}
+		e.connections[index].service = seqkvv1connect.NewKVServiceClient(&http.Client{Transport: transport}, "http://"+address,
+			connect.WithGRPC(), connect.WithCodec(convert.ProtoCodec{}), connect.WithReadMaxBytes(maxResponseBytes),
+			connect.WithAcceptCompression("gzip", nil, nil))
+	}
 	return e
+}
+
+// selectConnection returns the first connection that is not busy, or else the least busy one. A
+// client with few concurrent calls therefore opens only one.
+func (e *endpoint) selectConnection() *connection {
+	selected := &e.connections[0]
+	for index := 1; index < maxConnections && selected.callCount.Load() >= busyCallCount; index++ {
+		if other := &e.connections[index]; other.callCount.Load() < selected.callCount.Load() {
+			selected = other
+		}
+	}
+	return selected
 }
 
 func (e *endpoint) dial(newTLSConfig func() *tls.Config) (net.Conn, error) {

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// callTimeout limits a call with all its attempts.
-	callTimeout = 5 * time.Second
+	// callTimeout limits a call with all its attempts. It lies between the node's own timeout and
+	// the 5 s that the API promises, so that the caller gets the node's explanation.
+	callTimeout = 4970 * time.Millisecond
+	// minAttemptTimeout is the least time for which another attempt is started.
+	minAttemptTimeout = 100 * time.Millisecond
 	// firstAttemptTimeout is how long a silent endpoint delays a call when there is another one.
 	// It doubles after every timeout, so that a slow, large request can still finish.
 	firstAttemptTimeout = 500 * time.Millisecond
@@ -58,7 +61,10 @@ func call[Request, Response any](
 			request.Header().Set("Authorization", "Bearer "+c.token)
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, min(attemptTimeout, callTimeout-time.Since(startTime)))
-		response, err := method(c.endpoints[index].service, attemptCtx, request)
+		connection := c.endpoints[index].selectConnection()
+		connection.callCount.Add(1)
+		response, err := method(connection.service, attemptCtx, request)
+		connection.callCount.Add(-1)
 		if attemptCtx.Err() != nil {
 			attemptTimeout = min(2*attemptTimeout, callTimeout)
 		}
@@ -82,7 +88,7 @@ func call[Request, Response any](
 		elapsed := time.Since(startTime)
 		isLastOfRound := (attempt+1)%endpointCount == 0
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-		if elapsed >= callTimeout-maxRetryDelay || isLastOfRound && (isCertificateError || kind == callDial && elapsed >= dialRetryTimeout) {
+		if elapsed >= callTimeout-minAttemptTimeout || isLastOfRound && (isCertificateError || kind == callDial && elapsed >= dialRetryTimeout) {
 			return nil, failure.Withf("endpoint %s: %w", c.endpoints[index].address, failure.WithID(txn.ID{}))
 		}
 		if isLastOfRound {

@@ -170,9 +170,14 @@ func (c *Client) WaitForBatch(ctx context.Context, sequence uint64) (uint64, err
 }
 
 // GetStatus returns the status from any store process that answers, even one without a quorum.
+// It does not need Start.
 func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
 	var err error
-	for _, address := range append([]string{c.home.Load().address}, c.listAddresses()...) {
+	addresses := c.listAddresses()
+	if home := c.home.Load(); home != nil {
+		addresses = append([]string{home.address}, addresses...)
+	}
+	for _, address := range addresses {
 		var status *pb.StoreStatus
 		if status, err = c.getStatusAt(ctx, address); err == nil {
 			return status, nil
