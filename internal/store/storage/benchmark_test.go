@@ -219,6 +219,7 @@ func BenchmarkReplica(b *testing.B) {
 	engine, options := openLoadedEngine(b)
 	_, err := engine.Checkpoint(b.Context())
 	require.NoError(b, err)
+	ageSnapshots(engine, 0)
 	names := []string{"cache_hits_total", "cache_misses_total", "checkpoint_bytes_total", "compaction_bytes_total", "checkpoint_seconds", "stall_seconds", "snapshots_expired_early_total"}
 	before := map[string]float64{}
 	for _, name := range names {
@@ -270,5 +271,9 @@ func BenchmarkReplica(b *testing.B) {
 	engine, err = Open(options)
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
+	for getMetric(b, "cache_warming") > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "warm-s")
 	require.NoError(b, engine.Close())
 }

@@ -10,7 +10,7 @@ import (
 
 // Shares of Options.MemoryBytes. The rest is for the directory, Pebble's buffers and fragmentation.
 const (
-	poolPercent       = 85
+	poolPercent       = 80
 	blockCachePercent = 6
 	// minPoolBytes is more than remains in use after everything has been evicted.
 	minPoolBytes = 32 * pageBytes

@@ -130,6 +130,7 @@ func (e *Engine) open() error {
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
 	if hasCheckpoint {
+		warmingGauge.Inc()
 		e.users.Go(e.warmCache)
 	}
 	return nil

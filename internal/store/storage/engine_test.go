@@ -250,6 +250,31 @@ func TestFrequentlyReadRowsStayCached(t *testing.T) {
 	require.Less(t, getMetric(t, "cache_misses_total")-startMisses, readCount*1.1)
 }
 
+// TestSlowLoadDoesNotCacheOverwrittenRow delays a load past a write, its checkpoint and its eviction.
+func TestSlowLoadDoesNotCacheOverwrittenRow(t *testing.T) {
+	e, key := openEngine(t, Options{}), []byte("key")
+	writeAndEvict := func(value string) {
+		applyWrites(t, e, makePut(key, bytes.Repeat([]byte(value), pageBytes)))
+		makeCheckpoint(t, e)
+		ageSnapshots(e, 0)
+		waitUntil(t, func() bool {
+			e.expireSnapshots(time.Now(), 1)
+			return (&sweeper{engine: e, table: e.rows}).sweepSegment(evictAll, 0) > 0
+		})
+	}
+	writeAndEvict("old")
+	stored, err := e.openBase(rowKeyspace)
+	require.NoError(t, err)
+	var loaded window
+	require.NoError(t, stored.readWindow(&loaded, nil, maxKey, false, 1, 1))
+	stored.close()
+	writeAndEvict("new")
+	e.populateRow(stored.base, key, loaded.rows[0].version, loaded.getValue(0))
+	e.populateWindow(stored.base, &loaded, flagAccessed)
+	_, value := readKey(t, e, key, nil)
+	require.Equal(t, "new", string(value[:3]))
+}
+
 func TestCacheIsWarmedAfterRestart(t *testing.T) {
 	e := openEngine(t, Options{FS: vfs.Default, Dir: t.TempDir()})
 	applyWrites(t, e, makePuts(0, 5000, 100)...)

@@ -29,6 +29,7 @@ var (
 	memoryGauge    = newGauge("memory_bytes", "Memory used by cached rows, dirty rows and history.")
 	budgetGauge    = newGauge("memory_limit_bytes", "Value of seqkv_storage_memory_bytes above which writes wait.")
 	dirtyGauge     = newGauge("dirty_bytes", "Estimated size of the rows that the next checkpoint will write.")
+	warmingGauge   = newGauge("cache_warming", "1 while rows are being loaded after a restart.")
 	diskGauge      = newGauge("disk_bytes", "Disk space used by Pebble.")
 	sublevelsGauge = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0.")
 

@@ -89,6 +89,7 @@ func (e *Engine) populateWindow(base *baseSnapshot, w *window, accessedFlag uint
 // warmCache loads all rows in key order, if they are likely to fit. A part of a larger keyspace
 // would be a poor guess of what will be read.
 func (e *Engine) warmCache() {
+	defer warmingGauge.Dec()
 	storedBytes, err := e.db.EstimateDiskUsage(rowKeyspace.appendKey(nil, nil), rowKeyspace.appendEnd(nil, maxKey))
 	if err != nil || e.isAbove(int64(storedBytes), 100) {
 		return

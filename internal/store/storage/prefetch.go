@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"unsafe"
 )
 
@@ -65,6 +66,16 @@ func (p *prefetcher) run(t *table) {
 	}
 	p.sum += loadLines(leaves)
 	clear(keys)
+}
+
+// loadLeaves prefetches leaves that are about to be read in full.
+func (p *prefetcher) loadLeaves(pool *pagePool, ids []pageID) {
+	for group := range slices.Chunk(ids, maxPrefetchedLeaves) {
+		for index, id := range group {
+			p.leaves[index] = pool.getPage(id)
+		}
+		p.sum += loadLines(p.leaves[:len(group)])
+	}
 }
 
 // loadLines loads the first byte of all targets, which fills the TLB, and then each cache line. It

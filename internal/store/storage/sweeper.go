@@ -28,6 +28,7 @@ type sweeper struct {
 	wrapCount int
 
 	leaves, garbage []pageID
+	prefetcher      prefetcher
 }
 
 // sweepPass is one visit of all segments, from wherever the hand was.
@@ -57,6 +58,7 @@ func (w *sweeper) sweepSegment(policy evictionPolicy, minDelete stamp) (freedPag
 	if s.lastDelete >= minDelete {
 		// A merge first lets the segment's leaves be packed together with those of its neighbour.
 		s = w.mergeWithNext(s)
+		w.prefetcher.loadLeaves(w.table.pool, s.leaves[:s.leafCount])
 		// The base is read under the lock: see canPopulate.
 		base := w.engine.base.Load().stamp
 		if w.isWorthPacking(s, policy, base) {

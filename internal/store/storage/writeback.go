@@ -96,8 +96,12 @@ func (t *table) collectChanges(changes *rowBuffer, start []byte, since, until st
 	if c.segment.lastWrite <= since {
 		return c.segment.upper
 	}
+	var leaves prefetcher
 	for isInRange := c.searchSegment(start, false); ; isInRange = true {
 		r := c.getRow()
+		if c.slot == 0 && c.leaf.lastWrite > since {
+			leaves.loadLeaves(t.pool, c.segment.leaves[c.leafIndex:c.leafIndex+1])
+		}
 		if c.leaf.lastWrite <= since {
 			c.slot = c.leaf.getRowCount() - 1
 		} else if len(changes.data) >= maxCollectedBytes {
