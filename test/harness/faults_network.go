@@ -10,6 +10,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/proxy"
 )
@@ -76,7 +77,10 @@ var (
 			}
 			releaseBatches := i.Network.AddRule(newRule(store.TypeCommit))
 			time.Sleep(takeoverDelay / 4)
-			heal := i.addRule(newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister))
+			leaseRule := newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister)
+			heal := i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+				return leaseRule.Matches(link) || (link.Service == verdict.Service && getPeer(link, target.Name) != "")
+			}})
 			// The stores vacate the lease of a holder whose connection closes.
 			i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name && link.Service == store.Service })
 			time.Sleep(takeoverDelay)

@@ -91,8 +91,12 @@ func (i *Injector) replaceStore(ctx context.Context, old *devcluster.Process, fl
 	if err := replacement.Start(); err != nil {
 		return err
 	}
+	// The store can be added once it has found the cluster.
 	if err := WaitUntil(ctx, func(ctx context.Context) error {
-		_, err := replacement.Fetch(ctx, "/healthz")
+		_, err := replacement.Fetch(ctx, "/readyz")
+		if err == nil || strings.Contains(err.Error(), "not a member of the cluster") {
+			return nil
+		}
 		return err
 	}); err != nil {
 		return err
