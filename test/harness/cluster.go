@@ -57,9 +57,10 @@ type Cluster struct {
 	advertised map[string]string
 	settings   map[*devcluster.Process]*faultfs.Settings
 	// spare is a store outside Stores: one that is being replaced, or the next replacement.
-	spare     *devcluster.Process
-	events    *log.Logger
-	eventFile *os.File
+	spare      *devcluster.Process
+	clockSteps []history.Interval
+	events     *log.Logger
+	eventFile  *os.File
 }
 
 // Start returns a cluster that is ready. The caller must call Close.
@@ -243,7 +244,7 @@ func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.
 	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
 	defer cancel()
 	err := workload.Complete(ctx, c.Clients)
-	report := history.Check(c.Recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree})
+	report := history.Check(c.Recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps})
 	for _, process := range c.GetProcesses() {
 		if content, _ := os.ReadFile(process.LogPath); bytes.Contains(content, []byte("WARNING: DATA RACE")) {
 			err = errors.Join(err, fmt.Errorf("%s reports a data race", process.LogPath))

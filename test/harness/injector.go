@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/history"
 )
 
 const (
@@ -150,6 +151,7 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 		return err
 	}
 	i.LogEvent("round begins: sequencer %s, store leader %s, epoch %d, version %d", status.Sequencer, status.StoreLeader, status.Epoch, status.Version)
+	defer i.watchClockStep()()
 	var heals []func() error
 	var targets []*devcluster.Process
 	for index, fault := range faults {
@@ -192,6 +194,22 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 		err = errors.Join(err, <-results)
 	}
 	return errors.Join(err, i.recoverProcesses(ctx))
+}
+
+// watchClockStep returns a function that records a step of cluster time if, since this call, every
+// store has restarted and one has a wall clock that is ahead.
+func (i *Injector) watchClockStep() (finish func()) {
+	start := i.Recorder.Now()
+	var children []*devcluster.Child
+	for _, store := range i.Stores {
+		children = append(children, store.GetChild())
+	}
+	return func() {
+		isAhead := func(store *devcluster.Process) bool { return i.settings[store].ClockOffset > 0 }
+		if !slices.ContainsFunc(children, (*devcluster.Child).IsRunning) && slices.ContainsFunc(i.Stores, isAhead) {
+			i.clockSteps = append(i.clockSteps, history.Interval{Start: start, End: i.Recorder.Now()})
+		}
+	}
 }
 
 func (i *Injector) recoverProcesses(ctx context.Context) (err error) {

@@ -60,7 +60,13 @@ type Options struct {
 	// IsFaultFree requires snapshots and the conflict window to last their documented time. A
 	// restarted store or a cold sequencer may have less.
 	IsFaultFree bool
+	// ClockSteps has the intervals in which every store restarted while a wall clock was ahead.
+	// Cluster time, by which the queue wait is measured, restarts from that clock.
+	ClockSteps []Interval
 }
+
+// Interval is a period on the clock of the operations.
+type Interval struct{ Start, End time.Duration }
 
 // Violation is one breach of a Rule.
 type Violation struct {

@@ -159,6 +159,12 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestClockStepJustifiesOnlyConcurrentAborts(t *testing.T) {
+	operations := []Operation{setInterval(newCommit(newPut("a", ""), Outcome{ID: "1", Status: Aborted}), 10, 20)}
+	require.Empty(t, Check(operations, Options{ClockSteps: []Interval{{15, 30}}}).Violations)
+	require.Equal(t, 1, Check(operations, Options{ClockSteps: []Interval{{0, 5}, {25, 30}}}).ViolationCounts[RuleJustified])
+}
+
 func TestEvaluateAdd(t *testing.T) {
 	for _, test := range []struct {
 		value    string

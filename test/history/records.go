@@ -85,9 +85,13 @@ func (c *checker) checkRecord(r *record) {
 	case r.firstSent > r.firstReported:
 		c.reportViolation(RuleNoEffect, "%v was reported at %d, when each request for it was refused or not yet sent", r.outcome, r.firstReported)
 		r.firstSent = 0 // Reported once, not again as a breach of real-time order.
-	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait:
+	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait && !c.hasClockStep(r.firstSent, r.firstReported):
 		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome, r.firstReported-r.firstSent)
 	}
+}
+
+func (c *checker) hasClockStep(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.options.ClockSteps, func(step Interval) bool { return step.Start <= end && start <= step.End })
 }
 
 // selectContent returns the content that got an outcome, or else content that was never answered
