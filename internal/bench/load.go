@@ -17,6 +17,8 @@ import (
 const (
 	// datasetKey has the player count. It marks the players' keys as disposable.
 	datasetKey = "bench/players"
+	// renamedKey exists once the inventory workload has run.
+	renamedKey = "bench/renamed"
 	// loadedPrefix is followed by the first player and the end of each range that is loaded.
 	loadedPrefix = "bench/loaded/"
 	loadedFormat = loadedPrefix + "%09d-%09d"
@@ -105,6 +107,24 @@ func claimDataset(ctx context.Context, db *seqkv.DB, playerCount int) error {
 			}
 			tx.Put([]byte(datasetKey), []byte(expected))
 			return nil
+		})
+	})
+	return err
+}
+
+// checkKeyNames refuses a workload that needs the initial keys after the inventory workload has
+// renamed them.
+func checkKeyNames(ctx context.Context, db *seqkv.DB, workloadName string) error {
+	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
+		return db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+			marker, err := tx.Get(ctx, []byte(renamedKey))
+			switch isInventory := workloadName == workload.Inventory; {
+			case err == nil && marker.Exists && !isInventory:
+				return fmt.Errorf("--workload %s needs a new data set, because the inventory workload has renamed this one's keys", workloadName)
+			case err == nil && !marker.Exists && isInventory:
+				tx.Put([]byte(renamedKey), nil)
+			}
+			return err
 		})
 	})
 	return err

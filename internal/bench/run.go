@@ -133,6 +133,9 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 			return fmt.Errorf("load: %w", err)
 		}
 	}
+	if err := checkKeyNames(ctx, r.db, r.options.Workload.Name); err != nil {
+		return err
+	}
 	return r.auditor.recordStart(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,7 +40,7 @@ type Usage struct {
 	StealPercent float64 `json:"steal_percent"`
 	// CPUMicroseconds is per transaction, by role.
 	CPUMicroseconds map[string]float64 `json:"cpu_us_per_transaction"`
-	// PerTransaction has the machine's context switches and packets, and the stores' disk traffic.
+	// PerTransaction has the machine's context switches, packets and disk traffic.
 	PerTransaction map[string]float64 `json:"per_transaction"`
 	// PeakResidentMegabytes is that of the largest process of each role, since the process started.
 	PeakResidentMegabytes map[string]float64 `json:"peak_rss_mb"`
@@ -135,6 +136,8 @@ type snapshot struct {
 	machine    procfs.CPUStat
 }
 
+var diskCountNames = map[string]string{"pgpgin": "disk_bytes_read", "pgpgout": "disk_bytes_written"}
+
 func takeSnapshot(processes []process) snapshot {
 	result := snapshot{time: loadgen.Now(), cpuSeconds: map[string]float64{}, counts: map[string]float64{}}
 	proc, err := procfs.NewDefaultFS()
@@ -150,6 +153,16 @@ func takeSnapshot(processes []process) snapshot {
 		total := devices.Total()
 		result.counts["packets_sent"], result.counts["bytes_sent"] = float64(total.TxPackets), float64(total.TxBytes)
 	}
+	// A process's own I/O counts charge a whole large folio for each small write, so these are the
+	// machine's.
+	vmstat, _ := os.ReadFile("/proc/vmstat")
+	for line := range strings.Lines(string(vmstat)) {
+		field, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if name := diskCountNames[field]; name != "" {
+			kibibytes, _ := strconv.ParseFloat(value, 64)
+			result.counts[name] = kibibytes * 1024
+		}
+	}
 	for _, process := range processes {
 		handle, err := proc.Proc(process.pid)
 		if err != nil {
@@ -159,9 +172,6 @@ func takeSnapshot(processes []process) snapshot {
 		result.cpuSeconds[process.role] += stat.CPUTime()
 		if process.role == roleStores {
 			result.cpuSeconds[process.name] = stat.CPUTime()
-			io, _ := handle.IO()
-			result.counts["disk_bytes_written"] += float64(io.WriteBytes)
-			result.counts["disk_bytes_read"] += float64(io.ReadBytes)
 		}
 	}
 	return result

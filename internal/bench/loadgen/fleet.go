@@ -154,7 +154,9 @@ func (f *Fleet) GetOldestPendingStart() Time {
 func (f *Fleet) addReport(reply *Reply, previousCounters map[string]float64) {
 	f.Update(func(measurement *Measurement) {
 		for name, value := range reply.Counters {
-			measurement.Counters[name] += value - previousCounters[name]
+			if growth := value - previousCounters[name]; growth != 0 {
+				measurement.Counters[name] += growth
+			}
 		}
 		for state, message := range reply.Errors {
 			measurement.Errors[state] = message

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	routerAddress = "10.77.255.254"
+	// 198.18.0.0/15 is reserved for benchmarks.
+	routerAddress = "198.18.255.254"
 	// Every link end has this address. Static neighbor entries avoid the kernel's limit of 1,024
 	// learned ones over all namespaces.
 	hardwareAddress = "02:00:00:00:00:01"
@@ -94,7 +95,7 @@ func (n Network) addHost(name string, index int) error {
 	}
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd())
 	host := &Host{
-		Address:   fmt.Sprintf("10.77.%d.%d", index/250, index%250+1),
+		Address:   fmt.Sprintf("198.18.%d.%d", index/250, index%250+1),
 		Launcher:  []string{"nsenter", "--net=" + path},
 		namespace: namespace,
 	}

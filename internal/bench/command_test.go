@@ -1,0 +1,196 @@
+package bench_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/cli/clitest"
+	"github.com/seqkv/seqkv/internal/devcluster"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m) }
+
+// smallRun has few players, so that conflicts occur. Later flags override these.
+var smallRun = []string{"bench", "--json", "--nodes=3", "--players=500", "--duration=1s", "--warmup=0s", "--rate=200", "--store-memory-mib=256"}
+
+func runCommand(t *testing.T, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	var standardError bytes.Buffer
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		return output, fmt.Errorf("%w: %s", err, &standardError)
+	}
+	return output, nil
+}
+
+func decodeReport(t *testing.T, output []byte) *bench.Report {
+	var report bench.Report
+	require.NoError(t, json.Unmarshal(output, &report))
+	return &report
+}
+
+func runBench(t *testing.T, arguments ...string) *bench.Report {
+	output, err := runCommand(t, slices.Concat(smallRun, arguments)...)
+	require.NoError(t, err)
+	report := decodeReport(t, output)
+	require.Equal(t, bench.CheckOK, report.Check)
+	require.True(t, report.IsScanned)
+	require.Positive(t, report.StateCounts["committed"])
+	return report
+}
+
+// startStores returns a cluster without nodes and the flag that selects it.
+func startStores(t *testing.T) (*devcluster.Cluster, string) {
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), StoreMemoryBytes: 256 << 20})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return cluster, "--stores=" + strings.Join(cluster.StoreAddresses, ",")
+}
+
+func runTransaction(t *testing.T, cluster *devcluster.Cluster, function func(*seqkv.Txn) error) {
+	db, err := seqkv.Open(t.Context(), seqkv.Config{StoreAddresses: cluster.StoreAddresses})
+	require.NoError(t, err)
+	_, err = db.RunTransaction(t.Context(), function)
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+}
+
+func TestEachWorkloadPassesItsCheck(t *testing.T) {
+	t.Parallel()
+	_, storesFlag := startStores(t)
+	// The inventory workload renames keys, so it comes last.
+	for _, name := range []string{workload.Trade, workload.TradeAll, workload.HotKey, workload.Mixed, workload.Inventory} {
+		report := runBench(t, storesFlag, "--workload="+name)
+		require.Equal(t, name == workload.Mixed, report.StateCounts["read_only"] > 0)
+	}
+	_, err := runCommand(t, slices.Concat(smallRun, []string{storesFlag})...)
+	require.ErrorContains(t, err, "the inventory workload has renamed")
+}
+
+func TestShardedRunWithTLSHasRequiredFieldsAndProfiles(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	output, err := runCommand(t, slices.Concat(smallRun, []string{"--stores=4", "--tls", "--rate=100", "--profile-dir=" + directory})...)
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(output, &fields))
+	for _, name := range []string{"committed_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms", "over_100ms", "failed", "conflict_rate"} {
+		require.IsType(t, 0.0, fields[name], name)
+	}
+	require.Equal(t, []any{"ok", 4.0, true}, []any{fields["check"], fields["stores"], fields["tls"]})
+	require.Len(t, fields["steps"], 2)
+	for _, name := range []string{"sequencer.cpu", "store-4.cpu"} {
+		require.FileExists(t, filepath.Join(directory, "100", name))
+	}
+}
+
+// The planted bug is a lost update: a row returns to an earlier value, which is valid by itself.
+func TestCheckFailsAfterALostUpdate(t *testing.T) {
+	t.Parallel()
+	cluster, storesFlag := startStores(t)
+	runBench(t, storesFlag)
+	runTransaction(t, cluster, func(tx *seqkv.Txn) error {
+		workload.GenerateRows(7, 8, func(key, value []byte) {
+			if bytes.HasSuffix(key, []byte("/0")) {
+				tx.Put(key, value)
+			}
+		})
+		return nil
+	})
+	output, err := runCommand(t, slices.Concat(smallRun, []string{storesFlag})...)
+	require.ErrorContains(t, err, "exit status 1")
+	require.Contains(t, decodeReport(t, output).Check, "failed: the counters sum to")
+}
+
+func TestLoadRefusesToOverwriteOtherData(t *testing.T) {
+	t.Parallel()
+	cluster, storesFlag := startStores(t)
+	runTransaction(t, cluster, func(tx *seqkv.Txn) error {
+		tx.Put([]byte("player/00000007/item/1"), []byte("sword"))
+		return nil
+	})
+	_, err := runCommand(t, "load", storesFlag, "--players=500")
+	require.ErrorContains(t, err, `key "player/00000007/item/1", which no benchmark wrote`)
+}
+
+func TestCheckStaysExactThroughEvents(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0])
+	require.Len(t, report.Events, 4)
+	require.Len(t, report.Events[0].Trials[0].Victims, 2)
+	require.Greater(t, report.Events[1].Longest, 1000.0, "a paused sequencer must stall commits until its lease expires")
+	require.Positive(t, report.ExcludedCount)
+	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
+}
+
+func TestPartitionStallsCommitsUntilTheLeaseExpires(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "--net", "--user", "--map-root-user", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
+		t.Skipf("network namespaces with veth links are not available: %v: %s", err, output)
+	}
+	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s")
+	require.Greater(t, report.Events[0].Longest, 1000.0)
+}
+
+func TestPartsMergeIntoOneCheckedReport(t *testing.T) {
+	t.Parallel()
+	_, storesFlag := startStores(t)
+	directory := t.TempDir()
+	paths := []string{filepath.Join(directory, "1.json"), filepath.Join(directory, "2.json")}
+	for _, part := range []string{"1/2", "2/2"} {
+		_, err := runCommand(t, "load", storesFlag, "--players=500", "--part="+part)
+		require.NoError(t, err)
+	}
+	// The warm-up absorbs a slow start on a loaded machine.
+	startFlag := fmt.Sprint("--start-at=", time.Now().Unix()+10)
+	var group errgroup.Group
+	for index, path := range paths {
+		group.Go(func() error {
+			arguments := []string{storesFlag, startFlag, "--warmup=5s", "--workload=hotkey", fmt.Sprintf("--part=%d/2", index+1), "--output=" + path}
+			_, err := runCommand(t, slices.Concat(smallRun, arguments)...)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+
+	output, err := runCommand(t, "bench", "merge", "--json", paths[1], paths[0])
+	require.NoError(t, err)
+	report := decodeReport(t, output)
+	require.Equal(t, []any{bench.CheckOK, true, 200.0}, []any{report.Check, report.IsScanned, report.Rate})
+	_, err = runCommand(t, "bench", "merge", paths[0], paths[0])
+	require.ErrorContains(t, err, "expected each of 2 parts once")
+}
+
+func TestInvalidFlagsAreNamed(t *testing.T) {
+	t.Parallel()
+	for flag, message := range map[string]string{
+		"--workload=tpcc":         `--workload is "tpcc"`,
+		"--rate=NaN":              "--rate is NaN",
+		"--nodes=0":               "--nodes is 0",
+		"--players=5":             "--players is 5",
+		"--duration=1500ms":       "--duration is 1.5s",
+		"--event=kill-everything": `--event is "kill-everything"`,
+		"--event=rolling-upgrade": "requires --old-binary",
+		"--part=1/2":              "--part requires",
+		"--backend=mysql":         `--backend is "mysql"`,
+	} {
+		_, err := runCommand(t, "bench", flag)
+		require.ErrorContains(t, err, "exit status 2")
+		require.ErrorContains(t, err, message)
+	}
+}

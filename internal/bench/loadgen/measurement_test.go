@@ -1,0 +1,73 @@
+package loadgen
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testStart = Time(time.Hour)
+
+func newTestMeasurement() *Measurement {
+	return newMeasurement(500, testStart, testStart.Add(2*time.Second))
+}
+
+func addRecords(measurement *Measurement, count int, state State, offset, latency time.Duration) {
+	for range count {
+		measurement.add(&Record{State: state, Start: testStart.Add(offset), End: testStart.Add(offset + latency), Attempts: 1}, false)
+	}
+}
+
+func TestFailuresAreSlowerThanAnyLimit(t *testing.T) {
+	measurement := newTestMeasurement()
+	addRecords(measurement, 998, StateCommitted, 0, time.Millisecond)
+	addRecords(measurement, 2, StateRefused, 0, time.Microsecond)
+	result := measurement.GetResult()
+	require.Equal(t, []float64{1, 1, 60_000, 60_000}, []float64{result.P50, result.P99, result.P999, result.Max})
+	require.EqualValues(t, 2, result.SlowCount)
+	require.False(t, result.IsSustained, "only 99.8% committed")
+
+	addRecords(measurement, 20, StateGivenUp, 0, time.Microsecond)
+	require.Equal(t, 60_000.0, measurement.GetResult().P99)
+}
+
+func TestThroughputCountsByEndAndLatencyByStart(t *testing.T) {
+	measurement := newTestMeasurement()
+	addRecords(measurement, 10, StateCommitted, -time.Second, 1500*time.Millisecond)
+	addRecords(measurement, 100, StateCommitted, time.Second, 5*time.Second)
+	result := measurement.GetResult()
+	require.Equal(t, 5.0, result.CommittedPerSecond)
+	require.EqualValues(t, 100, result.TransactionCount)
+	require.Equal(t, 5000.0, result.P50)
+}
+
+func TestPhaseIncludesTransactionsInFlightAtItsStart(t *testing.T) {
+	measurement := newTestMeasurement()
+	steady, fault := measurement.BeginPhase(testStart), measurement.BeginPhase(testStart.Add(time.Second))
+	addRecords(measurement, 1, StateCommitted, 0, time.Millisecond)
+	addRecords(measurement, 1, StateCommitted, 999*time.Millisecond, 300*time.Millisecond)
+	require.Equal(t, []time.Duration{time.Millisecond, 300 * time.Millisecond}, []time.Duration{steady.Latencies.Longest, fault.Latencies.Longest})
+}
+
+func TestMergedPartsEqualOneMeasurement(t *testing.T) {
+	whole, parts := newTestMeasurement(), []*Measurement{newTestMeasurement(), newTestMeasurement()}
+	whole.Rate *= 2
+	for index, part := range parts {
+		for _, measurement := range []*Measurement{whole, part} {
+			addRecords(measurement, 500, StateCommitted, time.Duration(index)*time.Second, time.Duration(1+20*index)*time.Millisecond)
+			addRecords(measurement, index, StateError, 0, time.Second)
+		}
+	}
+	encoded, err := json.Marshal(parts[1])
+	require.NoError(t, err)
+	var decoded Measurement
+	require.NoError(t, json.Unmarshal(encoded, &decoded))
+	require.NoError(t, decoded.Validate())
+	require.NoError(t, parts[0].Merge(&decoded))
+	require.Equal(t, whole.GetResult(), parts[0].GetResult())
+
+	decoded.End++
+	require.ErrorContains(t, parts[0].Merge(&decoded), "measurement covers")
+}
