@@ -111,8 +111,9 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 	return runConcurrently(repairs)
 }
 
-func (t *trial) prepareFault(ctx context.Context, action, name string, victim victim) (inject, repair func() error) {
-	inject, repair = victim.Stop, func() error { return victim.Start(ctx) }
+// prepareFault returns the functions that inject and repair a fault.
+func (t *trial) prepareFault(ctx context.Context, action, name string, victim victim) (func() error, func() error) {
+	inject, repair := victim.Stop, func() error { return victim.Start(ctx) }
 	switch action {
 	case actionRestart:
 		// A node that is stopped with SIGTERM must finish its transactions, so they are timed.
