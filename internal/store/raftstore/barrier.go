@@ -115,8 +115,12 @@ func (b *Backend) runRemoteBarriers() {
 	}
 }
 
-// fetchRemoteHead asks the leader of partition 0, and after a failure the other replicas in turn.
+// fetchRemoteHead tries collectVotes. It then has the leader of partition 0 make the barrier, and
+// after a failure the other replicas in turn.
 func (b *Backend) fetchRemoteHead() (head, error) {
+	if result, isValid := b.collectVotes(); isValid {
+		return result, nil
+	}
 	var err error = errNoLeader
 	for attempt, start := 0, time.Now(); time.Since(start) < readTimeout; attempt++ {
 		routing := b.routing.Load()

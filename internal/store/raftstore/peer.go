@@ -47,6 +47,8 @@ type peer struct {
 	links atomic.Pointer[[linkCount]*wire.Caller]
 	// report stays set after the peer disconnects.
 	report atomic.Pointer[receivedReport]
+	// roundTrip is the round-trip time, in nanoseconds, as measured by the last handshakes.
+	roundTrip atomic.Int64
 	// suspectUntil is the end of the time in which reads avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]
 }
@@ -94,15 +96,19 @@ func (b *Backend) connectPeer(ctx context.Context, p *peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var links [linkCount]*wire.Caller
+	dialDuration := dialTimeout
 	for kind := range links {
+		start := time.Now()
 		conn, err := b.dial(ctx, p.address)
 		if err != nil {
 			return err
 		}
+		dialDuration = min(dialDuration, time.Since(start))
 		defer conn.Close()
 		context.AfterFunc(conn.Context(), cancel)
 		links[kind] = wire.NewCaller(conn, func(frame wire.Frame) { b.receiveReport(p, conn, frame) })
 	}
+	p.roundTrip.Store(int64(dialDuration / 2))
 	p.links.Store(&links)
 	defer b.monitorSignal.notify()
 	defer p.links.Store(nil)

@@ -52,6 +52,8 @@ type replica struct {
 	stop context.CancelFunc
 
 	applied waitList
+	// appliedTerm is the term of the last applied entry.
+	appliedTerm atomic.Uint64
 	// lastCurrent is when the monitor last saw the replica ready, or nil.
 	lastCurrent atomic.Pointer[time.Time]
 
@@ -129,6 +131,7 @@ func (r *replica) Apply(entries []raftlog.Entry) error {
 	if r.backend.clock.isRunning() {
 		r.backend.clock.observe(r.time)
 	}
+	r.appliedTerm.Store(entries[len(entries)-1].Term)
 	r.publish(logIndex)
 	for _, proposed := range completed {
 		proposed.done(proposed.state, proposed.err)

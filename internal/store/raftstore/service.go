@@ -25,6 +25,7 @@ const (
 	typeChange   // ChangeRequest, Topology.
 	typeDescribe // None, Description.
 	typeRecover  // None, none.
+	typeVote     // None, Vote.
 )
 
 // maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
@@ -47,6 +48,8 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.servePropose(conn, frame)
 		case typeBarrier:
 			err = b.serveBarrier(conn, frame)
+		case typeVote:
+			err = b.serveVote(conn, frame)
 		case typeRead:
 			err = b.serveReads(conn, frame)
 		case typeStream:

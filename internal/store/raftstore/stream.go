@@ -17,6 +17,9 @@ const (
 	// streamTimeout is the silence after which a reader moves to another replica.
 	streamTimeout    = 400 * time.Millisecond
 	streamRetryDelay = 10 * time.Millisecond
+	// maxEntryInterval limits the time for which a source collects entries for storage. An entry is
+	// not needed until its batch arrives, two round trips later, and fewer chunks save packets.
+	maxEntryInterval = 4 * time.Millisecond
 	// maxSourceStaleness is how long a replica that is not current keeps serving an idle stream.
 	maxSourceStaleness = 3 * tickInterval
 )
@@ -101,6 +104,9 @@ func (b *Backend) serveStream(conn *wire.Conn, frame wire.Frame) error {
 		if err := conn.WaitWritable(b.ctx); err != nil {
 			return err
 		}
+		if len(chunk.Entries) > 0 && local.getIndex(request.Kind).published.value.Load() <= position {
+			time.Sleep(min(time.Duration(request.Interval)*time.Microsecond, maxEntryInterval))
+		}
 	}
 }
 
@@ -179,6 +185,9 @@ func (r *logReader) readFromAnyReplica(ctx context.Context) (source string, chun
 		case len(candidates) > 0:
 			candidate := candidates[r.attemptCount%len(candidates)]
 			r.remoteName = candidate.getName()
+			if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+				request.Interval = min(time.Duration(candidate.roundTrip.Load())*3/2, maxEntryInterval).Microseconds()
+			}
 			if r.remote, err = b.openStream(ctx, candidate.address, typeStream, request); err != nil {
 				return "", nil, txn.ErrUnavailable.Withf("%v", err)
 			}

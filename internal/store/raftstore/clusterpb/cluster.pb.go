@@ -76,7 +76,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type ExportRequest_Kind int32
@@ -130,7 +130,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -1193,6 +1193,68 @@ func (x *Head) GetVersion() uint64 {
 	return 0
 }
 
+// Vote is what a replica of partition 0 knows at one instant, without asking its peers.
+type Vote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Set by a leader that has committed in its term: its last committed batch and its voters.
+	Head          *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Vote) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Vote) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Vote) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // ShardReads are requests that each lie within one shard. They may have both version and min_sequence.
 type ShardReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1203,7 +1265,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1277,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1290,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -1247,7 +1309,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1321,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1334,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -1284,18 +1346,20 @@ func (x *ShardResults) GetResults() []*pb.ReadResult {
 
 // StreamRequest turns a connection into a stream of chunks. An empty chunk is a heartbeat.
 type StreamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          StreamRequest_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=seqkv.cluster.v1.StreamRequest_Kind" json:"kind,omitempty"`
-	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	Extents       []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      StreamRequest_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=seqkv.cluster.v1.StreamRequest_Kind" json:"kind,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Start     uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Extents   []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
+	// Least time in microseconds between two chunks that are not full.
+	Interval      int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1371,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1384,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -1351,6 +1415,13 @@ func (x *StreamRequest) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *StreamRequest) GetInterval() int64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
 // ExportRequest turns a connection into a stream of dumps.
 type ExportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,7 +1436,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1448,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1461,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -1433,7 +1504,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1516,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1529,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -1499,7 +1570,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1582,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1595,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -1550,7 +1621,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1633,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1646,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -1633,7 +1704,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1716,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1729,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -1770,17 +1841,22 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\"<\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"D\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"^\n" +
+	"\x04Vote\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
+	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"D\n" +
 	"\n" +
 	"ShardReads\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\"C\n" +
 	"\fShardResults\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\x87\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xa3\x02\n" +
 	"\rStreamRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.StreamRequest.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x122\n" +
-	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"T\n" +
+	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x1a\n" +
+	"\binterval\x18\x05 \x01(\x03R\binterval\"T\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
@@ -1830,7 +1906,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(StreamRequest_Kind)(0), // 0: seqkv.cluster.v1.StreamRequest.Kind
 	(ExportRequest_Kind)(0), // 1: seqkv.cluster.v1.ExportRequest.Kind
@@ -1849,18 +1925,19 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ProposeRequest)(nil),  // 14: seqkv.cluster.v1.ProposeRequest
 	(*ProposeResult)(nil),   // 15: seqkv.cluster.v1.ProposeResult
 	(*Head)(nil),            // 16: seqkv.cluster.v1.Head
-	(*ShardReads)(nil),      // 17: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 18: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 19: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 20: seqkv.cluster.v1.ExportRequest
-	(*InitRequest)(nil),     // 21: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 22: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 23: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 24: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 25: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 26: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 27: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 28: seqkv.wire.v1.ReadResult
+	(*Vote)(nil),            // 17: seqkv.cluster.v1.Vote
+	(*ShardReads)(nil),      // 18: seqkv.cluster.v1.ShardReads
+	(*ShardResults)(nil),    // 19: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 20: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 21: seqkv.cluster.v1.ExportRequest
+	(*InitRequest)(nil),     // 22: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 23: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 24: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 25: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 26: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 27: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 28: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 29: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -1870,30 +1947,31 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	6,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	7,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	25, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	26, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	7,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	5,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	5,  // 10: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	7,  // 11: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	25, // 12: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	26, // 12: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	11, // 13: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	5,  // 14: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	12, // 15: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	26, // 16: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	25, // 17: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	27, // 18: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	28, // 19: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	0,  // 20: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	5,  // 21: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	1,  // 22: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	5,  // 23: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 24: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	13, // 25: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 16: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	26, // 17: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	16, // 18: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	28, // 19: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	29, // 20: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	0,  // 21: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	5,  // 22: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	1,  // 23: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	5,  // 24: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	7,  // 25: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	13, // 26: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -1907,7 +1985,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
