@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/api"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -51,7 +52,7 @@ func StartCluster(t testing.TB) *Cluster {
 	for index, listener := range listeners {
 		readyChecks = append(readyChecks, startStore(t, fmt.Sprint("store-", index+1), listener, cluster.StoreAddresses).CheckReady)
 	}
-	_, err := raftstore.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx, storeCount, 1, nil)
+	_, err := raftstore.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx, &clusterpb.InitRequest{ReplicaCount: storeCount})
 	requireSuccess(t, "initialize the stores", err)
 	for _, checkReady := range readyChecks {
 		waitUntilReady(ctx, t, checkReady)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 )
 
 const defaultInitTimeout = time.Minute
@@ -26,8 +27,10 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 	}
 	flags := command.Flags()
 	addresses := flags.StringSlice("stores", nil, "addresses of all store processes (required)")
-	replicaCount := flags.Uint32("replicas", 3, "copies of each shard and queue partition: 3 or 5")
-	partitionCount := flags.Uint32("queue-partitions", 0, "Raft groups that accept enqueues (default one per --replicas stores)")
+	layout := &clusterpb.InitRequest{}
+	flags.Uint32Var(&layout.ReplicaCount, "replicas", 3, "copies of each shard and queue partition: 3 or 5")
+	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0, "Raft groups that hold the queue (default 1, or one per store if there are more stores than --replicas)")
+	flags.BoolVar(&layout.HasDedicatedLog, "dedicated-log", false, "reserve the first --replicas stores for the commit log, which lowers latency in a large cluster")
 	splitKeys := flags.StringSlice("split-keys", nil, "first key of each shard but the first")
 	timeout := flags.Duration("timeout", defaultInitTimeout, "longest wait for the stores")
 	_ = command.MarkFlagRequired("stores")
@@ -38,7 +41,8 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		isNew, err := operator.Initialize(ctx, *replicaCount, *partitionCount, convertKeys(*splitKeys))
+		layout.SplitKeys = convertKeys(*splitKeys)
+		isNew, err := operator.Initialize(ctx, layout)
 		if err != nil {
 			return err
 		}

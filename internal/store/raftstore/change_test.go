@@ -120,9 +120,22 @@ func TestReplaceLostProcess(t *testing.T) {
 	w.checkAll()
 }
 
+func TestDedicatedLogProcessesGetNothingElse(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, layout{processCount: 6, hasDedicatedLog: true, splitKeys: []string{"m"}})
+	w := c.startWorkload()
+	w.applyBatches(5)
+	require.Zero(t, w.State.Cursors[0])
+	topology := w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-1"}, AddAddresses: []string{c.startSpare().config.Address}, Rebalance: true})
+	require.ElementsMatch(t, []string{"store-2", "store-3", "store-7"}, topology.Partitions[0].Placement.Members)
+	require.Equal(t, map[string]int{"store-4": 3, "store-5": 3, "store-6": 3}, countCopies(getPlacements(topology)[1:]))
+	c.stop(c.processes[0])
+	w.checkAll()
+}
+
 func TestAddPartitions(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, layout{processCount: 4})
+	c := startCluster(t, layout{processCount: 4, partitionCount: 1})
 	c.startWorkload().applyBatches(2)
 	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{PartitionCount: 3})
 	require.NoError(t, err)
@@ -147,10 +160,10 @@ func TestInitializeIsExplicitAndIdempotent(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := c.operator.Initialize(c.newContext(), 5, 1, nil)
-	require.ErrorContains(t, err, "3 store processes, expected 5")
+	_, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{ReplicaCount: 5})
+	require.ErrorContains(t, err, "3 store processes for its shards, expected 5")
 	for _, expectedIsNew := range []bool{true, false} {
-		isNew, err := c.operator.Initialize(c.newContext(), 3, 1, nil)
+		isNew, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{})
 		require.NoError(t, err)
 		require.Equal(t, expectedIsNew, isNew)
 		c.waitUntilSettled(1)

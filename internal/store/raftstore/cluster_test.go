@@ -15,6 +15,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -26,6 +27,7 @@ type layout struct {
 	processCount                 int
 	replicaCount, partitionCount uint32
 	splitKeys                    []string
+	hasDedicatedLog              bool
 	configure                    func(*Config)
 }
 
@@ -69,7 +71,9 @@ func startCluster(t *testing.T, shape layout) *testCluster {
 	for _, key := range shape.splitKeys {
 		splitKeys = append(splitKeys, []byte(key))
 	}
-	isNew, err := c.operator.Initialize(c.newContext(), shape.replicaCount, shape.partitionCount, splitKeys)
+	isNew, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{
+		ReplicaCount: shape.replicaCount, PartitionCount: shape.partitionCount, SplitKeys: splitKeys, HasDedicatedLog: shape.hasDedicatedLog,
+	})
 	require.NoError(t, err)
 	require.True(t, isNew)
 	c.waitUntilSettled(1)

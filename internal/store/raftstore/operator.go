@@ -51,8 +51,9 @@ func (o *Operator) call(ctx context.Context, timeout time.Duration, frameType wi
 // Initialize turns the running, empty processes at the operator's addresses into a cluster. It
 // retries while one is unreachable, until ctx ends. If they have a cluster already, it changes
 // nothing and returns false.
-func (o *Operator) Initialize(ctx context.Context, replicaCount, partitionCount uint32, splitKeys [][]byte) (bool, error) {
-	request := &clusterpb.InitRequest{Addresses: o.addresses, ReplicaCount: replicaCount, PartitionCount: partitionCount, SplitKeys: splitKeys}
+func (o *Operator) Initialize(ctx context.Context, layout *clusterpb.InitRequest) (bool, error) {
+	request := layout.CloneVT()
+	request.Addresses = o.addresses
 	// The first process is a member of partition 0.
 	first := NewOperator(o.endpoint, o.addresses[:min(len(o.addresses), 1)])
 	var lastErr error

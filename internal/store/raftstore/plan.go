@@ -21,22 +21,22 @@ func planCluster(clusterID string, processes []*clusterpb.Process, request *clus
 		Shards: []*clusterpb.Shard{{Extent: &clusterpb.Extent{SlotEnd: slotCount}, Placement: &clusterpb.Placement{}}},
 	}
 	change := &clusterpb.ChangeRequest{SplitKeys: request.SplitKeys, ReplicaCount: cmp.Or(request.ReplicaCount, defaultReplicaCount)}
-	change.PartitionCount = cmp.Or(request.PartitionCount, min(max(uint32(len(processes))/change.ReplicaCount, 1), store.MaxPartitions))
+	logOnlyCount, reservedCount := 0, 0
+	if request.HasDedicatedLog {
+		logOnlyCount, reservedCount = min(int(change.ReplicaCount), len(processes)), 1
+	}
+	for _, process := range processes[:logOnlyCount] {
+		process.IsLogOnly = true
+	}
+	change.PartitionCount = cmp.Or(request.PartitionCount, uint32(min(reservedCount+getDefaultPartitionCount(len(processes)-logOnlyCount, change.ReplicaCount), store.MaxPartitions)))
 	if err := applyLayout(topology, processes, change); err != nil {
 		return nil, err
 	}
 	topology.Partitions[0].IsCreated = true
-	for _, placements := range [][]*clusterpb.Placement{getPartitionPlacements(topology), getShardPlacements(topology)} {
-		for index, placement := range placements {
-			first := index % len(processes)
-			if len(placements) < len(processes) {
-				first = index * len(processes) / len(placements)
-			}
-			for offset := range int(topology.ReplicaCount) {
-				placement.Members = append(placement.Members, processes[(first+offset)%len(processes)].Name)
-			}
-		}
-	}
+	partitions, general := getPartitionPlacements(topology), topology.Processes[logOnlyCount:]
+	spreadPlacements(partitions[:reservedCount], topology.Processes[:logOnlyCount], topology.ReplicaCount)
+	spreadPlacements(partitions[reservedCount:], general, topology.ReplicaCount)
+	spreadPlacements(getShardPlacements(topology), general, topology.ReplicaCount)
 	for index, shard := range topology.Shards {
 		shardCount := uint64(len(topology.Shards))
 		shard.Extent.SlotStart, shard.Extent.SlotEnd = uint64(index)*slotCount/shardCount, uint64(index+1)*slotCount/shardCount
@@ -44,9 +44,32 @@ func planCluster(clusterID string, processes []*clusterpb.Process, request *clus
 	return topology, nil
 }
 
+// getDefaultPartitionCount returns one while every process has every entry anyway. Beyond that,
+// each process leads a partition, which saves a network hop and a copy of each entry.
+func getDefaultPartitionCount(processCount int, replicaCount uint32) int {
+	if processCount <= int(replicaCount) {
+		return 1
+	}
+	return processCount
+}
+
+// spreadPlacements fills each placement with consecutive processes, starting at even intervals.
+func spreadPlacements(placements []*clusterpb.Placement, processes []*clusterpb.Process, replicaCount uint32) {
+	for index, placement := range placements {
+		first := max(index*len(processes)/len(placements), index)
+		for offset := range int(replicaCount) {
+			placement.Members = append(placement.Members, processes[(first+offset)%len(processes)].Name)
+		}
+	}
+}
+
 // planChange modifies topology as request asks. added are the processes at request.AddAddresses.
 // isLive reports whether a process can take new copies.
 func planChange(topology *clusterpb.Topology, added []*clusterpb.Process, request *clusterpb.ChangeRequest, isLive func(name string) bool) error {
+	if len(added) == 1 && len(request.RemoveNames) == 1 {
+		// A replacement takes over the role.
+		added[0].IsLogOnly = findProcess(topology, request.RemoveNames[0]).GetIsLogOnly()
+	}
 	if err := applyLayout(topology, added, request); err != nil {
 		return err
 	}
@@ -93,7 +116,7 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 	partitionCount := cmp.Or(int(request.PartitionCount), len(topology.Partitions))
 	remainingCount := 0
 	for _, process := range topology.Processes {
-		if !process.IsRemoving {
+		if !process.IsRemoving && !process.IsLogOnly {
 			remainingCount++
 		}
 	}
@@ -101,7 +124,7 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 	case !slices.Contains([]uint32{1, 3, 5}, topology.ReplicaCount):
 		return txn.ErrInvalidArgument.Withf("replica count is %d, expected 3 or 5, or 1 for tests", topology.ReplicaCount)
 	case remainingCount < int(topology.ReplicaCount) || len(topology.Processes) > MaxProcesses:
-		return txn.ErrInvalidArgument.Withf("the cluster would have %d store processes, expected %d (the replica count) to %d",
+		return txn.ErrInvalidArgument.Withf("the cluster would have %d store processes for its shards, expected %d (the replica count) to %d",
 			remainingCount, topology.ReplicaCount, MaxProcesses)
 	case partitionCount < len(topology.Partitions) || partitionCount > store.MaxPartitions:
 		return txn.ErrInvalidArgument.Withf("queue partition count is %d, expected %d to %d", partitionCount, max(len(topology.Partitions), 1), store.MaxPartitions)
@@ -155,12 +178,19 @@ type balancer struct {
 	// targets are the processes that can take copies.
 	targets []string
 	counts  map[string]int
+	// logTargets can take only logPlacement, and are preferred for it.
+	logTargets   []string
+	logPlacement *clusterpb.Placement
 }
 
 func newBalancer(topology *clusterpb.Topology, placements []*clusterpb.Placement, isAvailable func(string) bool) *balancer {
-	b := &balancer{placements: placements, counts: make(map[string]int)}
+	b := &balancer{placements: placements, counts: make(map[string]int), logPlacement: topology.Partitions[0].Placement}
 	for _, process := range topology.Processes {
-		if !process.IsRemoving && isAvailable(process.Name) {
+		switch {
+		case process.IsRemoving || !isAvailable(process.Name):
+		case process.IsLogOnly:
+			b.logTargets = append(b.logTargets, process.Name)
+		default:
 			b.targets = append(b.targets, process.Name)
 		}
 	}
@@ -174,6 +204,11 @@ func newBalancer(topology *clusterpb.Topology, placements []*clusterpb.Placement
 
 // selectTarget returns the least loaded target that is not a member of placement, or "".
 func (b *balancer) selectTarget(placement *clusterpb.Placement) (selected string) {
+	for _, name := range b.logTargets {
+		if placement == b.logPlacement && !isMember(placement, name) {
+			return name
+		}
+	}
 	for _, name := range b.targets {
 		if !isMember(placement, name) && (selected == "" || b.counts[name] < b.counts[selected]) {
 			selected = name
@@ -188,6 +223,9 @@ func (b *balancer) selectMemberToRemove(placement *clusterpb.Placement, mustLeav
 	getRank := func(name string) int {
 		if mustLeave(name) {
 			return 2 * MaxShards
+		}
+		if slices.Contains(b.logTargets, name) {
+			return 0
 		}
 		if !slices.Contains(b.targets, name) {
 			return MaxShards + 1

@@ -124,7 +124,8 @@ func (r *routing) findLeader(partition uint32, local *replica) leader {
 func (r *routing) selectQueueLeader() leader {
 	var usable []leader
 	for index, candidate := range r.leaders {
-		if report := r.reports[candidate.name]; report != nil && !report.IsDiskFull && r.topology.Partitions[index].IsCreated {
+		report := r.reports[candidate.name]
+		if report != nil && !report.IsDiskFull && r.topology.Partitions[index].IsCreated && !findProcess(r.topology, candidate.name).GetIsLogOnly() {
 			if candidate.replica != nil {
 				return candidate
 			}
@@ -134,11 +135,7 @@ func (r *routing) selectQueueLeader() leader {
 	if len(usable) == 0 {
 		return r.leaders[0]
 	}
-	preferred := uint32(r.rank * len(r.leaders) / len(r.topology.Processes))
-	if index := slices.IndexFunc(usable, func(candidate leader) bool { return candidate.partition == preferred }); index >= 0 {
-		return usable[index]
-	}
-	return usable[r.rank%len(usable)]
+	return usable[r.rank*len(usable)/len(r.topology.Processes)]
 }
 
 // findSources returns the live peers with a current replica of partition, rotated by the rank of
@@ -200,7 +197,7 @@ func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 // getAddresses returns the addresses of a view.
 func (r *routing) getAddresses() (storeAddresses, leaderAddresses []string) {
 	for _, process := range r.topology.GetProcesses() {
-		if !process.IsRemoving {
+		if !process.IsRemoving && !process.IsLogOnly {
 			storeAddresses = append(storeAddresses, process.Address)
 		}
 	}

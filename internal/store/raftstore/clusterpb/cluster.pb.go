@@ -139,7 +139,9 @@ type Process struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The process gets no new copies, and leaves the topology once it has none.
-	IsRemoving    bool `protobuf:"varint,3,opt,name=is_removing,json=isRemoving,proto3" json:"is_removing,omitempty"`
+	IsRemoving bool `protobuf:"varint,3,opt,name=is_removing,json=isRemoving,proto3" json:"is_removing,omitempty"`
+	// The process is reserved for partition 0: it has no shards, no other partitions and no nodes.
+	IsLogOnly     bool `protobuf:"varint,4,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *Process) GetAddress() string {
 func (x *Process) GetIsRemoving() bool {
 	if x != nil {
 		return x.IsRemoving
+	}
+	return false
+}
+
+func (x *Process) GetIsLogOnly() bool {
+	if x != nil {
+		return x.IsLogOnly
 	}
 	return false
 }
@@ -1498,8 +1507,10 @@ type InitRequest struct {
 	ReplicaCount   uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	SplitKeys      [][]byte               `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Reserve the first replica_count processes for partition 0.
+	HasDedicatedLog bool `protobuf:"varint,5,opt,name=has_dedicated_log,json=hasDedicatedLog,proto3" json:"has_dedicated_log,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -1558,6 +1569,13 @@ func (x *InitRequest) GetSplitKeys() [][]byte {
 		return x.SplitKeys
 	}
 	return nil
+}
+
+func (x *InitRequest) GetHasDedicatedLog() bool {
+	if x != nil {
+		return x.HasDedicatedLog
+	}
+	return false
 }
 
 type InitResult struct {
@@ -1750,12 +1768,13 @@ var File_seqkv_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/wire.proto\"X\n" +
+	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/wire.proto\"x\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_removing\x18\x03 \x01(\bR\n" +
-	"isRemoving\"?\n" +
+	"isRemoving\x12\x1e\n" +
+	"\vis_log_only\x18\x04 \x01(\bR\tisLogOnly\"?\n" +
 	"\tPlacement\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\tR\aleaving\"e\n" +
@@ -1871,13 +1890,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +
 	"\tKIND_ROWS\x10\x02\x12\x11\n" +
-	"\rKIND_OUTCOMES\x10\x03\"\x98\x01\n" +
+	"\rKIND_OUTCOMES\x10\x03\"\xc4\x01\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12\x1d\n" +
 	"\n" +
-	"split_keys\x18\x04 \x03(\fR\tsplitKeys\"#\n" +
+	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12*\n" +
+	"\x11has_dedicated_log\x18\x05 \x01(\bR\x0fhasDedicatedLog\"#\n" +
 	"\n" +
 	"InitResult\x12\x15\n" +
 	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\xe2\x01\n" +

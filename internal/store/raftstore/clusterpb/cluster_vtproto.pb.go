@@ -29,6 +29,7 @@ func (m *Process) CloneVT() *Process {
 	r.Name = m.Name
 	r.Address = m.Address
 	r.IsRemoving = m.IsRemoving
+	r.IsLogOnly = m.IsLogOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -537,6 +538,7 @@ func (m *InitRequest) CloneVT() *InitRequest {
 	r := new(InitRequest)
 	r.ReplicaCount = m.ReplicaCount
 	r.PartitionCount = m.PartitionCount
+	r.HasDedicatedLog = m.HasDedicatedLog
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -654,6 +656,9 @@ func (this *Process) EqualVT(that *Process) bool {
 		return false
 	}
 	if this.IsRemoving != that.IsRemoving {
+		return false
+	}
+	if this.IsLogOnly != that.IsLogOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1384,6 +1389,9 @@ func (this *InitRequest) EqualVT(that *InitRequest) bool {
 			return false
 		}
 	}
+	if this.HasDedicatedLog != that.HasDedicatedLog {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1530,6 +1538,16 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLogOnly {
+		i--
+		if m.IsLogOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsRemoving {
 		i--
@@ -2843,6 +2861,16 @@ func (m *InitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDedicatedLog {
+		i--
+		if m.HasDedicatedLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.SplitKeys) > 0 {
 		for iNdEx := len(m.SplitKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SplitKeys[iNdEx])
@@ -3067,6 +3095,9 @@ func (m *Process) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRemoving {
+		n += 2
+	}
+	if m.IsLogOnly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3600,6 +3631,9 @@ func (m *InitRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasDedicatedLog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3787,6 +3821,26 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemoving = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6893,6 +6947,26 @@ func (m *InitRequest) UnmarshalVT(dAtA []byte) error {
 			m.SplitKeys = append(m.SplitKeys, make([]byte, postIndex-iNdEx))
 			copy(m.SplitKeys[len(m.SplitKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDedicatedLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDedicatedLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7433,6 +7507,26 @@ func (m *Process) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRemoving = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10570,6 +10664,26 @@ func (m *InitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SplitKeys = append(m.SplitKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDedicatedLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDedicatedLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
