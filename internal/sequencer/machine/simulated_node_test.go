@@ -180,7 +180,7 @@ func (s *session) Update(update *pb.Update) {
 	}
 	s.send(nil, func() {
 		state, err := s.applyUpdate(update)
-		if s.receiveBlockedUntil > s.now+updateAttemptTimeout && s.node.session == s {
+		if s.receiveBlockedUntil > s.now+updateAttemptTimeout && s.session == s {
 			s.schedule(s.now+updateAttemptTimeout, func() { s.Update(update) })
 			return
 		}
