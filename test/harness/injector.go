@@ -196,8 +196,8 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 	return errors.Join(err, i.recoverProcesses(ctx))
 }
 
-// watchClockStep returns a function that records a step of cluster time if, since this call, every
-// store has restarted and one has a wall clock that is ahead.
+// watchClockStep returns a function that records a step of cluster time if every store has
+// restarted since this call. Only an earlier ClockJump can have put a wall clock ahead of it.
 func (i *Injector) watchClockStep() (finish func()) {
 	start := i.Recorder.Now()
 	var children []*devcluster.Child
@@ -205,8 +205,7 @@ func (i *Injector) watchClockStep() (finish func()) {
 		children = append(children, store.GetChild())
 	}
 	return func() {
-		isAhead := func(store *devcluster.Process) bool { return i.settings[store].ClockOffset > 0 }
-		if !slices.ContainsFunc(children, (*devcluster.Child).IsRunning) && slices.ContainsFunc(i.Stores, isAhead) {
+		if !slices.ContainsFunc(children, (*devcluster.Child).IsRunning) && i.Counts[ClockJump.Name] > 0 {
 			i.clockSteps = append(i.clockSteps, history.Interval{Start: start, End: i.Recorder.Now()})
 		}
 	}

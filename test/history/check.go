@@ -60,8 +60,8 @@ type Options struct {
 	// IsFaultFree requires snapshots and the conflict window to last their documented time. A
 	// restarted store or a cold sequencer may have less.
 	IsFaultFree bool
-	// ClockSteps has the intervals in which every store restarted while a wall clock was ahead.
-	// Cluster time, by which the queue wait is measured, restarts from that clock.
+	// ClockSteps has the intervals in which every store restarted after a wall clock had jumped.
+	// Cluster time, by which the queue wait is measured, then restarts from a wall clock.
 	ClockSteps []Interval
 }
 
