@@ -12,7 +12,7 @@ import (
 
 const (
 	// minConcurrency and maxConcurrency bound the limit on transactions in progress on one node.
-	minConcurrency = 4
+	minConcurrency = 32
 	maxConcurrency = 16384
 	// admissionInterval is the period over which latency and throughput are sampled.
 	admissionInterval = 100 * time.Millisecond
@@ -20,10 +20,8 @@ const (
 	// backlog of a short stall drains sooner.
 	congestedIntervals = 3
 	// minTargetLatency is the lowest latency that counts as slow. On a slow network or disk the
-	// threshold is a multiple of the base latency instead, up to maxTargetLatency, because a node
-	// that starts during an overload has never seen the true base.
+	// threshold is a multiple of the base latency instead.
 	minTargetLatency  = 20 * time.Millisecond
-	maxTargetLatency  = 100 * time.Millisecond
 	baseLatencyFactor = 3
 	// A transaction over the limit waits if the queue is shorter than minQueueLength or than the
 	// transactions that finish in maxExpectedWait. Otherwise it is refused at once.
@@ -45,7 +43,8 @@ const (
 //
 // If even the fastest request of an interval is slow, a queue is standing somewhere in the
 // cluster. The limit then becomes the concurrency that the measured throughput needs at the target
-// latency (Little's law). In other intervals it grows back to maxConcurrency.
+// latency (Little's law). In other intervals it grows back to maxConcurrency. If halving the
+// concurrency does not lower the latency, the cause is not load, and that latency becomes the base.
 type admissionController struct {
 	mutex       sync.Mutex
 	activeCount int
@@ -53,12 +52,33 @@ type admissionController struct {
 	reduction int
 	queue     []chan struct{}
 
-	intervalEnd    time.Time
-	finishedCount  int
-	throughput     float64 // Transactions per second.
-	congestedCount int
+	intervalEnd   time.Time
+	finishedCount int
+	throughput    float64 // Transactions per second.
 	// minLatency is per interval, and zero without samples. baseLatency is its long-term minimum.
 	minLatency, baseLatency [stageCount]time.Duration
+	congestion              congestion
+}
+
+// congestion describes the current run of slow intervals.
+type congestion struct {
+	intervalCount int
+	// peakCount and peakLatency are the highest concurrency and interval latency of the run.
+	peakCount   int
+	peakLatency time.Duration
+	// unrelieved is the time for which a low concurrency has not lowered the latency.
+	unrelieved time.Duration
+}
+
+// observe records a slow interval and reports whether the latency is independent of the load.
+func (c *congestion) observe(activeCount int, latency, elapsed time.Duration) bool {
+	c.intervalCount++
+	c.peakCount, c.peakLatency = max(c.peakCount, activeCount), max(c.peakLatency, latency)
+	if c.unrelieved += elapsed; activeCount > c.peakCount/2 || latency < c.peakLatency*3/4 {
+		c.unrelieved = 0
+	}
+	// Transactions admitted at the higher concurrency take one peak latency to leave.
+	return c.unrelieved > 2*c.peakLatency+admissionInterval
 }
 
 // Ticket is the permission to run one transaction.
@@ -145,7 +165,7 @@ func (c *admissionController) adjustLimit(elapsed time.Duration) {
 	isCongested := false
 	for index, latency := range c.minLatency {
 		base := &c.baseLatency[index]
-		target := min(max(minTargetLatency, baseLatencyFactor**base), maxTargetLatency)
+		target := max(minTargetLatency, baseLatencyFactor**base)
 		targetSum += target
 		if latency > 0 {
 			isCongested = isCongested || latency > target
@@ -157,9 +177,15 @@ func (c *admissionController) adjustLimit(elapsed time.Duration) {
 		}
 	}
 	limit := maxConcurrency - c.reduction
-	if !isCongested {
-		c.congestedCount, limit = 0, limit+limit/4+1
-	} else if c.congestedCount++; c.congestedCount >= congestedIntervals {
+	switch {
+	case !isCongested:
+		c.congestion, limit = congestion{}, limit+limit/4+1
+	case c.congestion.observe(c.activeCount, slices.Max(c.minLatency[:]), elapsed):
+		for index, latency := range c.minLatency {
+			c.baseLatency[index] = max(c.baseLatency[index], latency)
+		}
+		c.congestion, limit = congestion{}, max(limit, c.congestion.peakCount)
+	case c.congestion.intervalCount >= congestedIntervals:
 		limit = min(limit, int(c.throughput*targetSum.Seconds()))
 	}
 	c.reduction = maxConcurrency - min(max(limit, minConcurrency), maxConcurrency)

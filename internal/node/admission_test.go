@@ -66,3 +66,27 @@ func TestAdmissionAbsorbsShortStall(t *testing.T) {
 		require.Zero(t, refusalCount)
 	})
 }
+
+func TestAdmissionAcceptsLatencyThatLoadDoesNotCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := &admissionController{}
+		controller.observeLatency(stageCommit, time.Millisecond)
+		var refusalCount atomic.Int64
+		var transactions sync.WaitGroup
+		for index := range 10_000 {
+			time.Sleep(time.Millisecond)
+			transactions.Go(func() {
+				ticket, err := controller.admit(t.Context())
+				if err == nil {
+					time.Sleep(700 * time.Millisecond)
+					controller.observeLatency(stageCommit, 700*time.Millisecond)
+					ticket.Release()
+				} else if index >= 5000 {
+					refusalCount.Add(1)
+				}
+			})
+		}
+		transactions.Wait()
+		require.Zero(t, refusalCount.Load())
+	})
+}
