@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -17,9 +18,14 @@ const (
 	maxReadWorkers = 4
 	// maxQueuedReads limits the reads of one connection that wait for a worker.
 	maxQueuedReads = 16384
-	// maxReadCost limits one backend call to the values that this many keys can have.
-	maxReadCost = 1024
-	scanCost    = txn.MaxScanBytes / txn.MaxValueBytes
+	// The cost of a read is its size limit in units of txn.MaxValueBytes. One backend call takes
+	// reads up to the cost at which the previous call would have returned targetGroupBytes.
+	targetGroupBytes = 4 << 20
+	initialGroupCost = 64
+	maxGroupCost     = 1024
+	scanCost         = txn.MaxScanBytes / txn.MaxValueBytes
+	// typicalKeyCount is the capacity reserved for the keys of a request.
+	typicalKeyCount = 20
 	// flushBytes is the size of buffered replies at which a worker waits for the peer.
 	flushBytes = 1 << 20
 )
@@ -28,7 +34,8 @@ var errRestoring = txn.ErrUnavailable.Withf("the cluster is being restored from 
 
 // readQueue groups the reads of one connection, so that they share a freshness barrier and a write.
 type readQueue struct {
-	session *session
+	session   *session
+	groupCost atomic.Int64
 
 	mutex                  sync.Mutex
 	available              sync.Cond
@@ -39,7 +46,7 @@ type readQueue struct {
 }
 
 func (s *session) handleRead(frame wire.Frame) error {
-	request := &pb.ReadRequest{}
+	request := &pb.ReadRequest{Keys: make([][]byte, 0, typicalKeyCount)}
 	if err := s.conn.Parse(frame, request); err != nil {
 		return err
 	}
@@ -70,7 +77,18 @@ func validateRead(request *pb.ReadRequest) error {
 	return nil
 }
 
-func (q *readQueue) initialize(session *session) { q.session, q.available.L = session, &q.mutex }
+func (q *readQueue) initialize(session *session) {
+	q.session, q.available.L = session, &q.mutex
+	q.groupCost.Store(initialGroupCost)
+}
+
+func getCost(request *pb.ReadRequest) int64 {
+	cost := int64(1 + len(request.Keys) + len(request.OutcomeIds))
+	if request.Scan != nil {
+		cost += scanCost
+	}
+	return cost
+}
 
 func (q *readQueue) add(requestID uint64, request *pb.ReadRequest) error {
 	q.mutex.Lock()
@@ -113,11 +131,8 @@ func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb
 		q.idleCount--
 	}
 	count := 0
-	for cost := 0; !q.isClosed && count < len(q.requests) && cost < maxReadCost; count++ {
-		cost += len(q.requests[count].Keys) + len(q.requests[count].OutcomeIds)
-		if q.requests[count].Scan != nil {
-			cost += scanCost
-		}
+	for budget := q.groupCost.Load(); !q.isClosed && count < len(q.requests) && budget > 0; count++ {
+		budget -= getCost(q.requests[count])
 	}
 	requests, requestIDs = append(requests, q.requests[:count]...), append(requestIDs, q.requestIDs[:count]...)
 	q.requests, q.requestIDs = slices.Delete(q.requests, 0, count), slices.Delete(q.requestIDs, 0, count)
@@ -137,19 +152,22 @@ func (q *readQueue) serveReads() {
 		}
 		results := server.backend.Read(conn.Context(), requests)
 		isRestoring := server.view.Load().GetState().GetRestoring()
-		bufferedBytes := 0
+		var bufferedBytes, totalBytes, totalCost int64
 		for index, result := range results {
 			if isRestoring {
 				result = store.NewFailedResult(errRestoring)
 			}
 			conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestIDs[index]}, result)
-			if bufferedBytes += result.SizeVT(); bufferedBytes >= flushBytes || index == len(results)-1 {
+			size := int64(result.SizeVT())
+			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
+			if bufferedBytes += size; bufferedBytes >= flushBytes || index == len(results)-1 {
 				conn.Flush()
 				if bufferedBytes = 0; conn.WaitWritable(conn.Context()) != nil {
 					return
 				}
 			}
 		}
+		q.groupCost.Store(min(1+totalCost*targetGroupBytes/(totalBytes+1), maxGroupCost))
 		clear(requests)
 	}
 }
