@@ -1,0 +1,28 @@
+# TLS identities and tokens
+
+Four hundred game servers with short-lived addresses are nodes, any of them can become the
+sequencer and accept connections, and operators restart them twice a week.
+
+| Option for internal links | Consequence |
+|---|---|
+| A certificate per machine, checked against the dialed host | Every new game server needs the authority's key or an issuing service. |
+| Any certificate of the authority | A company authority would admit all of its other services. |
+| One fixed DNS name in the certificate, checked by both sides (chosen) | One command makes everything, and per-machine certificates still work. Members can impersonate each other, but each has full access anyway. |
+
+Go's built-in verification cannot reload its authorities in a client configuration, so both sides
+verify in `VerifyConnection`. Session tickets are off on internal links, so every connection presents
+a current certificate.
+
+Files are reread on use, at most once per second, and compared by content. A timer or a watcher
+would wake hundreds of idle processes, SIGHUP belongs to the game server, and modification times
+miss a swapped symbolic link with a preserved time. The first version set the expiry metric at a
+reload; a process without new handshakes would have kept alerting after a renewal, so a scrape now
+counts as a use.
+
+Tokens are stored as digests, so the file is not a secret and a lookup's duration reveals nothing.
+`GetOutcome` needs `read-write`, because it aborts an undecided transaction. The admin listener
+stays plain HTTP on loopback even with TLS on, so that restart scripts need no authority file.
+
+A walk through the operations page found that `seqkv status --ask-stores` opened an ordinary store
+client, which waits for a store that can serve. It failed exactly when it was needed, before `init`
+and while replicas await their peers. It now asks without that wait.
