@@ -116,6 +116,22 @@ func TestClockJumpKeepsOutcomes(t *testing.T) {
 	checkHistory(t, cluster, withFaults)
 }
 
+// TestClusterTimeBehindNodes restarts the stores with wall clocks that are behind, so that cluster
+// time omits the outage. The nodes, whose clocks kept running, must not count it as queue wait.
+func TestClusterTimeBehindNodes(t *testing.T) {
+	t.Parallel()
+	const outage = 6 * time.Second
+	cluster := startCluster(t, harness.Options{})
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	killAll(cluster.Stores)
+	for _, store := range cluster.Stores {
+		require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = -time.Hour }))
+	}
+	time.Sleep(outage)
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	checkHistory(t, cluster, withFaults)
+}
+
 func TestExpiredIDNeverRuns(t *testing.T) {
 	t.Parallel()
 	const retention = 10 * time.Second
