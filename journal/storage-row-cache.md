@@ -41,7 +41,7 @@ The first version took 7.2 µs per transaction to apply (0.56 µs of it in the g
 
 The floor is two serial misses per request (0.9 µs) plus moving 11 kB of segments and leaves (about 1 µs). Most of the remainder is the binary searches, which are repeated for each key.
 
-One goroutine thus applies about 220,000 tx/s, too close to the target to catch up after a restart. Batches of 256 writes or more are now divided among up to six goroutines. They are divided by key range and not by hash, so that a sorted bulk load stays in one goroutine and keeps filling its leaves.
+One goroutine thus applies about 220,000 tx/s, too close to the target to catch up after a restart. Batches of 256 writes or more are now divided among up to six goroutines. They are divided by key range and not by hash, so that a sorted bulk load stays in one goroutine and keeps filling its leaves. At 60,000 tx/s this changed the median batch from 0.33 to 0.28 ms.
 
 Checkpoints, CPU per row for 3 M rows:
 
@@ -55,6 +55,10 @@ Checkpoints, CPU per row for 3 M rows:
 | Row blocks, 8 KiB, no compression | 511 ns | 119.6 |
 
 The columnar writer passes each block to another goroutine, and the wake-ups showed in the profile. Turning compression off saved nothing.
+
+## Large range deletes
+
+At first a range delete turned each cached row into a tombstone with an undo record. For 10 M rows that took 4.1 and 2.9 s, on all replicas at once, and nearly doubled the memory. Now a segment that lies wholly in the range is replaced by an empty one, which points earlier snapshots at its predecessor: 85 and 65 ms (alternating runs on a loaded machine).
 
 ## Packed outcomes
 
@@ -73,4 +77,4 @@ A fuzzy checkpoint, which writes the latest rows and relies on replay, would not
 
 ## Planted bugs
 
-`TestEngineMatchesModel` with its default seeds caught eight of nine: no undo record, eviction of dirty rows, an evicted gap left empty, a range delete missing from the checkpoint, a checkpoint of the latest state, a blind write that forgets the stored row, a scan that ignores a change of base, and a base that advances too early. It missed a slow load that caches a row from an old base, which needs a write, a checkpoint and an eviction during one read. `TestSlowLoadDoesNotCacheOverwrittenRow` now forces that order and catches it.
+`TestEngineMatchesModel` with its default seeds caught ten of eleven: a range-deleted segment that old snapshots do not read, or that is merged too early, no undo record, eviction of dirty rows, an evicted gap left empty, a range delete missing from the checkpoint, a checkpoint of the latest state, a blind write that forgets the stored row, a scan that ignores a change of base, and a base that advances too early. It missed a slow load that caches a row from an old base, which needs a write, a checkpoint and an eviction during one read. `TestSlowLoadDoesNotCacheOverwrittenRow` now forces that order and catches it.

@@ -19,7 +19,7 @@ func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []b
 	if err := validateChanges(changes); err != nil {
 		return err
 	}
-	return e.writeWithinBudget(ctx, writeOptions{isAccessed: true}, func(position *Position) error {
+	return e.writeWithinBudget(ctx, writeOptions{isAccessed: true, batchTime: changes.Batch.Time}, func(position *Position) error {
 		batch := changes.Batch
 		if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
 			return txn.ErrBatchGap.Withf("batch %d with last version %d does not follow applied batch %d at version %d",
@@ -98,7 +98,7 @@ func (e *Engine) Reset(ctx context.Context, position Position) error {
 func (e *Engine) dropRange(ctx context.Context, t *table, keyRange txn.Range) (err error) {
 	for start, end := keyRange.Start, normalizeEnd(keyRange.End); err == nil && isBelow(start, end); {
 		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
-			c := cursor{table: t}
+			c := cursor{table: t, stamp: stampLatest}
 			defer c.release()
 			start = e.writers.writers[0].deleteInSegment(&c, start, end)
 			return nil
@@ -137,6 +137,7 @@ func validateChanges(changes *store.Changes) error {
 type writeOptions struct {
 	// isAccessed treats the written rows as recently used.
 	isAccessed bool
+	batchTime  int64
 	// discardsHistory makes all earlier snapshots expire.
 	discardsHistory bool
 }
@@ -160,7 +161,7 @@ func (e *Engine) write(options writeOptions, change func(*Position) error) error
 	if isClosed {
 		return ErrClosed
 	}
-	next := &snapshot{Position: latest.Position, stamp: latest.stamp + 1}
+	next := &snapshot{Position: latest.Position, stamp: latest.stamp + 1, batchTime: max(latest.batchTime, options.batchTime)}
 	common := writeContext{stamp: next.stamp, baseStamp: e.base.Load().stamp, checkpointStamp: checkpointStamp}
 	if options.isAccessed {
 		common.accessedFlag = flagAccessed

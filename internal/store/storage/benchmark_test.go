@@ -185,6 +185,13 @@ func BenchmarkCheckpoint(b *testing.B) {
 	b.ReportMetric((getMetric(b, "checkpoint_bytes_total")-startBytes)/rowCount, "bytes/row")
 }
 
+// BenchmarkDeleteRange deletes all rows, which are in memory. Run it with -benchtime 1x.
+func BenchmarkDeleteRange(b *testing.B) {
+	engine, _ := openLoadedEngine(b)
+	b.ResetTimer()
+	require.NoError(b, engine.Apply(b.Context(), makeNextBatch(engine, store.Write{Kind: txn.MutationDeleteRange}), nil))
+}
+
 // BenchmarkGenerate is the part of BenchmarkApply that is not the engine.
 func BenchmarkGenerate(b *testing.B) {
 	w := newWorkload(Position{})

@@ -7,11 +7,25 @@ import (
 
 // cursor points at one row of a table and holds the lock of its segment until release.
 type cursor struct {
-	table     *table
+	table *table
+	// stamp is that of the snapshot to read, or stampLatest for a cursor that changes rows.
+	stamp     stamp
 	segment   *segment
 	leafIndex int
 	leaf      *leaf
 	slot      int
+}
+
+// lockSegment moves to the segment that the cursor's snapshot has for key.
+func (c *cursor) lockSegment(key []byte, isStrict bool) {
+	c.release()
+	c.segment = c.table.lockSegment(key, isStrict)
+	for c.stamp < c.segment.predecessorEnd {
+		predecessor := c.segment.predecessor
+		c.release()
+		predecessor.mutex.Lock()
+		c.segment = predecessor
+	}
 }
 
 func (c *cursor) release() {
@@ -26,16 +40,14 @@ func (c *cursor) getRow() *row { return c.leaf.getRow(c.slot) }
 // seek moves to the last row whose key is at most key, and reports whether it equals key.
 func (c *cursor) seek(key []byte) bool {
 	if c.segment == nil || isBelow(key, c.segment.lower) || !isBelow(key, c.segment.upper) {
-		c.release()
-		c.segment = c.table.lockSegment(key, false)
+		c.lockSegment(key, false)
 	}
 	return c.searchSegment(key, false)
 }
 
 // seekBelow moves to the last row whose key is below key, which is not empty.
 func (c *cursor) seekBelow(key []byte) {
-	c.release()
-	c.segment = c.table.lockSegment(key, true)
+	c.lockSegment(key, true)
 	c.searchSegment(key, true)
 }
 
@@ -125,7 +137,7 @@ func (c *cursor) store(isReplacement bool, header row, key, value []byte) {
 	if header.getSize() > maxRowBytes {
 		binary.LittleEndian.PutUint32(chain[:], uint32(c.table.pool.writeChain(value)))
 		header.flagsAndValueLength |= flagOverflow
-		value = chain[:]
+		value, c.segment.mayOverflow = chain[:], true
 	}
 	size, target := header.getSize(), c.getRow()
 	if oldSize := target.getSize(); isReplacement && size <= oldSize {

@@ -58,8 +58,10 @@ type rangeList[T interface{ getLower() []byte }] struct {
 	prefix []byte
 	heads  []uint64
 	items  []T
-	// shortPrefix backs prefix if it fits, which saves a cache miss.
+	// These arrays back the slices if they fit, which saves a TLB miss each.
 	shortPrefix [56]byte
+	shortHeads  [maxBlockSegments]uint64
+	shortItems  [maxBlockSegments]T
 }
 
 // block and directory are the two levels above the segments of a table.
@@ -69,7 +71,8 @@ type (
 )
 
 func newRangeList[T interface{ getLower() []byte }](items ...T) *rangeList[T] {
-	list := &rangeList[T]{items: items, heads: make([]uint64, len(items))}
+	list := new(rangeList[T])
+	list.items, list.heads = append(list.shortItems[:0], items...), append(list.shortHeads[:0], make([]uint64, len(items))...)
 	if len(items) > 1 {
 		second := items[1].getLower()
 		list.prefix = append(list.shortPrefix[:0], second[:getCommonPrefixLength(second, items[len(items)-1].getLower())]...)

@@ -121,7 +121,7 @@ func (e *Engine) open() error {
 	e.pool = newPagePool()
 	e.rows, e.outcomes = newTable(rowKeyspace, e.pool, !hasCheckpoint), newTable(outcomeKeyspace, e.pool, !hasCheckpoint)
 	for index := range e.writers.writers {
-		e.writers.writers[index] = writer{pool: e.pool, rows: cursor{table: e.rows}, outcomes: cursor{table: e.outcomes}}
+		e.writers.writers[index] = writer{pool: e.pool, rows: cursor{table: e.rows, stamp: stampLatest}, outcomes: cursor{table: e.outcomes, stamp: stampLatest}}
 	}
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.base.Store(&baseSnapshot{data: e.db.NewSnapshot()})

@@ -112,6 +112,16 @@ func TestSnapshotsExistAtBatchBoundariesUntilTheyAge(t *testing.T) {
 	require.Equal(t, "new", string(value))
 }
 
+func TestReplayKeepsOnlyRecentHistory(t *testing.T) {
+	e := openEngine(t, Options{})
+	for second := range int64(100) {
+		changes := makeNextBatch(e)
+		changes.Batch.Time = second * 1e6
+		require.NoError(t, e.Apply(t.Context(), changes, nil))
+	}
+	require.ErrorIs(t, getReadError(e, &pb.ReadRequest{Version: new(uint64(170))}), txn.ErrSnapshotExpired)
+}
+
 func TestRestoreBatchesKeepRowVersions(t *testing.T) {
 	e := openEngine(t, Options{})
 	known, unknown := txn.NewID(5000), txn.NewID(6000)

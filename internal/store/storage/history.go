@@ -10,10 +10,16 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+// maxLogAge limits the age of a snapshot by the times of the batches, so that replay does not keep
+// the history of a whole log. It allows for batches that committed long after they were dated.
+const maxLogAge = 2 * txn.SnapshotAge
+
 // snapshot is the state of the tables after one write.
 type snapshot struct {
 	Position
 	stamp stamp
+	// batchTime is the highest Batch.Time applied so far.
+	batchTime int64
 	// dirtiedBytes is the sum of writer.dirtiedBytes after the write.
 	dirtiedBytes int64
 	// pins counts the reads and checkpoints in progress. It is raised under history.mutex only.
@@ -115,7 +121,8 @@ func (e *Engine) expireSnapshots(now time.Time, limit int) {
 			h.mutex.Unlock()
 			return
 		}
-		if oldest.stamp >= h.firstStamp && now.Sub(oldest.supersededAt) <= txn.SnapshotAge {
+		isReplayed := h.getLatest().batchTime-h.snapshots[1].batchTime > maxLogAge.Microseconds()
+		if oldest.stamp >= h.firstStamp && now.Sub(oldest.supersededAt) <= txn.SnapshotAge && !isReplayed {
 			if !e.isUsageAbove(earlyExpiryPercent) || (h.pendingBases == 0 && !e.isAbove(int64(h.garbagePages)*pageBytes, minHistoryPercent)) {
 				h.mutex.Unlock()
 				return

@@ -174,7 +174,8 @@ func (m *model) appendRandomWrites(writes []store.Write, random *rand.Rand, vers
 		case choice < 20:
 			keyRange := m.generateRange(random, 20)
 			if choice == 0 {
-				keyRange = m.generateRange(random, len(m.keys)/8)
+				// Half of these cover whole segments.
+				keyRange = m.generateRange(random, len(m.keys)/[]int{8, 1}[random.IntN(2)])
 			}
 			write.Kind, write.Key, write.Value = txn.MutationDeleteRange, keyRange.Start, keyRange.End
 		case choice < 250:

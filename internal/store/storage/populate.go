@@ -25,7 +25,7 @@ func fillRow(c *cursor, key []byte, version uint64, value []byte, accessedFlag u
 
 // populateRow caches the state that base has for key.
 func (e *Engine) populateRow(base *baseSnapshot, key []byte, version uint64, value []byte) {
-	c := cursor{table: e.rows}
+	c := cursor{table: e.rows, stamp: stampLatest}
 	defer c.release()
 	isExact := c.seek(key)
 	switch {
@@ -42,7 +42,7 @@ func (e *Engine) populateRow(base *baseSnapshot, key []byte, version uint64, val
 // populateWindow caches the rows of w, which is in ascending order, and records that the gaps
 // between them are empty. It reports whether it reached the end of w.
 func (e *Engine) populateWindow(base *baseSnapshot, w *window, accessedFlag uint32) bool {
-	c := cursor{table: e.rows}
+	c := cursor{table: e.rows, stamp: stampLatest}
 	defer c.release()
 	index := 0
 	for start := w.start; isBelow(start, w.end); start = c.segment.upper {

@@ -175,7 +175,7 @@ func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, er
 func (r *reader) isTooLarge() bool { return r.valueBytes > txn.MaxReadBytes }
 
 func (r *reader) readCachedValues(t *table, keys [][]byte) {
-	c := cursor{table: t}
+	c := cursor{table: t, stamp: r.snapshot.stamp}
 	defer c.release()
 	for _, key := range keys {
 		isExact := c.seek(key)

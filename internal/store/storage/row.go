@@ -13,6 +13,9 @@ import (
 // Pebble has stamp 0.
 type stamp uint64
 
+// stampLatest is above the stamp of every snapshot.
+const stampLatest stamp = 1<<48 - 1
+
 // A gap is the keys between a row and the next row in memory. Its state is the first stamp at
 // which the rows that Pebble has in the gap are invisible: the stamp of a range delete, or one of
 // these constants.
@@ -20,7 +23,7 @@ const (
 	// gapEmpty means that the gap has no rows.
 	gapEmpty stamp = 0
 	// gapUncached means that Pebble must be read.
-	gapUncached stamp = 1<<48 - 1
+	gapUncached = stampLatest
 )
 
 // Versions of rows without a value.

@@ -98,7 +98,7 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 // walk adds the rows in [start, end) to the result until it is full. Without hasWindow, it returns
 // false at the first uncached row or gap, and sets s.boundary to the bound of the unread range.
 func (s *scanner) walk(start, end []byte, hasWindow bool) bool {
-	c := cursor{table: s.table}
+	c := cursor{table: s.table, stamp: s.stamp}
 	defer c.release()
 	if s.reverse {
 		return s.walkBackward(&c, start, end, hasWindow)

@@ -65,7 +65,7 @@ func (w *sweeper) sweepSegment(policy evictionPolicy, minDelete stamp) (freedPag
 			freedPages = w.pack(s, policy, base)
 		}
 		if policy == evictUnaccessed {
-			w.visitRows(s, func(_ *leaf, r *row) { r.flagsAndValueLength &^= flagAccessed })
+			w.table.visitRows(s, func(_ *leaf, r *row) { r.flagsAndValueLength &^= flagAccessed })
 		}
 	}
 	if w.hand = s.upper; !isBelow(w.hand, maxKey) {
@@ -76,11 +76,19 @@ func (w *sweeper) sweepSegment(policy evictionPolicy, minDelete stamp) (freedPag
 	return freedPages
 }
 
+// releasePredecessor reports whether s is without a predecessor that a snapshot may still read.
+func (w *sweeper) releasePredecessor(s *segment) bool {
+	if s.predecessorEnd <= w.engine.base.Load().stamp {
+		s.predecessor, s.predecessorEnd = nil, 0
+	}
+	return s.predecessor == nil
+}
+
 func (w *sweeper) mergeWithNext(s *segment) *segment {
-	for s.leafCount < maxMergedLeaves && isBelow(s.upper, maxKey) {
+	for w.releasePredecessor(s) && s.leafCount < maxMergedLeaves && isBelow(s.upper, maxKey) {
 		// Only this goroutine waits for a segment while it holds another.
 		next := w.table.lockSegment(s.upper, false)
-		if s.leafCount+next.leafCount > maxMergedLeaves {
+		if !w.releasePredecessor(next) || s.leafCount+next.leafCount > maxMergedLeaves {
 			next.mutex.Unlock()
 			break
 		}
@@ -89,15 +97,6 @@ func (w *sweeper) mergeWithNext(s *segment) *segment {
 		s = merged
 	}
 	return s
-}
-
-func (w *sweeper) visitRows(s *segment, visit func(*leaf, *row)) {
-	for _, id := range s.leaves[:s.leafCount] {
-		l := w.table.pool.getLeaf(id)
-		for slot := range l.getRowCount() {
-			visit(l, l.getRow(slot))
-		}
-	}
 }
 
 // isSettled reports whether no readable snapshot needs the stamp of gap.
@@ -115,7 +114,7 @@ func selectRow(r *row, previousGap stamp, policy evictionPolicy, base stamp) (is
 // isWorthPacking estimates whether pack would free a page.
 func (w *sweeper) isWorthPacking(s *segment, policy evictionPolicy, base stamp) bool {
 	keptBytes, removedCount, freesChain, previousGap := 0, 0, false, gapUncached
-	w.visitRows(s, func(_ *leaf, r *row) {
+	w.table.visitRows(s, func(_ *leaf, r *row) {
 		if isRemoved, _ := selectRow(r, previousGap, policy, base); isRemoved {
 			removedCount++
 			freesChain = freesChain || r.hasOverflow()
@@ -139,7 +138,7 @@ func (w *sweeper) pack(s *segment, policy evictionPolicy, base stamp) (freedPage
 	w.leaves, w.garbage = w.leaves[:0], append(w.garbage[:0], s.leaves[:s.leafCount]...)
 	var target *leaf
 	var previous *row
-	w.visitRows(s, func(source *leaf, r *row) {
+	w.table.visitRows(s, func(source *leaf, r *row) {
 		previousGap := gapUncached
 		if previous != nil {
 			previousGap = previous.getGap()

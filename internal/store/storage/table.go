@@ -15,7 +15,9 @@ const maxSegmentLeaves = 128
 type segment struct {
 	mutex sync.Mutex
 	// isReplaced tells a goroutine that waited for mutex to search the directory again.
-	isReplaced   bool
+	isReplaced bool
+	// mayOverflow is false if no row has an overflow chain.
+	mayOverflow  bool
 	leafCount    int
 	prefixLength int
 	lower, upper []byte
@@ -23,6 +25,10 @@ type segment struct {
 	shortBounds [96]byte
 	// lastWrite is the highest stamp of a write, and lastDelete that of a delete.
 	lastWrite, lastDelete stamp
+	// predecessor is a segment that a range delete removed as a whole, at predecessorEnd. It covers
+	// at least this segment's range, and earlier snapshots read it instead.
+	predecessor    *segment
+	predecessorEnd stamp
 	// heads has getHead of the first key of each leaf, after the common prefix of the bounds.
 	heads  [maxSegmentLeaves]uint64
 	leaves [maxSegmentLeaves]pageID
@@ -47,22 +53,43 @@ func newTable(space keyspace, pool *pagePool, isEmpty bool) *table {
 	if isEmpty {
 		first = newRow(versionAbsent, gapEmpty)
 	}
-	id := pool.allocate()
-	pool.getLeaf(id).reset(0)
-	pool.getLeaf(id).appendRow(&first)
-	s := t.newLockedSegment(nil, maxKey, []pageID{id})
+	s := t.newLockedSegment(nil, maxKey, []pageID{t.newLeaf(first, nil)})
 	s.mutex.Unlock()
 	t.root.Store(newRangeList(newRangeList(s)))
 	return t
 }
 
-// newLockedSegment returns a segment that inherits the stamps of sources.
+// newLeaf returns a leaf with one row, which has no value.
+func (t *table) newLeaf(header row, key []byte) pageID {
+	id := t.pool.allocate()
+	l := t.pool.getLeaf(id)
+	l.reset(header.getStamp())
+	header.setKeyLength(len(key))
+	r := l.insert(0, header.getSize())
+	*r = header
+	copy(r.getKey(), key)
+	return id
+}
+
+func (t *table) visitRows(s *segment, visit func(*leaf, *row)) {
+	for _, id := range s.leaves[:s.leafCount] {
+		l := t.pool.getLeaf(id)
+		for slot := range l.getRowCount() {
+			visit(l, l.getRow(slot))
+		}
+	}
+}
+
+// newLockedSegment returns a segment that inherits from sources, of which only a single one
+// may have a predecessor.
 func (t *table) newLockedSegment(lower, upper []byte, leaves []pageID, sources ...*segment) *segment {
 	s := &segment{prefixLength: getCommonPrefixLength(lower, upper)}
 	bounds := append(append(s.shortBounds[:0], lower...), upper...)
 	s.lower, s.upper = bounds[:len(lower):len(lower)], bounds[len(lower):len(bounds):len(bounds)]
 	for _, source := range sources {
 		s.lastWrite, s.lastDelete = max(s.lastWrite, source.lastWrite), max(s.lastDelete, source.lastDelete)
+		s.mayOverflow = s.mayOverflow || source.mayOverflow
+		s.predecessor, s.predecessorEnd = source.predecessor, source.predecessorEnd
 	}
 	t.setLeaves(s, leaves)
 	s.mutex.Lock()

@@ -91,7 +91,8 @@ func (e *Engine) writeTable(files *runWriter, t *table, start []byte, until stam
 // collectChanges adds the states at until of the rows and gaps from start on that changed after
 // since. It stops within start's segment and returns the key at which to continue.
 func (t *table) collectChanges(changes *rowBuffer, start []byte, since, until stamp) []byte {
-	c := cursor{table: t, segment: t.lockSegment(start, false)}
+	c := cursor{table: t, stamp: until}
+	c.lockSegment(start, false)
 	defer c.release()
 	if c.segment.lastWrite <= since {
 		return c.segment.upper

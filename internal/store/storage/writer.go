@@ -127,9 +127,13 @@ func (w *writer) saveState(header row, payload []byte) (pageID, int) {
 }
 
 // deleteInSegment deletes the keys from start up to end or the end of start's segment, and returns
-// the key at which to continue. Its cost depends on the rows in memory, not on those in Pebble.
+// the key at which to continue. Its cost does not depend on the rows in Pebble.
 func (w *writer) deleteInSegment(c *cursor, start, end []byte) []byte {
 	isExact := c.seek(start)
+	if bytes.Equal(start, c.segment.lower) && !isBelow(end, c.segment.upper) {
+		w.deleteSegment(c)
+		return c.segment.upper
+	}
 	if !isExact && c.getRow().getGap() == gapUncached {
 		c.materialize(start)
 		isExact = true
@@ -150,4 +154,20 @@ func (w *writer) deleteInSegment(c *cursor, start, end []byte) []byte {
 		}
 	}
 	return c.segment.upper
+}
+
+// deleteSegment replaces the cursor's segment with one deleted row and gap, without visiting its
+// rows. The cursor must seek before it is used again.
+func (w *writer) deleteSegment(c *cursor) {
+	t, old := c.table, c.segment
+	w.garbage = append(w.garbage, old.leaves[:old.leafCount]...)
+	if old.mayOverflow {
+		t.visitRows(old, func(_ *leaf, r *row) { w.garbage = w.pool.appendChain(w.garbage, r) })
+	}
+	first := newRow(versionAbsent, w.stamp)
+	first.setStamp(w.stamp)
+	s := t.newLockedSegment(old.lower, old.upper, []pageID{t.newLeaf(first, old.lower)})
+	s.lastWrite, s.lastDelete, s.predecessor, s.predecessorEnd = w.stamp, w.stamp, old, w.stamp
+	t.replaceSegments([]*segment{old}, s)
+	c.segment = s
 }
