@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxDepth bounds the batches between cut and acknowledgement under a backlog.
+	// maxDepth bounds the batches between cut and acknowledgement.
 	maxDepth = 8
+	// maxCutInterval bounds the wait of an entry behind Config.Depth batches that commit slowly.
+	maxCutInterval = 2 * time.Millisecond
 	// idleBatchInterval is the period of the empty batches that move the horizon of an idle cluster.
 	idleBatchInterval = time.Second
 )
@@ -43,7 +45,7 @@ type pipeline struct {
 	acknowledgedSequence uint64
 	// lastProgress is the time of the last acknowledgement or of the last cut into an empty pipeline.
 	lastProgress time.Duration
-	nextIdleCut  time.Duration
+	lastCut      time.Duration
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
 	// horizon was the retention horizon at the monotonic time horizonTime.
@@ -55,7 +57,7 @@ type pipeline struct {
 func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
 	m.horizon, m.horizonTime = m.acquiredState.Horizon, m.now.Monotonic
-	m.nextIdleCut = m.now.Monotonic + idleBatchInterval
+	m.lastCut = m.now.Monotonic
 	m.setPhase(PhaseHolding, cause)
 }
 
@@ -86,22 +88,25 @@ func (m *Machine) advancePipeline() {
 }
 
 // shouldCut never waits for a batch to fill. Entries accumulate only while Config.Depth batches are
-// in flight, so the batch size follows the load and the latency of the store.
+// in flight, and then for at most maxCutInterval, so the batch size follows the load.
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
-		return len(m.batches) == 0 && m.hasReached(m.nextIdleCut)
+		return len(m.batches) == 0 && m.hasReached(m.lastCut+idleBatchInterval)
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
 	}
-	return m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth
+	if m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth {
+		return true
+	}
+	return len(m.batches) < maxDepth && m.hasReached(m.lastCut+maxCutInterval)
 }
 
 func (m *Machine) cutBatch() {
 	if len(m.batches) == 0 {
 		m.lastProgress = m.now.Monotonic
 	}
-	m.nextIdleCut = m.now.Monotonic + idleBatchInterval
+	m.lastCut = m.now.Monotonic
 	b := m.resolver.NewBatch()
 	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
