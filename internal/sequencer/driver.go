@@ -24,7 +24,7 @@ const hotKeyInterval = 200 * time.Millisecond
 
 var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "seqkv_sequencer_busy_seconds_total",
-	Help: "Time in the serial stage: decode, resolve, replay and publish. A rate near 1 means that the sequencer is saturated.",
+	Help: "Time in the serial stage: resolve, replay and publish. A rate near 1 means that the sequencer is saturated.",
 })
 
 // driver runs one machine.Machine. It implements machine.Environment.
@@ -169,7 +169,7 @@ func (d *driver) ReportPhase(phase machine.Phase, epoch uint64, cause error) {
 func (d *driver) Drain(request *pb.DrainRequest) machine.Stream {
 	return d.startStream(func(s *stream) error {
 		return d.log.Drain(s.ctx, request, func(chunk *pb.Chunk) error {
-			return s.deliver(machine.ChunkEvent{Stream: s, Chunk: chunk}, machine.GetChunkBytes(chunk))
+			return machine.DeliverChunk(s, chunk, s.deliver)
 		})
 	})
 }
@@ -177,7 +177,7 @@ func (d *driver) Drain(request *pb.DrainRequest) machine.Stream {
 func (d *driver) Follow(request *pb.FollowRequest) machine.Stream {
 	return d.startStream(func(s *stream) error {
 		return d.log.Follow(s.ctx, request, func(batch *pb.Batch) error {
-			return s.deliver(machine.BatchEvent{Stream: s, Batch: batch}, machine.GetBatchBytes(batch))
+			return machine.DeliverBatch(s, batch, s.deliver)
 		})
 	})
 }

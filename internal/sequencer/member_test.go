@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -177,5 +178,25 @@ func TestMemberWithoutOfferOpensNothing(t *testing.T) {
 		require.Empty(t, member.GetHotKeys())
 		member.Shutdown(t.Context())
 		member.AcceptOffer()
+	})
+}
+
+// The backlog is several times the buffer of a drain, and some entries exceed a whole batch.
+func TestStandbyKeepsUpWithEntriesThatFillItsBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 60
+		c := startCluster(t, 1)
+		first, second := c.startNode(1), c.startNode(1)
+		c.change(func() { c.commitLatency = 10 * time.Millisecond })
+		for index := range entryCount {
+			large := newRead(nil, 0)
+			large.ReadKeys = slices.Repeat([][]byte{make([]byte, txn.MaxKeyBytes)}, []int{200, 1900, 4000}[index%3])
+			c.enqueue(0, large)
+		}
+		first.waitForVerdicts(time.Minute, entryCount)
+		first.member.Shutdown(t.Context())
+		c.enqueue(0, newRead(counterKey, 0))
+		second.waitForVerdicts(100*time.Millisecond, 1)
+		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
 	})
 }

@@ -2,7 +2,9 @@ package machine
 
 import (
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Environment performs the I/O of a Machine. No method may block or call the Machine. Each request
@@ -10,9 +12,9 @@ import (
 type Environment interface {
 	// Update is answered by one UpdateEvent.
 	Update(*pb.Update)
-	// Drain is answered by ChunkEvents, and by a StreamErrorEvent if the stream ends.
+	// Drain is answered through DeliverChunk, and by a StreamErrorEvent if the stream ends.
 	Drain(*pb.DrainRequest) Stream
-	// Follow is answered by BatchEvents, and by a StreamErrorEvent if the stream ends.
+	// Follow is answered through DeliverBatch, and by a StreamErrorEvent if the stream ends.
 	Follow(*pb.FollowRequest) Stream
 	// Read is answered by one ReadEvent with the same sequence.
 	Read(sequence uint64, requests []*pb.ReadRequest)
@@ -27,31 +29,47 @@ type Environment interface {
 // Stream is a running Drain or Follow. It pauses while the messages that it has delivered and that
 // are not released have MaxStreamBytes. Implementations are comparable.
 type Stream interface {
-	// Release gives back the GetChunkBytes or GetBatchBytes of a consumed message.
+	// Release gives back the size of a consumed message.
 	Release(size int)
 	// Stop ends the stream. Events that are under way may still arrive.
 	Stop()
 }
 
-// MaxStreamBytes bounds the buffer of one Stream. It exceeds the entries of the largest batch plus
-// two of the largest chunks, so a standby can always buffer the entries of its next batch.
-const MaxStreamBytes = 24 << 20
+const (
+	// MaxStreamBytes bounds the buffer of one Stream. A standby must be able to buffer the entries
+	// of its next batch, so it exceeds the sum of Limits.BatchBytes, resolver.SegmentBytes,
+	// maxMessageBytes and one messageOverheadBytes for each of Limits.BatchEntries.
+	MaxStreamBytes = 8 << 20
+	// maxMessageBytes is the size that a larger message counts for.
+	maxMessageBytes = 2 << 20
+	// messageOverheadBytes is the memory of a stream message apart from its content.
+	messageOverheadBytes = 1 << 10
+)
 
-// messageOverheadBytes is the memory of a stream message apart from its content.
-const messageOverheadBytes = 256
-
-// GetChunkBytes returns the size of chunk for flow control.
-func GetChunkBytes(chunk *pb.Chunk) int {
-	size := messageOverheadBytes
-	for _, entry := range chunk.Entries {
-		size += len(entry) + 32
-	}
-	return min(size, MaxStreamBytes)
+func getMessageBytes(contentBytes int) int {
+	return min(messageOverheadBytes+contentBytes, maxMessageBytes)
 }
 
-// GetBatchBytes returns the size of batch for flow control.
-func GetBatchBytes(batch *pb.Batch) int {
-	return min(messageOverheadBytes+len(batch.Results), MaxStreamBytes)
+// DeliverChunk decodes chunk, a message of stream, and passes each resulting event to deliver with
+// its size for flow control. It runs outside the Machine and is safe for concurrent use.
+func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size int) error) error {
+	if len(chunk.Times) != len(chunk.Entries) {
+		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times", chunk.Partition, len(chunk.Entries), len(chunk.Times))
+	}
+	for index := 0; index < len(chunk.Entries); {
+		segment := resolver.DecodeSegment(chunk.Entries[index:], chunk.Times[index:])
+		event := segmentEvent{stream: stream, start: chunk.Start + uint64(index), segment: segment}
+		index += segment.Len()
+		if err := deliver(event, getMessageBytes(segment.GetSize())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeliverBatch is DeliverChunk for a message of a Follow.
+func DeliverBatch(stream Stream, batch *pb.Batch, deliver func(event Event, size int) error) error {
+	return deliver(batchEvent{stream: stream, batch: batch}, getMessageBytes(len(batch.Results)))
 }
 
 // Event is an input of a Machine.
@@ -70,16 +88,17 @@ type UpdateEvent struct {
 	Err    error
 }
 
-// ChunkEvent has the next chunk of a Drain.
-type ChunkEvent struct {
-	Stream Stream
-	Chunk  *pb.Chunk
+// segmentEvent has the entries of a Drain from position start.
+type segmentEvent struct {
+	stream  Stream
+	start   uint64
+	segment *resolver.Segment
 }
 
-// BatchEvent has the next batch of a Follow.
-type BatchEvent struct {
-	Stream Stream
-	Batch  *pb.Batch
+// batchEvent has the next batch of a Follow.
+type batchEvent struct {
+	stream Stream
+	batch  *pb.Batch
 }
 
 // StreamErrorEvent reports the end of a stream.

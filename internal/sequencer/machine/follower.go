@@ -56,9 +56,9 @@ func (m *Machine) isWarm() bool {
 	return m.resolver != nil && !m.isLagging && m.hasReached(m.followStart+warmupDuration)
 }
 
-func (e BatchEvent) applyTo(m *Machine) {
-	if e.Stream == m.followStream {
-		m.followed = append(m.followed, e.Batch)
+func (e batchEvent) applyTo(m *Machine) {
+	if e.stream == m.followStream {
+		m.followed = append(m.followed, e.batch)
 	}
 }
 
@@ -91,7 +91,7 @@ func (m *Machine) advanceFollower() {
 func (m *Machine) replayNextBatch() (entryCount int, err error) {
 	write := m.followed[0]
 	m.followed[0], m.followed = nil, m.followed[1:]
-	m.followStream.Release(GetBatchBytes(write))
+	m.followStream.Release(getMessageBytes(len(write.Results)))
 	b := m.resolver.NewBatch()
 	for _, span := range write.Spans {
 		p := m.queue.partitions[span.Partition]
@@ -99,7 +99,7 @@ func (m *Machine) replayNextBatch() (entryCount int, err error) {
 			return 0, txn.ErrBatchGap.Withf("batch %d starts partition %d at position %d, cursor is %d", write.Sequence, span.Partition, span.Start, p.cursor)
 		}
 		for range span.Count {
-			b.Add(m.queue.pop(p))
+			m.queue.moveEntry(p, b)
 		}
 		entryCount += int(span.Count)
 	}

@@ -48,7 +48,7 @@ const (
 type Config struct {
 	Candidate *pb.Candidate
 	Limits    resolver.Limits
-	// Depth is the number of batches in flight after which only a backlog starts another one.
+	// Depth is the number of batches in flight after which entries wait for the next one.
 	Depth int
 	// Seed keys the hash of transaction IDs.
 	Seed uint64
@@ -185,9 +185,9 @@ func (e ViewEvent) applyTo(m *Machine) {
 	m.observeState(e.View.GetState())
 }
 
-func (e ChunkEvent) applyTo(m *Machine) {
-	if p := m.queue.findPartition(e.Stream); p != nil {
-		if err := m.queue.push(p, e.Chunk); err != nil {
+func (e segmentEvent) applyTo(m *Machine) {
+	if p := m.queue.findPartition(e.stream); p != nil {
+		if err := m.queue.push(p, e.start, e.segment); err != nil {
 			m.handleStreamError(err)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // partition buffers the drained entries at positions [cursor, end) of one queue partition.
 type partition struct {
 	stream      Stream
-	chunks      []*pb.Chunk
+	segments    []*resolver.Segment
 	cursor, end uint64
 }
 
@@ -52,32 +52,27 @@ func (q *queue) findPartition(stream Stream) *partition {
 	return nil
 }
 
-func (q *queue) push(p *partition, chunk *pb.Chunk) error {
-	if chunk.Start != p.end || len(chunk.Times) != len(chunk.Entries) {
-		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times from position %d, expected position %d",
-			chunk.Partition, len(chunk.Entries), len(chunk.Times), chunk.Start, p.end)
+func (q *queue) push(p *partition, start uint64, segment *resolver.Segment) error {
+	if start != p.end {
+		return txn.ErrMalformed.Withf("drain delivered position %d, expected %d", start, p.end)
 	}
-	if len(chunk.Entries) == 0 {
-		p.stream.Release(GetChunkBytes(chunk))
-		return nil
-	}
-	p.chunks = append(p.chunks, chunk)
-	p.end += uint64(len(chunk.Entries))
-	q.entryCount += len(chunk.Entries)
+	p.segments = append(p.segments, segment)
+	p.end += uint64(segment.Len())
+	q.entryCount += segment.Len()
 	return nil
 }
 
-// pop removes the next entry of p, which must have one.
-func (q *queue) pop(p *partition) (entry txn.Entry, enqueueTime int64) {
-	chunk := p.chunks[0]
-	index := int(p.cursor - chunk.Start)
+// moveEntry moves the next entry of p, which must have one, to b.
+func (q *queue) moveEntry(p *partition, b *resolver.Batch) (enqueueTime int64) {
+	segment := p.segments[0]
+	enqueueTime = b.Add(segment)
 	p.cursor++
 	q.entryCount--
-	if index == len(chunk.Entries)-1 {
-		p.chunks[0], p.chunks = nil, p.chunks[1:]
-		p.stream.Release(GetChunkBytes(chunk))
+	if segment.Len() == 0 {
+		p.segments[0], p.segments = nil, p.segments[1:]
+		p.stream.Release(getMessageBytes(segment.GetSize()))
 	}
-	return chunk.Entries[index], chunk.Times[index]
+	return enqueueTime
 }
 
 // hasEntries reports whether the drains have reached the end of each span.
@@ -117,9 +112,7 @@ func (q *queue) fill(b *resolver.Batch, maxEntries int, clusterTime int64) (span
 		p := q.partitions[index]
 		start := p.cursor
 		for end := min(p.end, start+share); p.cursor < end && !b.IsFull(); {
-			entry, enqueueTime := q.pop(p)
-			b.Add(entry, enqueueTime)
-			oldestTime = min(oldestTime, enqueueTime)
+			oldestTime = min(oldestTime, q.moveEntry(p, b))
 		}
 		if p.cursor > start {
 			spans = append(spans, &pb.Span{Partition: uint32(index), Start: start, Count: uint32(p.cursor - start)})

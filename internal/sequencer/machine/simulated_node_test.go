@@ -256,33 +256,32 @@ func (s *session) ReportPhase(phase machine.Phase, _ uint64, cause error) {
 
 func (s *session) Drain(request *pb.DrainRequest) machine.Stream {
 	position := request.Start
-	return s.openStream(func(stream *stream) (machine.Event, bool) {
+	return s.openStream(func(stream *stream) bool {
 		chunk := s.store.GetChunk(request.Partition, position, 1+s.random.IntN(20))
-		if chunk == nil {
-			return nil, false
+		if chunk == nil || (position < store.GetCursor(s.store.State, request.Partition) && stream.injectFault()) {
+			return false
 		}
 		position += uint64(len(chunk.Entries))
-		stream.bufferedBytes += machine.GetChunkBytes(chunk)
-		return machine.ChunkEvent{Stream: stream, Chunk: chunk}, chunk.Start < store.GetCursor(s.store.State, request.Partition)
+		s.fail(machine.DeliverChunk(stream, chunk, stream.deliver))
+		return true
 	})
 }
 
 func (s *session) Follow(request *pb.FollowRequest) machine.Stream {
 	sequence := request.AfterSequence
 	s.windowFloor = s.store.GetVersion(sequence)
-	return s.openStream(func(stream *stream) (machine.Event, bool) {
-		if sequence == s.store.State.Sequence {
-			return nil, false
+	return s.openStream(func(stream *stream) bool {
+		if sequence == s.store.State.Sequence || stream.injectFault() {
+			return false
 		}
-		batch := s.store.Batches[sequence]
+		s.fail(machine.DeliverBatch(stream, s.store.Batches[sequence], stream.deliver))
 		sequence++
-		stream.bufferedBytes += machine.GetBatchBytes(batch)
-		return machine.BatchEvent{Stream: stream, Batch: batch}, true
+		return true
 	})
 }
 
-func (s *session) openStream(next func(*stream) (machine.Event, bool)) *stream {
-	opened := &stream{session: s, next: next}
+func (s *session) openStream(sendNext func(*stream) bool) *stream {
+	opened := &stream{session: s, sendNext: sendNext}
 	s.send(nil, func() {
 		s.streams = append(s.streams, opened)
 		opened.serve()
@@ -293,29 +292,36 @@ func (s *session) openStream(next func(*stream) (machine.Event, bool)) *stream {
 // stream implements machine.Stream.
 type stream struct {
 	*session
-	// next returns the next event or nil, and whether the store may have truncated its content.
-	next          func(*stream) (event machine.Event, canTruncate bool)
+	// sendNext returns false if it has sent no message.
+	sendNext      func(*stream) bool
 	link          time.Duration
 	bufferedBytes int
 	isStopped     bool
 }
 
 func (s *stream) serve() {
-	for !s.isStopped {
-		event, canTruncate := s.next(s)
-		if event == nil {
-			return
-		}
-		if canTruncate && s.drawFault() && s.random.IntN(10) == 0 {
-			s.store.Coverage["truncated stream"]++
-			event, s.isStopped = machine.StreamErrorEvent{Stream: s, Err: txn.ErrTruncated}, true
-		}
-		if canTruncate && s.drawFault() && s.random.IntN(10) == 0 {
-			// The stream alone stalls, as when its store process is slow.
-			s.link = max(s.link, s.now+s.drawDuration(time.Second))
-		}
-		s.reply(&s.link, event)
+	for !s.isStopped && s.sendNext(s) {
 	}
+}
+
+// injectFault may stall the stream alone, as a slow store process does, or report that its next
+// message is truncated. It returns true if the stream has ended.
+func (s *stream) injectFault() bool {
+	if s.drawFault() && s.random.IntN(10) == 0 {
+		s.link = max(s.link, s.now+s.drawDuration(time.Second))
+	}
+	if s.drawFault() && s.random.IntN(10) == 0 {
+		s.store.Coverage["truncated stream"]++
+		s.reply(&s.link, machine.StreamErrorEvent{Stream: s, Err: txn.ErrTruncated})
+		s.isStopped = true
+	}
+	return s.isStopped
+}
+
+func (s *stream) deliver(event machine.Event, size int) error {
+	s.bufferedBytes += size
+	s.reply(&s.link, event)
+	return nil
 }
 
 func (s *stream) Release(size int) {

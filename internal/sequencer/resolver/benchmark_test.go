@@ -41,6 +41,8 @@ type benchmarkRun struct {
 	batchEntries int
 	entryCount   int
 	commitCount  int
+	chunk        pb.Chunk
+	decodeTime   time.Duration
 }
 
 func newBenchmarkRun(c benchmarkCase) *benchmarkRun {
@@ -74,7 +76,7 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 	now := resolver.Time{Monotonic: elapsed, Cluster: sequencertest.StartTime + elapsed.Microseconds()}
 	batchAge := int(r.readAge.Seconds() * float64(r.rate) / float64(r.batchEntries))
 	readVersion, lastVersion := r.versions[max(len(r.versions)-1-batchAge, 0)], r.versions[len(r.versions)-1]
-	batch := r.resolver.NewBatch()
+	r.chunk.Entries, r.chunk.Times = r.chunk.Entries[:0], r.chunk.Times[:0]
 	for range r.batchEntries {
 		entry := r.entries[r.entryCount%len(r.entries)]
 		r.entryCount++
@@ -83,8 +85,15 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 		if r.readAge > 0 {
 			binary.PutUvarint(entry[entryReadVersionOffset:], readVersion)
 		}
-		batch.Add(entry, now.Cluster)
+		r.chunk.Entries, r.chunk.Times = append(r.chunk.Entries, entry), append(r.chunk.Times, now.Cluster)
 	}
+	batch, decodeStart := r.resolver.NewBatch(), time.Now()
+	for batch.Len() < r.batchEntries {
+		for segment := resolver.DecodeSegment(r.chunk.Entries[batch.Len():], r.chunk.Times[batch.Len():]); segment.Len() > 0; {
+			batch.Add(segment)
+		}
+	}
+	r.decodeTime += time.Since(decodeStart)
 	if requests := r.resolver.Prepare(batch); requests != nil {
 		require.NoError(b, r.resolver.Supply(batch, answerAbsent(requests, lastVersion)))
 	}
@@ -97,7 +106,8 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 }
 
 // BenchmarkResolve measures decode, duplicate check, resolve, fold and verdict encoding on one
-// thread, with a full conflict window.
+// thread, with a full conflict window. serial-tx/s leaves out decoding, which a node does on the
+// goroutines of its drains.
 func BenchmarkResolve(b *testing.B) {
 	const fresh, old = 10 * time.Millisecond, 3 * time.Second
 	cases := []benchmarkCase{
@@ -120,12 +130,13 @@ func BenchmarkResolve(b *testing.B) {
 				r.runBatch(b)
 			}
 			warmupCount := r.entryCount
-			r.commitCount = 0
+			r.commitCount, r.decodeTime = 0, 0
 			for b.Loop() {
 				r.runBatch(b)
 			}
 			count := float64(r.entryCount - warmupCount)
 			b.ReportMetric(count/b.Elapsed().Seconds(), "tx/s")
+			b.ReportMetric(count/(b.Elapsed()-r.decodeTime).Seconds(), "serial-tx/s")
 			b.ReportMetric(100*float64(r.commitCount)/count, "%committed")
 			b.ReportMetric(float64(r.resolver.GetWindowBytes()>>20), "window-MiB")
 		})

@@ -23,7 +23,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		}
 		operandIndex++
 	}
-	readHashes, mutationHashes := b.getHashes(it)
+	readHashes, mutationHashes := it.getHashes()
 	if r.window.findConflict(t, readHashes, outcome.Conflict) {
 		outcome.Status = txn.StatusConflict
 		switch conflict := outcome.Conflict; conflict.Reason {
@@ -41,7 +41,9 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 			outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
 		}
 	}
-	r.evaluateAdds(b, t, mutationHashes, operandIndex+len(t.Conditions))
+	if it.hasOperands {
+		r.evaluateAdds(b, t, mutationHashes, operandIndex+len(t.Conditions))
+	}
 	if len(outcome.Failures) > 0 {
 		outcome.Status = txn.StatusConditionFailed
 		return

@@ -31,8 +31,7 @@ type operand struct {
 // results must be passed to Supply first, or nil.
 func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 	r.loadIDBuckets(b)
-	for index := range b.items {
-		it := &b.items[index]
+	for _, it := range b.items {
 		if it.entry == nil {
 			continue
 		}
@@ -130,8 +129,7 @@ func (r *Resolver) listMissingIDs(b *Batch) [][]byte {
 		b.copyOutcomes(earlier)
 	}
 	var ids [][]byte
-	for index := range b.items {
-		it := &b.items[index]
+	for _, it := range b.items {
 		if id := it.transaction.ID; it.entry != nil && !it.isNew && b.earlierOutcomes[id] == nil && id.Time() >= r.horizon {
 			ids = append(ids, bytes.Clone(id[:]))
 		}

@@ -56,7 +56,7 @@ func (r *propertyRun) prepare() error {
 	b := &pipelinedBatch{Batch: r.holder.NewBatch(), chunk: r.store.GetChunk(0, r.cursor, r.limits.BatchEntries)}
 	for index, entry := range b.chunk.GetEntries() {
 		if !b.IsFull() {
-			b.Add(entry, b.chunk.Times[index])
+			addEntry(b.Batch, entry, b.chunk.Times[index])
 		}
 	}
 	r.cursor += uint64(b.Len())
@@ -126,7 +126,7 @@ func (r *propertyRun) commit() error {
 	}
 	replayed := r.standby.NewBatch()
 	for _, entry := range b.chunk.GetEntries()[:b.Len()] {
-		replayed.Add(entry, 0)
+		addEntry(replayed, entry, 0)
 	}
 	return r.standby.Replay(replayed, b.write, r.resolveTimes[b.write.Sequence-1])
 }

@@ -22,11 +22,10 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	}
 	r.loadIDBuckets(b)
 	results := txn.NewReader(write.Results)
-	for index := range b.items {
+	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
 		}
-		it := &b.items[index]
 		r.ids.insert(it.transaction.ID, it.idHash)
 		for _, keyRange := range it.transaction.ReadRanges {
 			r.window.prefixes.observeRange(keyRange, r.window.end)
@@ -38,7 +37,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		if !r.readAddResults(&it.transaction, detail) {
 			return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", it.transaction.ID)
 		}
-		_, mutationHashes := b.getHashes(it)
+		_, mutationHashes := it.getHashes()
 		r.window.commit(&it.transaction, mutationHashes, r.outcome.AddResults)
 	}
 	if results.Failed() || results.Len() > 0 || r.window.version != write.LastVersion {

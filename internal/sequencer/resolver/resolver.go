@@ -1,9 +1,10 @@
 // Package resolver decides queue entries: it detects duplicates and conflicts, evaluates conditions
 // and adds, and assigns versions. It does no I/O and reads no clock.
 //
-// A batch passes through NewBatch, Add, Prepare, Supply (if Prepare returned reads), Resolve and
-// Acknowledge. Any number of batches may be between Prepare and Acknowledge, and each step takes
-// them in the same order. The verdicts equal those of running the entries one at a time.
+// DecodeSegment decodes entries. A batch of them passes through NewBatch, Add, Prepare, Supply (if
+// Prepare returned reads), Resolve and Acknowledge. Any number of batches may be between Prepare and
+// Acknowledge, and each step takes them in the same order. The verdicts equal those of running the
+// entries one at a time.
 package resolver
 
 import (
@@ -140,11 +141,11 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: now.Cluster, Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}
-	for index := range b.items {
+	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
 		}
-		status := r.decide(b, &b.items[index], write)
+		status := r.decide(b, it, write)
 		write.Results = store.AppendResult(write.Results, status, r.detail)
 		b.Counts[status]++
 	}
@@ -187,25 +188,23 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 // loadKeyBuckets loads the hash buckets of the loadGroupEntries entries from first. The loads are
 // independent, so the CPU overlaps their cache misses.
 func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
-	hashes := b.hashes
-	if next := first + loadGroupEntries; next < len(b.items) {
-		hashes = hashes[:b.items[next].firstHash]
-	}
 	heads, sum := r.window.heads, uint64(0)
-	for _, hash := range hashes[b.items[first].firstHash:] {
-		sum += *heads.getSlot(hash)
+	for _, it := range b.items[first:min(first+loadGroupEntries, len(b.items))] {
+		for _, hash := range it.hashes {
+			sum += *heads.getSlot(hash)
+		}
 	}
 	r.loadSink += sum
 }
 
 // loadIDBuckets hashes the IDs of b and loads their buckets, as loadKeyBuckets does.
 func (r *Resolver) loadIDBuckets(b *Batch) {
-	for index := range b.items {
-		b.items[index].idHash = r.ids.hashID(b.items[index].transaction.ID)
+	for _, it := range b.items {
+		it.idHash = r.ids.hashID(it.transaction.ID)
 	}
 	var sum uint64
-	for index := range b.items {
-		sum += r.ids.getBucket(b.items[index].idHash)[0]
+	for _, it := range b.items {
+		sum += r.ids.getBucket(it.idHash)[0]
 	}
 	r.loadSink += sum
 }

@@ -33,10 +33,14 @@ func encodeAdd(key string) txn.Entry {
 	return encode(txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: []byte(key), Delta: 1}}})
 }
 
+func addEntry(b *resolver.Batch, entry txn.Entry, enqueueTime int64) {
+	b.Add(resolver.DecodeSegment([][]byte{entry}, []int64{enqueueTime}))
+}
+
 func fillBatch(r *resolver.Resolver, entries ...txn.Entry) *resolver.Batch {
 	b := r.NewBatch()
 	for _, entry := range entries {
-		b.Add(entry, sequencertest.StartTime)
+		addEntry(b, entry, sequencertest.StartTime)
 	}
 	return b
 }
@@ -124,7 +128,7 @@ func TestBatchBytesBoundTheResults(t *testing.T) {
 	}
 	b := r.NewBatch()
 	for !b.IsFull() {
-		b.Add(encode(failing), sequencertest.StartTime)
+		addEntry(b, encode(failing), sequencertest.StartTime)
 	}
 	require.NoError(t, r.Supply(b, answerAbsent(r.Prepare(b), 0)))
 	write := r.Resolve(startTime, 1)

@@ -1,0 +1,136 @@
+package resolver
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// operationBytes is the size that an operation counts for in addition to its keys. It exceeds
+	// the encoding of a failure, so Limits.BatchBytes also bounds the results of a batch.
+	operationBytes = 32
+	segmentBits    = 18
+	// SegmentBytes is the size after which no further entry is added to a Segment.
+	SegmentBytes = 1 << segmentBits
+)
+
+// item is one decoded queue entry.
+type item struct {
+	// hashes has the hashKey of each read key and then of each mutation.
+	hashes []uint64
+	// entry is nil if its header is malformed.
+	entry       txn.Entry
+	enqueueTime int64
+	size        int
+	// idHash, firstOperand and isNew are set by the Batch and its Resolver.
+	idHash       uint64
+	firstOperand int
+	// isNew says that the ID has no outcome from any earlier entry.
+	isNew bool
+	// isAborted is set for an outcome query and for a malformed body.
+	isAborted   bool
+	isMalformed bool
+	// hasOperands says that the transaction has an idempotency key, a condition or an add.
+	hasOperands bool
+	transaction txn.Transaction
+}
+
+// getHashes returns the hashes of the read keys and of the mutations.
+func (it *item) getHashes() (readHashes, mutationHashes []uint64) {
+	readCount := len(it.transaction.ReadKeys)
+	return it.hashes[:readCount], it.hashes[readCount:]
+}
+
+// Segment is consecutive queue entries in decoded form. Decoding needs no Resolver, so it runs
+// outside the serial stage.
+type Segment struct {
+	decoder txn.Decoder
+	items   []item
+	hashes  []uint64
+	size    int
+	// takenCount is the number of items that batches have taken.
+	takenCount int
+	pool       *sync.Pool
+}
+
+// segmentPools is indexed by the bit length of the encoded size, so that a segment of one short
+// entry does not hold the memory of a large one.
+var segmentPools [segmentBits + 2]sync.Pool
+
+// DecodeSegment decodes a non-empty prefix of entries, which are in summary form. enqueueTimes has
+// the cluster time of each entry. It is safe for concurrent use.
+func DecodeSegment(entries [][]byte, enqueueTimes []int64) *Segment {
+	encodedSize := 0
+	for index := 0; index < len(entries) && encodedSize < SegmentBytes; index++ {
+		encodedSize += len(entries[index])
+	}
+	pool := &segmentPools[bits.Len(uint(min(encodedSize, SegmentBytes)))]
+	s, isReused := pool.Get().(*Segment)
+	if !isReused {
+		s = &Segment{pool: pool}
+	}
+	for index := 0; index < len(entries) && s.size < SegmentBytes; index++ {
+		s.items = append(s.items, item{enqueueTime: enqueueTimes[index], size: len(entries[index])})
+		s.decodeItem(&s.items[index], entries[index])
+		s.size += s.items[index].size
+	}
+	return s
+}
+
+// Len returns the number of entries that no batch has taken.
+func (s *Segment) Len() int { return len(s.items) - s.takenCount }
+
+// GetSize returns the bytes that all entries of s count for in Limits.BatchBytes.
+func (s *Segment) GetSize() int { return s.size }
+
+func (s *Segment) release() {
+	if s.size > 2*SegmentBytes {
+		return
+	}
+	// Clearing drops the references to the entries, which share the memory of whole frames.
+	clear(s.items)
+	s.decoder.Reset()
+	s.items, s.hashes, s.size, s.takenCount = s.items[:0], s.hashes[:0], 0, 0
+	s.pool.Put(s)
+}
+
+func (s *Segment) decodeItem(it *item, entry txn.Entry) {
+	if entry.CheckHeader() != nil {
+		it.isMalformed = true
+		return
+	}
+	it.entry, it.isAborted = entry, entry.IsQuery()
+	if s.decoder.Decode(entry, &it.transaction) != nil || !s.hashKeys(it) {
+		it.transaction, it.isAborted, it.isMalformed = txn.Transaction{ID: entry.ID()}, true, true
+	}
+}
+
+// hashKeys sets the hashes and the size of it. It returns false if it is not in summary form.
+func (s *Segment) hashKeys(it *item) bool {
+	t, firstHash := &it.transaction, len(s.hashes)
+	size := len(t.IdempotencyKey) + operationBytes*(len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations))
+	hasOperands := len(t.IdempotencyKey)+len(t.Conditions) > 0
+	for _, key := range t.ReadKeys {
+		s.hashes = append(s.hashes, hashKey(key))
+		size += len(key)
+	}
+	for _, keyRange := range t.ReadRanges {
+		size += len(keyRange.Start) + len(keyRange.End)
+	}
+	for index := range t.Conditions {
+		size += len(t.Conditions[index].Key)
+	}
+	for index := range t.Mutations {
+		mutation := &t.Mutations[index]
+		if len(mutation.Value) > maxSummaryBytes {
+			return false
+		}
+		s.hashes = append(s.hashes, hashKey(mutation.Key))
+		hasOperands = hasOperands || mutation.Kind == txn.MutationAdd
+		size += len(mutation.Key) + len(mutation.End)
+	}
+	it.hashes, it.size, it.hasOperands = s.hashes[firstHash:], it.size+size, hasOperands
+	return true
+}
