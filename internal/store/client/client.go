@@ -107,6 +107,9 @@ func (c *Client) Close() {
 // Now returns cluster time in Unix microseconds.
 func (c *Client) Now() int64 { return c.clockOffset.Load() + time.Since(c.start).Microseconds() }
 
+// GetEndpoint returns the identity with which the client connects.
+func (c *Client) GetEndpoint() *wire.Endpoint { return c.config.Endpoint }
+
 // GetView returns the latest view.
 func (c *Client) GetView() *pb.View { return c.view.Load().View }
 
