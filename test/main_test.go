@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -23,7 +24,12 @@ import (
 // rootDirectory holds the binary and each cluster. It is kept if a test fails.
 var rootDirectory string
 
+var prebuiltBinary = flag.String("binary", "", "path of a built test/cmd/faultseqkv, for machines without a Go toolchain")
+
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if *prebuiltBinary != "" {
+		return filepath.Abs(*prebuiltBinary)
+	}
 	path := filepath.Join(rootDirectory, "seqkv")
 	return path, harness.BuildBinary("", harness.FaultBinaryPackage, path)
 })
