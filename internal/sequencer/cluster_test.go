@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,8 @@ type cluster struct {
 	// commitLatency is the time that the store spends on each batch, one batch after another.
 	commitLatency time.Duration
 	fencedCount   int
+	// clockOffset is added to cluster time.
+	clockOffset atomic.Int64
 }
 
 // node is a Member with its connections. The mutex of the cluster guards its fields.
@@ -115,7 +118,9 @@ func (c *cluster) tick(partitionCount int) {
 	}
 }
 
-func (c *cluster) Now() int64 { return sequencertest.StartTime + time.Since(c.start).Microseconds() }
+func (c *cluster) Now() int64 {
+	return sequencertest.StartTime + time.Since(c.start).Microseconds() + c.clockOffset.Load()
+}
 
 func (c *cluster) getState() (state *pb.State) {
 	c.change(func() { state = c.store.State.CloneVT() })

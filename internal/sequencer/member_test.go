@@ -200,3 +200,17 @@ func TestStandbyKeepsUpWithEntriesThatFillItsBuffer(t *testing.T) {
 		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
 	})
 }
+
+// Cluster time steps back when all stores restart with wall clocks that are behind.
+func TestBackwardStepOfClusterTimeAbortsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		n := c.startNode(1)
+		for count := 1; count <= 2; count++ {
+			c.enqueue(0, increment)
+			n.waitForVerdicts(time.Second, count)
+			c.clockOffset.Add(-time.Minute.Microseconds())
+		}
+		c.requireCounter(2)
+	})
+}

@@ -51,7 +51,6 @@ type pipeline struct {
 	// horizon was the retention horizon at the monotonic time horizonTime.
 	horizon     int64
 	horizonTime time.Duration
-	commitTime  int64
 }
 
 func (m *Machine) startPipeline(cause error) {
@@ -152,8 +151,7 @@ func (m *Machine) resolveBatch() {
 		m.startPrefetch(m.resolvedCount, m.resolver.PlanPrefetch(b.Batch))
 		return
 	}
-	m.commitTime = max(m.commitTime, m.now.Cluster)
-	write := m.resolver.Resolve(resolver.Time{Monotonic: m.now.Monotonic, Cluster: m.commitTime}, m.advanceHorizon())
+	write := m.resolver.Resolve(m.now, m.advanceHorizon())
 	write.Epoch, write.Spans = m.epoch, b.spans
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
