@@ -61,9 +61,6 @@ type viewState struct {
 	changed chan struct{}
 }
 
-// maxClockCorrection is the most that one heartbeat moves the clock backward, in microseconds.
-const maxClockCorrection = 200
-
 // Open returns a client that is connected to a store process.
 func Open(ctx context.Context, config Config) (*Client, error) {
 	c := New(config)
@@ -135,11 +132,23 @@ func (c *Client) register(home *link) {
 	home.Send(wire.Frame{Type: store.TypeRegister}, candidate)
 }
 
+// sendHeartbeat returns the view of the store process on l, and sets the clock from it.
+func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
+	view, sent := &pb.View{}, time.Since(c.start)
+	if err := l.Call(ctx, store.TypeHeartbeat, nil, view); err != nil {
+		return nil, err
+	}
+	received := time.Since(c.start)
+	c.readLatency.Observe(received - sent)
+	// The store read its clock between sent and received. Cluster time can step backward when all
+	// stores restart, so the offset follows either bound.
+	c.clockOffset.Store(min(max(c.clockOffset.Load(), view.Time-received.Microseconds()), view.Time-sent.Microseconds()))
+	return view, nil
+}
+
 func (c *Client) observeView(view *pb.View) {
 	c.viewMutex.Lock()
 	defer c.viewMutex.Unlock()
-	// Transit time makes every sample too low, so the highest one is the best.
-	c.clockOffset.Store(max(view.Time-time.Since(c.start).Microseconds(), c.clockOffset.Load()-maxClockCorrection))
 	previous := c.view.Load()
 	if view.State.GetUpdateCount() < previous.State.GetUpdateCount() {
 		view.State = previous.State

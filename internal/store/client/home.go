@@ -159,10 +159,7 @@ func (c *Client) returnToPreferred(current *link) {
 func (c *Client) verifyLink(l *link) *pb.View {
 	ctx, cancel := context.WithTimeout(c.ctx, c.GetLinkTimeout())
 	defer cancel()
-	view := &pb.View{}
-	if l.Call(ctx, store.TypeHeartbeat, nil, view) != nil {
-		return nil
-	}
+	view, _ := c.sendHeartbeat(ctx, l)
 	return view
 }
 
@@ -251,14 +248,8 @@ func (s *search) runProber(existing *link) {
 func (s *search) probeLink(l *link) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*probeTimeout)
 	defer cancel()
-	view := &pb.View{}
-	for {
-		start := time.Now()
-		err := l.Call(ctx, store.TypeHeartbeat, nil, view)
-		if err == nil {
-			s.client.readLatency.Observe(time.Since(start))
-			break
-		}
+	view, err := s.client.sendHeartbeat(ctx, l)
+	for ; err != nil; view, err = s.client.sendHeartbeat(ctx, l) {
 		s.recordFailure(err)
 		if l.Context().Err() != nil || l.isLeaving.Load() || !sleep(ctx, CheckInterval) {
 			return false
