@@ -47,6 +47,8 @@ type Client struct {
 	lastError atomic.Pointer[error]
 	// readLatency covers reads and heartbeats.
 	readLatency Estimator
+	// lastSend is the time since start of the last request.
+	lastSend atomic.Int64
 	// preference selects this client's store process, which spreads the clients evenly.
 	preference  uint64
 	isWithdrawn atomic.Bool

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // CallTimeout keeps every call within the 5 s that the API promises.
 const CallTimeout = 4900 * time.Millisecond
+
+// busySendInterval is the time between two requests below which a node counts as busy.
+const busySendInterval = 100 * time.Microsecond
 
 // ErrClosed is returned by calls on a closed client.
 var ErrClosed = txn.ErrUnavailable.Withf("node is closed")
@@ -41,6 +45,11 @@ func (c *Client) GetLinkTimeout() time.Duration { return c.readLatency.GetTimeou
 func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Frame, error)) Request {
 	home := c.home.Load()
 	request := Request{client: c, link: home, id: home.Start(frame, message, done)}
+	// In a busy node, other goroutines are probably about to send too. Letting them run first
+	// shares one system call among them. An idle node sends at once.
+	if now := int64(time.Since(c.start)); now-c.lastSend.Swap(now) < int64(busySendInterval) {
+		runtime.Gosched()
+	}
 	home.Flush()
 	return request
 }
