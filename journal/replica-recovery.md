@@ -4,7 +4,7 @@
 
 Raft assumes that a replica remembers its votes and acknowledgements. A restarted replica may have
 an empty, rolled-back or damaged disk, and a rolled-back one looks exactly like a good one. With
-recovery switched off, the simulation loses a committed entry within the first twelve seeds.
+recovery switched off, the simulation loses a committed entry within the first 30 seeds.
 
 ## Options
 
@@ -69,11 +69,16 @@ so `RawNode.Tick` is never called and all timers are ours. One seed is 10 s of f
 - The disk test found that a chain of segments after a damaged one could pass as complete. Each
   batch now records the last index.
 
-Reading the caller found a third: a member started with a wrong address was reported as removed, and
+Two ideas for faster elections were compared over 600 simulated leader kills. With up to 30 ms per
+message, an early retry by the lower ID after a split vote cut the worst stall from 813 to 317 ms, and
+was kept. Campaigning at once on rejecting a pre-vote from a shorter log cut p99 from 62 to 36 ms at
+1 ms per message, but raised the worst case from 87 to 346 ms, and was dropped.
+
+Reading the caller found a dangerous one: a member started with a wrong address was reported as removed, and
 the backend deletes removed replicas.
 
-Planted bugs, with the first seed that gave a wrong answer: acknowledgement before sync (6),
-recovery skipped (11), log not copied (13), read without confirmation (27). The ignored fence and the
+Four planted bugs each give a wrong answer within the first 30 seeds: acknowledgement before sync,
+recovery skipped, log not copied, read without confirmation. The ignored fence and the
 ignored term of a read request have directed scenarios.
 
 A run of 8,000 seeds did not finish in 85 s on 12 cores, while 3,000

@@ -101,6 +101,9 @@ func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
 	case raftpb.MsgVote:
 		if r.vote == message.From {
 			r.awaitElection()
+		} else if r.role == raft.StateCandidate && r.electionCount == 1 && r.id < message.From {
+			// The vote is probably split. The candidate with the lower ID retries early.
+			r.campaignTick = min(r.campaignTick, r.now+staggerTicks)
 		}
 	}
 }

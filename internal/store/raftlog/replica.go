@@ -178,6 +178,12 @@ func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
 	if raftType == raftpb.MsgPreVote && r.leaderID == raft.None {
 		r.raiseTerm(message.Term - 1)
 	}
+	// Raft ignores an append that starts below the commit index. A leader repeats such an append,
+	// with new entries at its end, for as long as a slow disk delays the first acknowledgement.
+	if raftType == raftpb.MsgApp && message.Index < r.commit && r.commit-message.Index <= uint64(len(message.Entries)) {
+		count := r.commit - message.Index
+		message.Index, message.LogTerm, message.Entries = r.commit, message.Entries[count-1].Term, message.Entries[count:]
+	}
 	// Step fails only for a response from a removed member.
 	_ = r.raft.Step(decodeRaftMessage(message))
 	r.processReady(message)
