@@ -71,6 +71,12 @@ One million outcomes written to a table file, three alternating runs:
 
 An outcome has 25 bytes of random ID and hash, so packing saves only 12% of the disk and 0.2 µs per transaction. It would need a read-modify-write for each ID that arrives after its neighbours were written, and its own lookup and export code. As rows, outcomes share all code with user data, and because IDs are ordered by time their files barely overlap.
 
+## Open problems
+
+- The aim of 10 µs is missed. Apply, a third of a read and the checkpoint add up to about 9 µs in tight loops, but to 16 to 20 µs when requests arrive at a fixed rate: goroutines wake on cold cores, and the first touch of fresh memory costs up to 3 s per GB on this VM.
+- At 180,000 tx/s in 4 GiB, usage stays near the threshold for early checkpoints, so the engine was in a checkpoint for 20 of 38 s and wrote 83 MB/s. 40 M rows at that rate were not measured here.
+- After that run, which ended with compactions pending, reopening took 2.5 s instead of 5 ms. By its source, `pebble.Open` waits for a compaction if its scheduler starts one early. Compactions are now unpaced during Open; the cause was not confirmed by a rerun.
+
 ## Not done
 
 A fuzzy checkpoint, which writes the latest rows and relies on replay, would not hold undo pages while it runs. Imports and dropped ranges are not in the log, so replay could not repair them; checkpoints stay exact.

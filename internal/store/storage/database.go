@@ -57,6 +57,9 @@ func (e *Engine) openDatabase() (err error) {
 	// Row blocks take 40% less CPU to write than columnar blocks, and are smaller here.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.EnsureDefaults()
+	// A slow pebble.Open can start a compaction and wait for it, so compactions are not paced until
+	// watchDatabase takes its first sample.
+	e.sublevelCount.Store(urgentSublevels)
 	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
 		// Pebble does not mark missing and truncated files as corruption.
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
