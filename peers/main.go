@@ -76,8 +76,8 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.DurationVar(&o.duration, "duration", 15*time.Second, "measured time per rate")
 	flags.StringVar(&o.outputDirectory, "output-dir", "results", "directory for "+tableFileName+" and "+plotFileName)
 	flags.StringVar(&o.seqkvBinary, "seqkv", "", "seqkv binary (default: build this checkout)")
-	flags.IntVar(&o.postgresConnectionCount, "postgres-connections", 64, "connections to PostgreSQL over all processes")
-	flags.IntVar(&o.valkeyConnectionCount, "valkey-connections", 512, "connections to Valkey over all processes")
+	flags.IntVar(&o.postgresConnectionCount, "postgres-connections", 32, "connections to PostgreSQL over all processes")
+	flags.IntVar(&o.valkeyConnectionCount, "valkey-connections", 128, "connections to Valkey over all processes")
 	flags.IntVar(&o.valkeyIOThreadCount, "valkey-io-threads", 6, "io-threads of the Valkey primary")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err

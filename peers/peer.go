@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/seqkv/seqkv/internal/bench"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
@@ -68,6 +69,8 @@ func measurePeer(ctx context.Context, name, directory string, options *options) 
 	if err != nil {
 		return nil, err
 	}
+	// The kernel would otherwise write the loaded data back during the measurement, and delay fsyncs.
+	syscall.Sync()
 	results, err := searchPeerRate(ctx, directory, options, workerConfig{
 		System: name, Address: deployment.address, ConnectionCount: deployment.connectionCount / options.processCount,
 		Workload: workload.Spec{Name: workload.Trade, PlayerCount: options.playerCount, Seed: rand.Uint64()},

@@ -13,9 +13,9 @@ const (
 )
 
 // SearchRate calls measure with rates that lead to the sustained rate, which is the highest that
-// was sustained. From initialRate it multiplies the rate by 1.5 until the system is saturated or
-// two rates in a row are not sustained, so that one disturbed step does not end the search. It then
-// bisects to within 5%, or first divides by 1.5 if no rate was sustained. No rate is tried twice.
+// was sustained. From initialRate it multiplies the rate by 1.5 until the system is saturated, so
+// that a stall at a low rate does not end the search. It then bisects above the highest sustained
+// rate to within 5%, or first divides by 1.5 if none was sustained. No rate is tried twice.
 func SearchRate(initialRate float64, measure func(rate float64) (*Result, error)) error {
 	sustained, failed := 0.0, math.Inf(1)
 	rate, isRising := initialRate, true
@@ -29,7 +29,7 @@ func SearchRate(initialRate float64, measure func(rate float64) (*Result, error)
 				failed = math.Inf(1)
 			}
 		} else {
-			isRising = isRising && math.IsInf(failed, 1) && result.CommittedPerSecond >= saturatedFraction*rate
+			isRising = isRising && result.CommittedPerSecond >= saturatedFraction*rate
 			failed = min(failed, rate)
 		}
 		switch {
