@@ -226,16 +226,10 @@ func TestGatewayStopsIfConfirmedCommitsAreLost(t *testing.T) {
 
 func TestRenewalDoesNotWaitForRounds(t *testing.T) {
 	f := newFaultFixture(t)
-	// A callback that blocks stops the rounds of its gateway.
 	gateway := f.Backends[0].(*Gateway)
-	release := make(chan struct{})
-	defer close(release)
-	isBlocked := make(chan struct{})
-	gateway.Enqueue(txn.EncodeQuery(txn.NewID(gateway.Now()), 1), func(error) {
-		close(isBlocked)
-		<-release
-	})
-	<-isBlocked
+	// Rounds block when they publish.
+	gateway.publishMutex.Lock()
+	defer gateway.publishMutex.Unlock()
 	state, err := gateway.Update(f.NewContext(), &pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: f.State.Holder.Candidate})
 	require.NoError(t, err)
 	require.Equal(t, f.State.UpdateCount+1, state.Holder.Renewal)

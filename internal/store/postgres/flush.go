@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	flushSessionCount = 4
-	flushPollInterval = 100 * time.Millisecond
+	flushSessionCount = 6
+	flushPollInterval = 50 * time.Millisecond
 	// A flush is many small transactions, so that a round never waits for much of its WAL.
 	maxFlushRows  = 500
 	maxFlushBytes = 256 << 10
@@ -241,14 +241,20 @@ func (f *flusher) writeRows(ctx context.Context, due *segment) error {
 			return f.runFenced(ctx, s, func(batch *pgx.Batch) { batch.Queue(mergeQuery, current.keys, current.values, current.versions) })
 		})
 	}
+	// Unless flushes have fallen behind, the writes are spread over most of the time until the next one.
+	timing, startTime := f.gateway.config.timing, time.Now()
+	deadline := due.lastApplyTime.Add(timing.flushDelay + timing.segmentDuration*4/5)
+	visitedCount := 0
 	var keys arena
-	due.keys.Scan(func(key string) bool {
+	due.visitKeys("", false, func(key string) bool {
+		visitedCount++
 		if write, _ := due.findWrite(key, hashKey(key), due.getLastState().Sequence); write != nil && write.sequence > f.claimed.state.Sequence {
 			next.keys, next.values = append(next.keys, keys.clone([]byte(key))), append(next.values, write.value)
 			next.versions, next.byteCount = append(next.versions, int64(write.version)), next.byteCount+len(key)+len(write.value)
 		}
 		if len(next.keys) >= maxFlushRows || next.byteCount >= maxFlushBytes {
 			submit()
+			sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(len(due.newKeys))-time.Since(startTime))
 		}
 		return ctx.Err() == nil
 	})

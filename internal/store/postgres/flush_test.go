@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -145,20 +146,17 @@ func TestFlushedData(t *testing.T) {
 		paused := openGateway(t, config, "paused")
 		old := d.Apply(d.NewWinner(storetest.Put("key", "old")))
 		d.Read(paused, &pb.ReadRequest{})
-		// A callback that blocks stops the rounds of its gateway.
-		isBlocked, release := make(chan struct{}), make(chan struct{})
-		paused.Enqueue(txn.EncodeQuery(txn.NewID(0), 1), func(error) {
-			close(isBlocked)
-			<-release
-		})
-		<-isBlocked
+		// Rounds block when they publish.
+		paused.publishMutex.Lock()
+		release := sync.OnceFunc(paused.publishMutex.Unlock)
+		defer release()
 		d.Apply(d.NewWinner(storetest.Put("key", "new"), storetest.Put("other", "new")))
 		waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1
 			UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log WHERE batches IS NOT NULL)`, config.Schema))
 		request := storetest.NewKeyRequest("other")
 		request.Version = &old.LastVersion
 		result := paused.Read(t.Context(), []*pb.ReadRequest{request})[0]
-		close(release)
+		release()
 		require.Error(t, wire.DecodeError(result.Error), "an old snapshot was laid over newer tables")
 		d.Backends = append(d.Backends, paused)
 		d.CheckContent()

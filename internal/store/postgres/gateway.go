@@ -1,9 +1,9 @@
 // Package postgres implements store.Backend as a stateless gateway to PostgreSQL.
 //
-// The queue, the batches and the lease are records of one append-only log. Each gateway runs a loop
-// of rounds (round.go). A round is one round trip: it appends what has accumulated, reads the new
-// records, and commits synchronously. Nothing is acknowledged, drained, followed or read before a
-// round that saw it is confirmed (session.sendConfirmed).
+// The queue, the batches and the lease are records of one append-only log. Appends are short,
+// asynchronous transactions (append.go, update.go). A round reads the new records and commits
+// synchronously, in one round trip (round.go). Nothing is acknowledged, drained, followed or read
+// before a round that saw it is confirmed (session.sendConfirmed).
 //
 // A batch is committed once its record is in the log. Every gateway expands the batches into an
 // in-memory overlay (overlay.go). One gateway writes batches older than txn.SnapshotAge to the rows
@@ -88,12 +88,17 @@ type Gateway struct {
 	goroutines sync.WaitGroup
 	failureLog rate.Sometimes
 
-	pending    pendingWork
-	fetchQueue chan *fetchJob
+	entries     waitQueue[pendingEntry]
+	batches     waitQueue[pendingBatch]
+	unconfirmed unconfirmedAppends
+	rounds      roundRequests
+	fetchQueue  chan *fetchJob
 	// leaseSession holds the session of Update while it is not in use.
 	leaseSession chan *session
 	backupCount  atomic.Int32
 
+	// publishMutex orders the rounds that update head and replica.
+	publishMutex sync.Mutex
 	// head is the newest confirmed record, and replica has the log up to it or is catching up.
 	head       atomic.Pointer[logRecord]
 	replica    atomic.Pointer[replica]
@@ -131,7 +136,8 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
 		config: config, database: &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
 		clock: clock{start: time.Now()}, failureLog: rate.Sometimes{Interval: logInterval},
-		pending:    pendingWork{barrier: newBarrier(), wake: make(chan struct{}, 1)},
+		entries: waitQueue[pendingEntry]{wake: make(chan struct{}, 1)}, batches: waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
+		rounds:     roundRequests{barrier: newBarrier(), wake: make(chan struct{}, 1)},
 		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1), heartbeatRequested: make(chan struct{}, 1),
 	}
 	if err := g.retryInitialize(ctx); err != nil {
@@ -140,8 +146,11 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.leaseSession <- g.database.newSession()
 	g.membership.Store(&membership{})
-	for _, run := range []func(){g.runRounds, g.runListener, g.runApplier, g.runHeartbeats, g.runFlusher} {
+	for _, run := range []func(){g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer, g.runHeartbeats, g.runFlusher} {
 		g.goroutines.Go(run)
+	}
+	for range roundSessionCount {
+		g.goroutines.Go(g.runRounds)
 	}
 	for range fetchSessionCount {
 		g.goroutines.Go(g.runFetcher)
@@ -247,6 +256,7 @@ func (g *Gateway) PrepareShutdown(context.Context) error {
 func (g *Gateway) Close() error {
 	g.cancel(errors.New("closed"))
 	g.goroutines.Wait()
+	g.unconfirmed.failAll(g.getStopError())
 	s := <-g.leaseSession
 	s.close()
 	g.leaseSession <- s

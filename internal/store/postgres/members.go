@@ -57,7 +57,7 @@ func (g *Gateway) runHeartbeats() {
 	defer s.close()
 	for g.ctx.Err() == nil {
 		// The round detects a failed server in an idle cluster, and covers a lost notification.
-		g.pending.requestRound()
+		g.rounds.request()
 		if err := g.sendHeartbeat(s); err != nil {
 			g.logFailure("heartbeat failed", err)
 		}

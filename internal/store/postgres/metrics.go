@@ -9,7 +9,13 @@ import (
 var (
 	roundSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "seqkv_postgres_round_seconds", Buckets: metrics.LatencyBuckets,
-		Help: "Time to append to the log, read it, and have the standby confirm.",
+		Help: "Time to read the new log records and have the standby confirm.",
+	})
+	appendSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "seqkv_postgres_append_seconds", Buckets: metrics.LatencyBuckets, Help: "Time to append entries or batches, without the confirmation.",
+	})
+	applyWaitSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "seqkv_postgres_apply_wait_seconds", Buckets: metrics.LatencyBuckets, Help: "Time for which a fresh read waits for confirmed batches to be applied.",
 	})
 	roundFailures = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_postgres_round_failures_total", Help: "Rounds that PostgreSQL did not confirm.",

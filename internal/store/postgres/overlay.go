@@ -19,6 +19,8 @@ const maxSegmentBytes = 128 << 20
 type overlay struct {
 	byteCount atomic.Int64
 	applied   atomic.Pointer[pb.State]
+	// spare is an empty segment, or nil.
+	spare atomic.Pointer[segment]
 
 	mutex sync.RWMutex
 	floor *pb.State
@@ -49,7 +51,7 @@ func (o *overlay) apply(changes *store.Changes, segmentDuration time.Duration) e
 		active = o.segments[len(o.segments)-1]
 	}
 	if active == nil || time.Since(active.startTime) >= segmentDuration || active.byteCount >= maxSegmentBytes {
-		active = newSegment(active)
+		active = o.startSegment(active)
 		o.segments = append(o.segments, active)
 	}
 	previousBytes := active.byteCount
@@ -57,6 +59,34 @@ func (o *overlay) apply(changes *store.Changes, segmentDuration time.Duration) e
 	o.byteCount.Add(active.byteCount - previousBytes)
 	o.applied.Store(state)
 	return nil
+}
+
+// startSegment returns the successor of previous, which may be nil. Allocating a large segment takes
+// tens of milliseconds, for which every read would wait, so that is done one segment ahead.
+func (o *overlay) startSegment(previous *segment) *segment {
+	next := o.spare.Swap(nil)
+	if next == nil {
+		next = newSegment(0, 0)
+	}
+	next.startTime = time.Now()
+	if previous != nil {
+		writeCount, outcomeCount := len(previous.writes), len(previous.outcomes)
+		go func() { o.spare.Store(newSegment(writeCount+writeCount/4, outcomeCount+outcomeCount/4)) }()
+	}
+	return next
+}
+
+// orderKeys orders the keys of the batches applied so far, without delaying the next one.
+func (o *overlay) orderKeys() {
+	o.mutex.RLock()
+	segments, newKeys := o.segments, make([][]string, len(o.segments))
+	for index, current := range segments {
+		newKeys[index] = current.newKeys
+	}
+	o.mutex.RUnlock()
+	for index, current := range segments {
+		current.orderKeys(newKeys[index])
+	}
 }
 
 // dropSegments drops the segments that end at or before flushedSequence, and returns the floor.

@@ -1,24 +1,14 @@
 package postgres
 
 import (
-	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-)
-
-// Limits of admission. Outcome queries may exceed each of the first two by 1/queryAllowanceDivisor.
-const (
-	maxPendingBytes       = 64 << 20
-	maxQueueDepth         = 200_000
-	queryAllowanceDivisor = 8
-	// maxRetainedBytes bounds the log that a new gateway replays, however much memory there is.
-	maxRetainedBytes  = 2 << 30
-	maxPendingBatches = 1024
-	// maxAppendBytes is the size after which a round takes no further entries, and no further batches.
-	maxAppendBytes = 2 << 20
 )
 
 type pendingEntry struct {
@@ -26,157 +16,136 @@ type pendingEntry struct {
 	done  func(error)
 }
 
+func (p pendingEntry) getSize() int     { return len(p.entry) }
+func (p pendingEntry) finish(err error) { p.done(err) }
+
 type pendingBatch struct {
-	batch *pb.Batch
-	done  func(error)
+	batch   *pb.Batch
+	encoded []byte
+	done    func(error)
 }
 
-// barrier is the result of one round for the fresh reads that began before it.
-type barrier struct {
-	done chan struct{}
-	// sequence and err are valid once done is closed.
-	sequence uint64
-	err      error
+func (p pendingBatch) getSize() int     { return len(p.encoded) }
+func (p pendingBatch) finish(err error) { p.done(err) }
+
+type pendingItem interface {
+	getSize() int
+	finish(error)
 }
 
-func newBarrier() *barrier { return &barrier{done: make(chan struct{})} }
+func finishAll[T pendingItem](items []T, err error) {
+	for _, item := range items {
+		item.finish(err)
+	}
+}
 
-// pendingWork is what waits for the next round.
-type pendingWork struct {
+// waitQueue holds the entries or the batches that wait for their appender.
+type waitQueue[T pendingItem] struct {
 	wake chan struct{}
 
-	mutex      sync.Mutex
-	entries    []pendingEntry
-	entryBytes int64
-	batches    []pendingBatch
-	barrier    *barrier
-	// isRequested is set if a round is needed although there is nothing to append.
-	isRequested bool
-	// announcedPosition is the highest log position in a notification.
-	announcedPosition int64
-	stopError         error
+	mutex     sync.Mutex
+	items     []T
+	byteCount int64
+	stopError error
 }
 
-// Enqueue implements store.Backend.
-func (g *Gateway) Enqueue(entry txn.Entry, done func(error)) {
-	p := &g.pending
-	p.mutex.Lock()
-	err := g.admitEntry(entry)
+// add queues item, or finishes it with the error that admit returns for the queued bytes.
+func (q *waitQueue[T]) add(item T, admit func(byteCount int64) error) {
+	q.mutex.Lock()
+	err := q.stopError
 	if err == nil {
-		p.entries, p.entryBytes = append(p.entries, pendingEntry{entry, done}), p.entryBytes+int64(len(entry))
-	}
-	p.mutex.Unlock()
-	if err != nil {
-		done(err)
-		return
-	}
-	notify(p.wake)
-}
-
-// admitEntry requires g.pending.mutex.
-func (g *Gateway) admitEntry(entry txn.Entry) error {
-	exceeds := func(value, limit int64) bool {
-		return value > limit && (!entry.IsQuery() || value > limit+limit/queryAllowanceDivisor)
-	}
-	switch depth, retained := int64(g.getQueueDepth()), g.replica.Load().getRetainedBytes(); {
-	case g.pending.stopError != nil:
-		return g.pending.stopError
-	case exceeds(g.pending.entryBytes, maxPendingBytes):
-		return txn.ErrOverloaded.Withf("%d bytes are waiting for PostgreSQL, limit is %d", g.pending.entryBytes, maxPendingBytes)
-	case exceeds(depth, maxQueueDepth):
-		return txn.ErrOverloaded.Withf("queue has %d entries, limit is %d", depth, maxQueueDepth)
-	case exceeds(retained, g.getRetentionLimit()):
-		return txn.ErrOverloaded.Withf("%d bytes are not yet flushed to PostgreSQL's tables, limit is %d", retained, g.getRetentionLimit())
-	}
-	return nil
-}
-
-// getRetentionLimit leaves half of the memory budget to the garbage collector.
-func (g *Gateway) getRetentionLimit() int64 { return min(g.config.MemoryBytes/2, maxRetainedBytes) }
-
-func (g *Gateway) getQueueDepth() uint64 {
-	head := g.head.Load()
-	return head.entryCount - store.GetCursor(head.state, 0)
-}
-
-// Commit implements store.Log.
-func (g *Gateway) Commit(batch *pb.Batch, done func(error)) {
-	p := &g.pending
-	p.mutex.Lock()
-	err := p.stopError
-	if err == nil && len(p.batches) >= maxPendingBatches {
-		err = txn.ErrUnavailable.Withf("%d batches are waiting for PostgreSQL, limit is %d", len(p.batches), maxPendingBatches)
+		err = admit(q.byteCount)
 	}
 	if err == nil {
-		p.batches = append(p.batches, pendingBatch{batch, done})
+		q.items, q.byteCount = append(q.items, item), q.byteCount+int64(item.getSize())
 	}
-	p.mutex.Unlock()
+	q.mutex.Unlock()
 	if err != nil {
-		done(err)
+		item.finish(err)
 		return
 	}
-	notify(p.wake)
+	notify(q.wake)
 }
 
-// requestRound returns the barrier of a round that has not started yet.
-func (p *pendingWork) requestRound() *barrier {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isRequested = true
-	notify(p.wake)
-	return p.barrier
-}
-
-// waitForBarrier returns a sequence number that covers every batch acknowledged before the call.
-func (g *Gateway) waitForBarrier(ctx context.Context) (uint64, error) {
-	barrier := g.pending.requestRound()
-	if err := g.waitFor(ctx, barrier.done); err != nil {
-		return 0, err
+// take removes the leading items, until they have at least maxBytes.
+func (q *waitQueue[T]) take(maxBytes int) []T {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, byteCount := 0, 0
+	for ; count < len(q.items) && byteCount < maxBytes; count++ {
+		byteCount += q.items[count].getSize()
 	}
-	return barrier.sequence, barrier.err
+	taken := slices.Clone(q.items[:count])
+	q.items, q.byteCount = slices.Delete(q.items, 0, count), q.byteCount-int64(byteCount)
+	return taken
 }
 
-func (p *pendingWork) announce(position int64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.announcedPosition = max(p.announcedPosition, position)
-	notify(p.wake)
+// failAll finishes every queued item with err.
+func (q *waitQueue[T]) failAll(err error) { finishAll(q.take(math.MaxInt), err) }
+
+// stop is failAll, also for later items.
+func (q *waitQueue[T]) stop(err error) {
+	q.mutex.Lock()
+	q.stopError = err
+	q.mutex.Unlock()
+	q.failAll(err)
 }
 
-// takeRound returns the work of the next round, or nil if a gateway at position needs none.
-func (p *pendingWork) takeRound(position int64) *round {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isRequested && len(p.entries) == 0 && len(p.batches) == 0 && p.announcedPosition <= position {
-		return nil
+type unconfirmedAppend struct {
+	token     int64
+	startTime time.Time
+	finish    func(error)
+}
+
+// unconfirmedAppends holds the appends that wait for a confirmed round to read their records.
+type unconfirmedAppends struct {
+	mutex   sync.Mutex
+	appends []unconfirmedAppend
+}
+
+// add returns the token for a record. It must precede the append, which a round may read at once.
+func (u *unconfirmedAppends) add(finish func(error)) int64 {
+	token := 2 + rand.Int64N(math.MaxInt64-2)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.appends = append(u.appends, unconfirmedAppend{token, time.Now(), finish})
+	return token
+}
+
+func (u *unconfirmedAppends) removeIf(matches func(unconfirmedAppend) bool) (removed []unconfirmedAppend) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.appends = slices.DeleteFunc(u.appends, func(current unconfirmedAppend) bool {
+		isMatch := matches(current)
+		if isMatch {
+			removed = append(removed, current)
+		}
+		return isMatch
+	})
+	return removed
+}
+
+// remove reports whether the append with token was still unfinished.
+func (u *unconfirmedAppends) remove(token int64) bool {
+	return len(u.removeIf(func(current unconfirmedAppend) bool { return current.token == token })) > 0
+}
+
+func (u *unconfirmedAppends) finishIf(matches func(unconfirmedAppend) bool, err error) {
+	for _, removed := range u.removeIf(matches) {
+		removed.finish(err)
 	}
-	r := &round{batches: p.batches, barrier: p.barrier}
-	count := 0
-	for ; count < len(p.entries) && r.entryBytes < maxAppendBytes; count++ {
-		r.entryBytes += len(p.entries[count].entry)
-	}
-	r.entries, p.entries = p.entries[:count], append(make([]pendingEntry, 0, len(p.entries)), p.entries[count:]...)
-	p.entryBytes -= int64(r.entryBytes)
-	// A notification of a record that a failover discarded must not cause rounds for ever.
-	p.batches, p.barrier, p.isRequested, p.announcedPosition = nil, newBarrier(), false, 0
-	return r
 }
 
-// returnBatches puts batches back in front of those that arrived later.
-func (p *pendingWork) returnBatches(batches []pendingBatch) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.batches = append(batches, p.batches...)
+func (u *unconfirmedAppends) failAll(err error) {
+	u.finishIf(func(unconfirmedAppend) bool { return true }, err)
 }
 
-// failAll answers every waiting entry and batch with err. If isFinal, it answers later ones too.
-func (p *pendingWork) failAll(err error, isFinal bool) {
-	p.mutex.Lock()
-	waiting := &round{entries: p.entries, batches: p.batches, barrier: p.barrier}
-	p.entries, p.entryBytes, p.batches, p.barrier = nil, 0, nil, newBarrier()
-	if isFinal {
-		p.stopError = err
-	}
-	p.mutex.Unlock()
-	waiting.fail(err, err)
+var errAppendLost = txn.ErrUnavailable.Withf("PostgreSQL did not confirm the append within %s", roundTimeout)
+
+// confirm finishes the appends that are in records, which are confirmed, and those that are overdue.
+func (u *unconfirmedAppends) confirm(records []*logRecord) {
+	u.finishIf(func(current unconfirmedAppend) bool {
+		return slices.ContainsFunc(records, func(record *logRecord) bool { return record.token == current.token })
+	}, nil)
+	u.finishIf(func(current unconfirmedAppend) bool { return time.Since(current.startTime) > roundTimeout }, errAppendLost)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -76,6 +78,7 @@ func (g *Gateway) waitUntilFresh(ctx context.Context, requests []*pb.ReadRequest
 			if err != nil {
 				return err
 			}
+			defer prometheus.NewTimer(applyWaitSeconds).ObserveDuration()
 			return g.waitForSequence(ctx, sequence)
 		}
 	}

@@ -19,7 +19,7 @@ func TestStoredFormats(t *testing.T) {
 		Holder: &pb.Slot{Candidate: &pb.Candidate{Origin: 1, Name: "node", Address: "host:1", Priority: 2}, Renewal: 3}, ClusterVersion: 1,
 		Version: 4, Cursors: []uint64{5}, Horizon: 6, MaxIdTime: 7, RestoreTime: 8, Restoring: true,
 	}
-	statements := regexp.MustCompile(`(--.*|\s)+`).ReplaceAllString(schemaSQL, " ")
+	statements := regexp.MustCompile(`(--.*|\s)+`).ReplaceAllString(schemaTemplate, " ")
 	actual := fmt.Sprintf("schema %d %x\nlist %x\nlease %x\nprogress %x\n", schemaVersion, sha256.Sum256([]byte(statements)),
 		appendElement(appendElement(nil, []byte("first")), nil), encodeLease(state), encodeProgress(state))
 	expected, err := os.ReadFile("testdata/formats.txt")

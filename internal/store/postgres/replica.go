@@ -19,8 +19,8 @@ type queueEntry struct {
 // replica is a gateway's copy of the confirmed log after a checkpoint, and its expansion.
 type replica struct {
 	overlay overlay
-	// position and token are those of the last record added. Only runRounds uses them.
-	position, token int64
+	// last is the last record added, or an empty one.
+	last atomic.Pointer[logRecord]
 	// isCurrent is set once the overlay has reached the head for the first time.
 	isCurrent atomic.Bool
 	logBytes  atomic.Int64
@@ -35,6 +35,7 @@ type replica struct {
 func newReplica(flushed *pb.State) *replica {
 	r := &replica{entryStart: store.GetCursor(flushed, 0), batchStart: flushed.Sequence + 1}
 	r.overlay.reset(flushed)
+	r.last.Store(&logRecord{})
 	return r
 }
 
@@ -50,7 +51,9 @@ func (r *replica) addRecords(records []*logRecord) (hasEntries, hasBatches bool,
 		if err = r.addRecord(record); err != nil {
 			break
 		}
-		r.position, r.token = record.position, record.token
+		if record.position > r.last.Load().position {
+			r.last.Store(record)
+		}
 	}
 	return len(r.entries) > entryCount, len(r.batches) > batchCount, err
 }
@@ -227,5 +230,14 @@ func (g *Gateway) runApplier() {
 			g.stop(txn.ErrMalformed.Withf("apply batch %d: %w", applied.Sequence+1, err))
 		}
 		g.batchApplied.broadcast()
+	}
+}
+
+// runKeyOrderer does the work that the next scan would otherwise have to do.
+func (g *Gateway) runKeyOrderer() {
+	for g.ctx.Err() == nil {
+		applied := g.batchApplied.getChannel()
+		g.replica.Load().overlay.orderKeys()
+		_ = g.waitFor(g.ctx, applied)
 	}
 }

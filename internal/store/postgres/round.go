@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -20,123 +18,172 @@ const (
 	roundTimeout = 2500 * time.Millisecond
 	// maxLogReadBytes is the size after which a round reads no further records.
 	maxLogReadBytes = 16 << 20
-	diskFullCode    = "53100"
 )
+
+// roundSessionCount is the number of rounds in flight. With two, a request seldom waits for the end
+// of a round that began before it.
+const roundSessionCount = 2
 
 // errLostCommits is the result of a promotion of a standby that was behind, or of a recovery from
 // a backup, under a running gateway.
 var errLostCommits = errors.New("PostgreSQL has lost confirmed commits")
 
-// round is one round trip on the log session.
-type round struct {
-	entries    []pendingEntry
-	entryBytes int
-	batches    []pendingBatch
-	barrier    *barrier
-
-	// sentCount is the number of leading batches that were sent.
-	sentCount int
-	// hasAppended is set once append_data has returned, and passedFence is its result.
-	hasAppended, passedFence bool
-	head                     *logRecord
-	records                  []*logRecord
+// barrier is the result of one round for those who asked for it before it began.
+type barrier struct {
+	done chan struct{}
+	// announcedPosition is the highest announced position when the round began.
+	announcedPosition int64
+	// sequence and err are valid once done is closed.
+	sequence uint64
+	err      error
 }
 
-func (r *round) fail(entryError, otherError error) {
-	for _, pending := range r.entries {
-		pending.done(entryError)
-	}
-	for _, pending := range r.batches {
-		pending.done(otherError)
-	}
-	r.barrier.err = otherError
-	close(r.barrier.done)
+func newBarrier() *barrier { return &barrier{done: make(chan struct{})} }
+
+// roundRequests collects the reasons for the next round.
+type roundRequests struct {
+	wake chan struct{}
+
+	mutex       sync.Mutex
+	barrier     *barrier
+	isRequested bool
+	// announcedPosition is the highest log position known to exist, and coveredPosition the highest
+	// that was known when a round began.
+	announcedPosition, coveredPosition int64
 }
 
-// runRounds owns the log session, and decides which server is the primary.
+// request returns the barrier of a round that has not begun yet.
+func (r *roundRequests) request() *barrier {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRequested = true
+	notify(r.wake)
+	return r.barrier
+}
+
+// announce asks for a round unless one reads or has read the record at position.
+func (r *roundRequests) announce(position int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.announcedPosition = max(r.announcedPosition, position)
+	notify(r.wake)
+}
+
+// resetPositions forgets the announcements of records that a crash or a failover has discarded.
+func (r *roundRequests) resetPositions() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.announcedPosition, r.coveredPosition = 0, 0
+}
+
+// take begins a round, or returns nil if a gateway that has read up to position needs none.
+func (r *roundRequests) take(position int64) *barrier {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isRequested && r.announcedPosition <= max(position, r.coveredPosition) {
+		return nil
+	}
+	taken := r.barrier
+	taken.announcedPosition = r.announcedPosition
+	r.barrier, r.isRequested, r.coveredPosition = newBarrier(), false, r.announcedPosition
+	return taken
+}
+
+// waitForBarrier returns a sequence number that covers every batch acknowledged before the call.
+func (g *Gateway) waitForBarrier(ctx context.Context) (uint64, error) {
+	barrier := g.rounds.request()
+	if err := g.waitFor(ctx, barrier.done); err != nil {
+		return 0, err
+	}
+	return barrier.sequence, barrier.err
+}
+
+// runRounds runs rounds on one session. Rounds decide which server is the primary.
 func (g *Gateway) runRounds() {
 	s := g.database.newSession()
 	defer s.close()
-	defer func() { g.pending.failAll(g.getStopError(), true) }()
-	hostIndex := g.database.primary.Load().hostIndex
-	g.pending.requestRound()
+	hostOffset := 0
 	for g.ctx.Err() == nil {
-		r := g.pending.takeRound(g.replica.Load().position)
-		if r == nil {
-			_ = g.waitFor(g.ctx, g.pending.wake)
+		barrier := g.rounds.take(g.replica.Load().last.Load().position)
+		if barrier == nil {
+			_ = g.waitFor(g.ctx, g.rounds.wake)
 			continue
 		}
 		startTime := time.Now()
-		cause := g.executeRound(s, r, hostIndex)
-		err := wrapUnavailable(cause)
-		if previous := g.roundError.Swap(&err); previous != nil && *previous != nil && err == nil {
-			slog.Info("PostgreSQL confirms commits again", "host", g.database.hosts[s.server.hostIndex].Host, "port", g.database.hosts[s.server.hostIndex].Port)
+		cause := g.executeRound(s, hostOffset)
+		barrier.sequence, barrier.err = g.head.Load().state.Sequence, wrapUnavailable(cause)
+		if previous := g.roundError.Swap(&barrier.err); previous != nil && *previous != nil && cause == nil {
+			host := g.database.hosts[s.server.hostIndex]
+			slog.Info("PostgreSQL confirms commits again", "host", host.Host, "port", host.Port)
 		}
-		if err == nil {
+		close(barrier.done)
+		if g.head.Load().position < barrier.announcedPosition {
+			g.rounds.resetPositions()
+			g.rounds.request()
+		}
+		if hostOffset = 0; cause == nil {
 			roundSeconds.Observe(time.Since(startTime).Seconds())
-			g.finishRound(r)
 			continue
 		}
 		roundFailures.Inc()
 		g.logFailure("PostgreSQL did not confirm a round", cause)
-		entryError := err
-		if !r.hasAppended && hasErrorClass(cause, diskFullCode) {
-			entryError = txn.ErrDiskFull
-		}
-		r.fail(entryError, err)
-		g.pending.failAll(err, false)
+		g.unconfirmed.failAll(barrier.err)
 		if errors.Is(cause, errLostCommits) || errors.Is(cause, txn.ErrMalformed) {
 			g.stop(cause)
 		}
 		// A deposed primary accepts connections but confirms nothing, so it must be tried last.
 		s.close()
-		hostIndex = s.server.hostIndex + 1
+		hostOffset = 1
 		sleep(g.ctx, retryDelay)
-		g.pending.requestRound()
+		g.rounds.request()
 	}
 }
 
-// executeRound runs r and, if it is confirmed, publishes the new records and the head.
-func (g *Gateway) executeRound(s *session, r *round, hostIndex int) error {
-	current := g.replica.Load()
-	afterPosition := current.position
-	if s.connection == nil {
-		if err := g.reconnect(s, hostIndex); err != nil {
+// executeRound reads the new records in a confirmed transaction, and then publishes them.
+func (g *Gateway) executeRound(s *session, hostOffset int) error {
+	current, known := g.replica.Load(), g.head.Load()
+	last := current.last.Load()
+	afterPosition := last.position
+	if primary := g.database.primary.Load().server; s.connection == nil || s.server != primary {
+		if err := g.reconnect(s, primary, hostOffset); err != nil {
 			return err
 		}
 		// The last known record is read again, to compare its token.
-		afterPosition--
+		afterPosition = max(0, afterPosition-1)
 	}
+	var head *logRecord
+	var records []*logRecord
 	batch := &pgx.Batch{}
-	g.queueAppend(batch, r)
 	batch.Queue(`BEGIN`)
-	queueHeadQuery(batch, &r.head)
+	queueHeadQuery(batch, &head)
 	batch.Queue(`SELECT * FROM read_log($1, $2)`, afterPosition, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
-		r.records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
+		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
 		return err
 	})
-	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
+	ctx, cancel := g.database.limitContext(g.ctx, roundTimeout)
 	defer cancel()
 	if err := s.sendConfirmed(ctx, batch); err != nil {
 		return err
 	}
-	if known := g.head.Load(); r.head.position < known.position ||
-		(len(r.records) > 0 && r.records[0].position == current.position && r.records[0].token != current.token) {
-		return fmt.Errorf("%w: its log ends at position %d and lacks the record confirmed at position %d", errLostCommits, r.head.position, known.position)
+	if head.position < known.position || (len(records) > 0 && records[0].position == last.position && records[0].token != last.token) {
+		return fmt.Errorf("%w: its log ends at position %d and lacks the record confirmed at position %d", errLostCommits, head.position, known.position)
 	}
-	g.database.setPrimary(s.server)
-	if count := len(r.records); count > 0 && r.records[count-1].position > r.head.position {
-		r.head = r.records[count-1]
+	if len(records) > 0 && records[len(records)-1].position > head.position {
+		head = records[len(records)-1]
 	}
-	g.clock.advance(r.head.time)
-	if previous := g.head.Swap(r.head).state; previous.UpdateCount != r.head.state.UpdateCount || previous.Restoring != r.head.state.Restoring {
-		g.viewChanged.broadcast()
-	}
-	return g.publishRecords(s, current, r)
+	err := g.publishRecords(s, current, head, records)
+	g.unconfirmed.confirm(records)
+	return err
 }
 
-func (g *Gateway) reconnect(s *session, hostIndex int) error {
-	if err := s.findPrimary(g.ctx, hostIndex); err != nil {
+// reconnect tries the hosts from that of primary on. After a failed round it starts hostOffset after
+// the host that failed, unless another session has confirmed a round on a different server.
+func (g *Gateway) reconnect(s *session, primary server, hostOffset int) error {
+	firstIndex := primary.hostIndex
+	if roundError := g.roundError.Load(); hostOffset > 0 && *roundError != nil {
+		firstIndex = s.server.hostIndex + hostOffset
+	}
+	if err := s.findPrimary(g.ctx, firstIndex); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
@@ -148,135 +195,46 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 	return err
 }
 
-func (g *Gateway) publishRecords(s *session, current *replica, r *round) error {
-	hasEntries, hasBatches, err := current.addRecords(r.records)
-	if errors.Is(err, txn.ErrTruncated) {
-		slog.Warn("gateway fell behind the log and restarts from the checkpoint", "error", err)
-		var flushed checkpoint
-		if err = s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) }); err == nil {
-			current, hasEntries, hasBatches = newReplica(flushed.state), true, true
-			g.replica.Store(current)
+// publishRecords adds the result of a confirmed round, which read the log after the last record
+// of current. Rounds may end out of order.
+func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
+	g.publishMutex.Lock()
+	defer g.publishMutex.Unlock()
+	g.database.setPrimary(s.server)
+	g.clock.advance(head.time)
+	if previous := g.head.Load(); head.position > previous.position {
+		g.head.Store(head)
+		if previous.state.UpdateCount != head.state.UpdateCount || previous.state.Restoring != head.state.Restoring {
+			g.viewChanged.broadcast()
 		}
 	}
-	if current.position < r.head.position {
-		g.pending.requestRound()
-	} else if !current.isCurrent.Load() {
-		// The applier sets isCurrent, and needs a wake-up if there is no batch.
-		hasBatches = true
+	hasEntries, hasBatches, err := current.addRecords(records)
+	if errors.Is(err, txn.ErrTruncated) {
+		hasEntries, hasBatches, err = true, true, g.replaceReplica(s, current)
+	}
+	current = g.replica.Load()
+	if current.last.Load().position < head.position {
+		g.rounds.request()
 	}
 	if hasEntries {
 		g.entriesAdded.broadcast()
 	}
-	if hasBatches {
+	// The applier sets isCurrent, and needs a wake-up if there is no batch.
+	if hasBatches || !current.isCurrent.Load() {
 		g.batchesAdded.broadcast()
 	}
 	return err
 }
 
-// applyBatch is store.ApplyBatch for a queue of one partition with entryCount entries.
-func applyBatch(state *pb.State, batch *pb.Batch, entryCount uint64) (bool, error) {
-	for _, span := range batch.Spans {
-		if batch.Epoch == state.Epoch && (span.Partition != 0 || span.Start+uint64(span.Count) > entryCount) {
-			return false, txn.ErrBatchGap.Withf("batch %d ends partition %d at position %d, but the only partition has %d entries",
-				batch.Sequence, span.Partition, span.Start+uint64(span.Count), entryCount)
-		}
+func (g *Gateway) replaceReplica(s *session, behind *replica) error {
+	if g.replica.Load() != behind {
+		return nil
 	}
-	return store.ApplyBatch(state, batch)
-}
-
-// queueAppend adds the entries of r, and the leading batches that continue the last confirmed
-// state. append_data accepts those only if the epoch and the sequence number are still the same.
-func (g *Gateway) queueAppend(batch *pgx.Batch, r *round) {
-	head := g.head.Load()
-	state := head.state.CloneVT()
-	var entries, batches []byte
-	for _, pending := range r.batches {
-		if len(batches) >= maxAppendBytes || g.mustDelay(pending.batch) {
-			break
-		}
-		if isNew, _ := applyBatch(state, pending.batch, head.entryCount); !isNew {
-			break
-		}
-		batches = appendElement(batches, marshal(pending.batch))
-		r.sentCount++
+	slog.Warn("gateway fell behind the log and restarts from the checkpoint")
+	var flushed checkpoint
+	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) })
+	if err == nil {
+		g.replica.Store(newReplica(flushed.state))
 	}
-	if len(r.entries) > 0 {
-		entries = make([]byte, 0, 1+r.entryBytes+4*len(r.entries))
-	} else if r.sentCount == 0 {
-		return
-	}
-	for _, pending := range r.entries {
-		entries = appendElement(entries, pending.entry)
-	}
-	batch.Queue(`CALL append_data($1, $2, $3, $4, $5, $6, $7, $8, $9, NULL)`, g.Now(), entries, len(r.entries),
-		batches, state.Epoch, head.state.Sequence, state.Sequence, state.Restoring, encodeProgress(state)).QueryRow(func(row pgx.Row) error {
-		err := row.Scan(&r.passedFence)
-		r.hasAppended = !hasErrorClass(err, diskFullCode)
-		return err
-	})
-}
-
-// mustDelay limits the memory of a restore, whose data does not pass through Enqueue.
-func (g *Gateway) mustDelay(batch *pb.Batch) bool {
-	return batch.Restore != nil && g.replica.Load().getRetainedBytes() > g.getRetentionLimit()
-}
-
-// finishRound answers the work of a confirmed round. A batch that was not appended is judged by the
-// head, which was read after the batch arrived; if it continues the head, it goes into the next round.
-func (g *Gateway) finishRound(r *round) {
-	r.barrier.sequence = r.head.state.Sequence
-	close(r.barrier.done)
-	for index, pending := range r.batches {
-		var err error
-		if isNew := false; !r.passedFence || index >= r.sentCount {
-			if isNew, err = applyBatch(r.head.state.CloneVT(), pending.batch, r.head.entryCount); isNew {
-				g.pending.returnBatches(r.batches[index:])
-				break
-			}
-		}
-		pending.done(err)
-	}
-	for _, pending := range r.entries {
-		pending.done(nil)
-	}
-}
-
-// runListener starts a round when another gateway appends. Heartbeats cover a lost notification.
-func (g *Gateway) runListener() {
-	s := g.database.newSession()
-	defer s.close()
-	for g.ctx.Err() == nil {
-		if err := g.receiveNotifications(s); err != nil {
-			s.close()
-			sleep(g.ctx, retryDelay)
-			g.pending.requestRound()
-		}
-	}
-}
-
-// receiveNotifications returns after heartbeatInterval, so that the next call follows a new primary.
-func (g *Gateway) receiveNotifications(s *session) error {
-	previous := s.connection
-	if err := s.followPrimary(g.ctx); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(g.ctx, heartbeatInterval)
-	defer cancel()
-	if s.connection != previous {
-		if _, err := s.connection.Exec(ctx, "LISTEN "+pgx.Identifier{g.config.Schema}.Sanitize()); err != nil {
-			return err
-		}
-		g.pending.requestRound()
-	}
-	for {
-		notification, err := s.connection.WaitForNotification(ctx)
-		if err != nil {
-			if ctx.Err() != nil && !s.connection.IsClosed() {
-				return nil
-			}
-			return err
-		}
-		position, _ := strconv.ParseInt(notification.Payload, 10, 64)
-		g.pending.announce(position)
-	}
+	return err
 }

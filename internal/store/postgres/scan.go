@@ -98,11 +98,11 @@ func (s *scanner) mergePage(p *page) {
 			}
 			return count < p.limit
 		}
+		pivot := s.start
 		if s.reverse {
-			current.keys.Descend(s.end, collect)
-		} else {
-			current.keys.Ascend(s.start, collect)
+			pivot = s.end
 		}
+		current.visitKeys(pivot, s.reverse, collect)
 	}
 	slices.SortFunc(keys, s.compare)
 	stored := p.rows

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"text/template"
 
 	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5"
@@ -25,7 +27,14 @@ const (
 var IgnorableSettings = []string{"full_page_writes", standbySetting}
 
 //go:embed schema.sql
-var schemaSQL string
+var schemaTemplate string
+
+// formatSchema returns the statements that create the tables and functions.
+func formatSchema() (string, error) {
+	var statements strings.Builder
+	err := template.Must(template.New("schema").Parse(schemaTemplate)).Execute(&statements, []int{0, 1, 2, 3})
+	return statements.String(), err
+}
 
 // errIncompatible marks a database that retries cannot make usable.
 var errIncompatible = errors.New("cannot use this PostgreSQL database")
@@ -100,7 +109,10 @@ func (d *database) createSchema(ctx context.Context, connection *pgx.Conn) error
 		if err != nil || hasTables {
 			return err
 		}
-		statements := schemaSQL
+		statements, err := formatSchema()
+		if err != nil {
+			return err
+		}
 		if !hasSchema {
 			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + statements
 		}

@@ -1,4 +1,5 @@
 -- Schema version 1. Every statement runs with search_path set to the cluster's schema.
+-- This is a text/template whose data is the indexes of the log tables.
 
 CREATE TABLE control (
     schema_version integer NOT NULL,
@@ -11,7 +12,8 @@ CREATE TABLE control (
 -- state after it, so the last record is the head and no row is ever updated or deleted.
 CREATE TABLE log_0 (
     log_position bigint PRIMARY KEY,
-    -- Random. Distinguishes two records that got the same position on different servers.
+    -- Random. Identifies the record to its writer, and tells apart two that got the same position
+    -- on different servers.
     token bigint NOT NULL,
     cluster_time bigint NOT NULL,
     -- Number of queue entries in this and all earlier records.
@@ -28,13 +30,12 @@ CREATE TABLE log_0 (
     batches bytea
 );
 ALTER TABLE log_0 ALTER entries SET STORAGE EXTERNAL, ALTER batches SET STORAGE EXTERNAL;
-CREATE TABLE log_1 (LIKE log_0 INCLUDING ALL);
-CREATE TABLE log_2 (LIKE log_0 INCLUDING ALL);
-CREATE TABLE log_3 (LIKE log_0 INCLUDING ALL);
-ALTER TABLE log_0 SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
-ALTER TABLE log_1 SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
-ALTER TABLE log_2 SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
-ALTER TABLE log_3 SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
+{{- range .}}
+{{- if .}}
+CREATE TABLE log_{{.}} (LIKE log_0 INCLUDING ALL);
+{{- end}}
+ALTER TABLE log_{{.}} SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
+{{- end}}
 
 -- The log tables in use. The last_ columns are null for the one that takes new records.
 CREATE TABLE log_tables (
@@ -75,15 +76,25 @@ CREATE TABLE members (
     member bytea NOT NULL
 );
 
--- The functions name one log table at a time, so that they hold no lock on one that is truncated.
+-- Each statement names one log table, so that it holds no lock on one that is being truncated, and
+-- is static, so that its plan is cached.
+
+CREATE FUNCTION get_active_index() RETURNS integer LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT table_index FROM log_tables WHERE last_position IS NULL);
+END $$;
 
 CREATE FUNCTION get_head() RETURNS log_0 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     head log_0;
 BEGIN
-    EXECUTE format('SELECT log_position, token, cluster_time, entry_count, epoch, update_count, sequence, restoring,
-                    lease, progress, NULL::bytea, NULL::bytea FROM log_%s ORDER BY log_position DESC LIMIT 1',
-                   (SELECT table_index FROM log_tables WHERE last_position IS NULL)) INTO STRICT head;
+    CASE get_active_index()
+    {{- range .}}
+    WHEN {{.}} THEN
+        SELECT log_position, token, cluster_time, entry_count, epoch, update_count, sequence, restoring, lease, progress
+        INTO STRICT head FROM log_{{.}} ORDER BY log_position DESC LIMIT 1;
+    {{- end}}
+    END CASE;
     RETURN head;
 END $$;
 
@@ -95,20 +106,23 @@ DECLARE
 BEGIN
     FOR current_index IN SELECT table_index FROM log_tables
                          WHERE last_position IS NULL OR last_position > after_position ORDER BY last_position LOOP
-        FOR item IN EXECUTE format('SELECT * FROM log_%s WHERE log_position > $1 ORDER BY log_position', current_index)
-                    USING after_position LOOP
-            RETURN NEXT item;
-            max_bytes := max_bytes - 256 - coalesce(octet_length(item.entries), 0) - coalesce(octet_length(item.batches), 0);
-            IF max_bytes < 0 THEN
-                RETURN;
-            END IF;
-        END LOOP;
+        CASE current_index
+        {{- range .}}
+        WHEN {{.}} THEN
+            FOR item IN SELECT * FROM log_{{.}} WHERE log_position > after_position ORDER BY log_position LOOP
+                RETURN NEXT item;
+                max_bytes := max_bytes - 256 - coalesce(octet_length(item.entries), 0) - coalesce(octet_length(item.batches), 0);
+                EXIT WHEN max_bytes < 0;
+            END LOOP;
+        {{- end}}
+        END CASE;
+        EXIT WHEN max_bytes < 0;
     END LOOP;
 END $$;
 
 -- lock_head serializes appends. Positions are assigned under the lock, so they become visible in
 -- order, which values of a sequence do not. The transaction commits asynchronously, so that the
--- lock is not held while a standby is awaited; the caller's next commit waits for both.
+-- lock is not held while a standby is awaited; a later commit waits for both.
 CREATE FUNCTION lock_head() RETURNS log_0 LANGUAGE plpgsql AS $$
 DECLARE
     head log_0;
@@ -118,36 +132,68 @@ BEGIN
     RETURN head;
 END $$;
 
--- insert_record appends head, a modified result of lock_head.
-CREATE FUNCTION insert_record(head log_0, new_time bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- advance_head turns head, a modified result of lock_head, into the next record and announces it.
+CREATE FUNCTION advance_head(INOUT head log_0, new_time bigint, new_token bigint) LANGUAGE plpgsql AS $$
 BEGIN
     head.log_position := head.log_position + 1;
-    head.token := (random() * 2 ^ 52)::bigint;
+    head.token := coalesce(new_token, (random() * 2 ^ 52)::bigint);
     head.cluster_time := greatest(head.cluster_time, new_time);
-    EXECUTE format('INSERT INTO log_%s SELECT ($1).*', (SELECT table_index FROM log_tables WHERE last_position IS NULL)) USING head;
     PERFORM pg_notify(current_schema(), head.log_position::text);
 END $$;
 
--- append_data appends queue entries, and batches if they pass the fence. The procedures commit by
--- themselves, so that a paused client cannot hold the lock.
-CREATE PROCEDURE append_data(
-    new_time bigint, entries bytea, added_count bigint,
-    batches bytea, expected_epoch bigint, expected_sequence bigint, new_sequence bigint, new_restoring boolean, new_progress bytea,
-    OUT passed_fence boolean) LANGUAGE plpgsql AS $$
+CREATE FUNCTION insert_record(item log_0, target_index integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    CASE target_index
+    {{- range .}}
+    WHEN {{.}} THEN INSERT INTO log_{{.}} SELECT item.*;
+    {{- end}}
+    END CASE;
+END $$;
+
+-- The procedures commit by themselves, so that a paused client cannot hold the lock.
+
+-- append_entries writes the entries before it takes the lock, in a row with a negative position. Under
+-- the lock it only fills in the other columns, which does not rewrite an out-of-line value.
+CREATE PROCEDURE append_entries(new_time bigint, new_token bigint, new_entries bytea, added_count bigint, OUT new_position bigint)
+LANGUAGE plpgsql AS $$
+DECLARE
+    staged_index integer := get_active_index();
+    head log_0;
+BEGIN
+    PERFORM insert_record(ROW(-new_token, 0, 0, 0, 0, 0, 0, false, '', '', new_entries, NULL), staged_index);
+    head := lock_head();
+    head.entry_count := head.entry_count + added_count;
+    head := advance_head(head, new_time, new_token);
+    IF staged_index <> get_active_index() THEN
+        -- The log has rotated. No query selects the staged row.
+        head.entries := new_entries;
+        PERFORM insert_record(head, get_active_index());
+    {{- range .}}
+    ELSIF staged_index = {{.}} THEN
+        UPDATE log_{{.}} SET log_position = head.log_position, token = head.token, cluster_time = head.cluster_time,
+            entry_count = head.entry_count, epoch = head.epoch, update_count = head.update_count, sequence = head.sequence,
+            restoring = head.restoring, lease = head.lease, progress = head.progress
+        WHERE log_position = -new_token;
+    {{- end}}
+    END IF;
+    new_position := head.log_position;
+    COMMIT;
+END $$;
+
+-- append_batches is the fence. new_position is null if it refuses.
+CREATE PROCEDURE append_batches(
+    new_time bigint, new_token bigint, new_batches bytea, expected_epoch bigint, expected_sequence bigint,
+    new_sequence bigint, new_restoring boolean, new_progress bytea, OUT new_position bigint) LANGUAGE plpgsql AS $$
 DECLARE
     head log_0 := lock_head();
 BEGIN
-    passed_fence := batches IS NOT NULL AND head.epoch = expected_epoch AND head.sequence = expected_sequence;
-    IF passed_fence THEN
-        head.batches := batches;
+    IF head.epoch = expected_epoch AND head.sequence = expected_sequence THEN
+        head.batches := new_batches;
         head.sequence := new_sequence;
         head.restoring := new_restoring;
         head.progress := new_progress;
-    END IF;
-    head.entries := entries;
-    head.entry_count := head.entry_count + added_count;
-    IF passed_fence OR added_count > 0 THEN
-        PERFORM insert_record(head, new_time);
+        PERFORM insert_record(advance_head(head, new_time, new_token), get_active_index());
+        new_position := head.log_position + 1;
     END IF;
     COMMIT;
 END $$;
@@ -165,7 +211,7 @@ BEGIN
         head.epoch := new_epoch;
         head.lease := new_lease;
         head.restoring := head.restoring OR restore_sequence IS NOT NULL;
-        PERFORM insert_record(head, new_time);
+        PERFORM insert_record(advance_head(head, new_time, NULL), get_active_index());
         sequence := head.sequence;
         restoring := head.restoring;
         progress := head.progress;
@@ -177,13 +223,13 @@ END $$;
 CREATE PROCEDURE rotate_log() LANGUAGE plpgsql AS $$
 DECLARE
     head log_0 := lock_head();
-    unused_index integer := (SELECT min(i) FROM generate_series(0, 3) AS i WHERE i NOT IN (SELECT table_index FROM log_tables));
+    unused_index integer := (SELECT min(i) FROM generate_series(0, {{len .}} - 1) AS i WHERE i NOT IN (SELECT table_index FROM log_tables));
 BEGIN
     IF unused_index IS NOT NULL THEN
         UPDATE log_tables SET last_position = head.log_position, last_entry_count = head.entry_count, last_sequence = head.sequence
         WHERE last_position IS NULL;
         INSERT INTO log_tables VALUES (unused_index);
-        PERFORM insert_record(head, 0);
+        PERFORM insert_record(advance_head(head, 0, NULL), unused_index);
     END IF;
     COMMIT;
 END $$;

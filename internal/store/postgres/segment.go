@@ -2,6 +2,9 @@ package postgres
 
 import (
 	"hash/maphash"
+	"math/bits"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -17,6 +20,10 @@ const (
 	// indexBytes estimates the memory that one write or outcome takes besides its bytes.
 	indexBytes = 128
 	noIndex    = -1
+	// A filter has 8 to 16 bits per expected write, and at least minFilterWords.
+	minFilterWords = 1 << 10
+	// maxKeysPerLock limits how long orderKeys delays a scan.
+	maxKeysPerLock = 256
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -77,20 +84,26 @@ type segment struct {
 	writes               []pointWrite
 	// newestWrites maps the hash of a key to an index in writes.
 	newestWrites map[uint64]int32
-	keys         btree.Set[string]
+	// filter has a bit set for each key in newestWrites. Unlike the map it fits in the CPU's cache.
+	filter []uint64
+	// newKeys has each key, in the order of its first write.
+	newKeys []string
 	// intervals maps a key to the range deletes that cover the keys from it up to the next one.
 	intervals btree.Map[string, *rangeDelete]
 	outcomes  map[txn.ID]storedOutcome
+
+	// keys has the first orderedCount of newKeys. Only scans and flushes need it, so it is updated
+	// in the background.
+	keysMutex    sync.RWMutex
+	keys         btree.Set[string]
+	orderedCount atomic.Int64
 }
 
-// newSegment returns a segment with the capacity of previous, which may be nil.
-func newSegment(previous *segment) *segment {
-	writeCount, outcomeCount := 0, 0
-	if previous != nil {
-		writeCount, outcomeCount = len(previous.writes)*9/8, len(previous.outcomes)*9/8
-	}
+// newSegment returns a segment with capacity for the given counts.
+func newSegment(writeCount, outcomeCount int) *segment {
 	return &segment{
-		startTime: time.Now(), writes: make([]pointWrite, 0, writeCount),
+		writes: make([]pointWrite, 0, writeCount),
+		newKeys: make([]string, 0, writeCount), filter: make([]uint64, max(minFilterWords, 1<<bits.Len(uint(writeCount/8)))),
 		newestWrites: make(map[uint64]int32, writeCount), outcomes: make(map[txn.ID]storedOutcome, outcomeCount),
 	}
 }
@@ -121,7 +134,7 @@ func (s *segment) apply(changes *store.Changes, state *pb.State) {
 func (s *segment) addWrite(key []byte, content cell, sequence uint64) {
 	hash := hashKey(viewString(key))
 	write := pointWrite{cell: content, sequence: sequence, previous: noIndex}
-	if newest, ok := s.newestWrites[hash]; ok {
+	if newest := s.findNewestWrite(hash); newest != noIndex {
 		write.previous = newest
 		if older := &s.writes[newest]; older.key == viewString(key) {
 			write.key = older.key
@@ -133,10 +146,52 @@ func (s *segment) addWrite(key []byte, content cell, sequence uint64) {
 	}
 	if write.key == "" {
 		write.key = viewString(s.keyArena.clone(key))
-		s.keys.Insert(write.key)
+		s.newKeys = append(s.newKeys, write.key)
 	}
+	word, mask := s.locateFilterBit(hash)
+	*word |= mask
 	s.newestWrites[hash] = int32(len(s.writes))
 	s.writes = append(s.writes, write)
+}
+
+func (s *segment) locateFilterBit(hash uint64) (word *uint64, mask uint64) {
+	return &s.filter[(hash>>6)&uint64(len(s.filter)-1)], 1 << (hash & 63)
+}
+
+// findNewestWrite returns the index of the last write whose key has hash, or noIndex.
+func (s *segment) findNewestWrite(hash uint64) int32 {
+	if word, mask := s.locateFilterBit(hash); *word&mask != 0 {
+		if index, ok := s.newestWrites[hash]; ok {
+			return index
+		}
+	}
+	return noIndex
+}
+
+// orderKeys makes s.keys include newKeys, which is a current or earlier value of s.newKeys.
+func (s *segment) orderKeys(newKeys []string) {
+	for int(s.orderedCount.Load()) < len(newKeys) {
+		s.keysMutex.Lock()
+		start := int(s.orderedCount.Load())
+		for index := start; index < min(len(newKeys), start+maxKeysPerLock); index++ {
+			s.keys.Insert(newKeys[index])
+			s.orderedCount.Add(1)
+		}
+		s.keysMutex.Unlock()
+	}
+}
+
+// visitKeys calls visit for the keys from pivot on, in either direction, until it returns false.
+// No batch may be applied to s meanwhile.
+func (s *segment) visitKeys(pivot string, reverse bool, visit func(key string) bool) {
+	s.orderKeys(s.newKeys)
+	s.keysMutex.RLock()
+	defer s.keysMutex.RUnlock()
+	if reverse {
+		s.keys.Descend(pivot, visit)
+	} else {
+		s.keys.Ascend(pivot, visit)
+	}
 }
 
 func (s *segment) deleteRange(start, end string, sequence uint64) {
@@ -186,8 +241,7 @@ func (s *segment) findRangeDelete(key string, sequence uint64) *rangeDelete {
 // followed it. isChanged reports whether there was either.
 func (s *segment) findWrite(key string, hash, sequence uint64) (write *pointWrite, isChanged bool) {
 	deleted := s.findRangeDelete(key, sequence)
-	index, ok := s.newestWrites[hash]
-	for ; ok && index != noIndex && (deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
+	for index := s.findNewestWrite(hash); index != noIndex && (deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
 		if write := &s.writes[index]; write.sequence <= sequence && write.key == key {
 			return write, true
 		}

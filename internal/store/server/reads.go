@@ -15,7 +15,7 @@ import (
 const (
 	// maxReadWorkers limits the concurrent backend calls of one connection. More than one keeps a
 	// slow read from delaying the others.
-	maxReadWorkers = 4
+	maxReadWorkers = 16
 	// maxQueuedReads limits the reads of one connection that wait for a worker.
 	maxQueuedReads = 16384
 	// The cost of a read is its size limit in units of txn.MaxValueBytes. One backend call takes
