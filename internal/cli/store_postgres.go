@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -9,6 +11,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/postgres"
 )
+
+// gatewayGCPercent is below storeGCPercent because a gateway's heap turns over every few seconds,
+// so a larger one only adds page faults on the read path.
+const gatewayGCPercent = 100
 
 func init() { storeBackends["postgres"] = addPostgresFlags }
 
@@ -22,6 +28,9 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	return func(ctx context.Context, settings storeSettings) (store.Backend, error) {
 		if config.URL == "" {
 			return nil, newUsageError("the postgres backend requires --postgres-url")
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(gatewayGCPercent)
 		}
 		config.Name, config.Address, config.WallClock = settings.endpoint.Name, settings.address, app.WallClock
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention

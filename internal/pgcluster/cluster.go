@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -229,17 +230,27 @@ func (c *Cluster) Promote(ctx context.Context) error {
 	return remaining.setPrimary(ctx, remaining.formatConnectionInfo())
 }
 
-// Close stops the servers without a checkpoint and releases the ports. It keeps the data.
-func (c *Cluster) Close() {
-	for _, server := range c.Servers {
-		server.stop()
-		server.port.Release()
+// Close stops the servers and releases the ports. It keeps the data.
+func (c *Cluster) Close() { c.stop(fastShutdown) }
+
+func (c *Cluster) stop(signal os.Signal) {
+	// The standbys need the primary's last checkpoint record for theirs.
+	if c.primary != nil {
+		c.primary.stop(signal)
 	}
+	var group sync.WaitGroup
+	for _, server := range c.Servers {
+		group.Go(func() {
+			server.stop(signal)
+			server.port.Release()
+		})
+	}
+	group.Wait()
 }
 
-// Remove is Close followed by the removal of the directory and the data.
+// Remove stops the servers, and removes the directory and the data.
 func (c *Cluster) Remove() error {
-	c.Close()
+	c.stop(immediateShutdown)
 	return errors.Join(os.RemoveAll(c.layout.DataDirectory), os.RemoveAll(c.options.Directory))
 }
 

@@ -103,10 +103,13 @@ func (s *Server) Kill() {
 	s.child.Kill()
 }
 
-// stop is PostgreSQL's immediate shutdown, which unlike Kill removes the shared memory segment.
-func (s *Server) stop() {
+// Unlike Kill, both kinds of shutdown remove the shared memory segment. The fast one also writes a
+// checkpoint, so that the next start needs no recovery.
+const fastShutdown, immediateShutdown = syscall.SIGINT, syscall.SIGQUIT
+
+func (s *Server) stop(signal os.Signal) {
 	s.resume()
-	_ = s.child.Stop(syscall.SIGQUIT, stopTimeout)
+	_ = s.child.Stop(signal, stopTimeout)
 }
 
 // Rebuild replaces the data of s with a copy of the primary's, and starts s as a standby.
@@ -114,7 +117,7 @@ func (s *Server) Rebuild(ctx context.Context) error {
 	if s == s.cluster.primary {
 		return fmt.Errorf("%s is the primary", s.Name)
 	}
-	s.stop()
+	s.stop(immediateShutdown)
 	err := s.createDataDirectory(func(directory string) error {
 		err := s.runProgram(ctx, "pg_basebackup", "--pgdata", directory, "--dbname", s.formatConnectionInfo(), "--checkpoint=fast", "--no-manifest")
 		if err != nil {
@@ -148,7 +151,12 @@ func (s *Server) initialize(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return s.cluster.account.writeFile(path, string(content)+serverSettings)
+		settings := string(content) + serverSettings
+		// This prints the setting and exits, with an error if the server was built without LZ4.
+		if s.runProgram(ctx, "postgres", "-C", "wal_compression", "-D", directory, "-c", "wal_compression=lz4") == nil {
+			settings += "wal_compression = lz4\n"
+		}
+		return s.cluster.account.writeFile(path, settings)
 	})
 }
 

@@ -89,19 +89,24 @@ func (f *faultFixture) watchForExposure() (stop func()) {
 		exposure.Store(&kind)
 		return errors.New(kind)
 	}
-	for _, backend := range f.Backends {
-		group.Go(func() {
-			_ = backend.Drain(ctx, &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, func(*pb.Chunk) error { return report("drain") })
-		})
-		group.Go(func() {
-			_ = backend.Follow(ctx, &pb.FollowRequest{AfterSequence: 1}, func(*pb.Batch) error { return report("follow") })
-		})
+	repeat := func(attempt func()) {
 		group.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				for _, request := range []*pb.ReadRequest{{}, {Version: &f.batch.LastVersion}} {
-					if backend.Read(ctx, []*pb.ReadRequest{request})[0].Version > 1 {
-						_ = report("read")
-					}
+				attempt()
+			}
+		})
+	}
+	for _, backend := range f.Backends {
+		repeat(func() {
+			_ = backend.Drain(ctx, &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, func(*pb.Chunk) error { return report("drain") })
+		})
+		repeat(func() {
+			_ = backend.Follow(ctx, &pb.FollowRequest{AfterSequence: 1}, func(*pb.Batch) error { return report("follow") })
+		})
+		repeat(func() {
+			for _, request := range []*pb.ReadRequest{{}, {Version: &f.batch.LastVersion}} {
+				if backend.Read(ctx, []*pb.ReadRequest{request})[0].Version > 1 {
+					_ = report("read")
 				}
 			}
 		})
@@ -202,6 +207,7 @@ func TestDeposedPrimaryServesNoFreshRead(t *testing.T) {
 	f.resendAndCheck()
 	result := pinned.Read(t.Context(), []*pb.ReadRequest{storetest.NewKeyRequest("key")})[0]
 	require.ErrorIs(t, wire.DecodeError(result.Error), txn.ErrUnavailable)
+	require.ErrorIs(t, pinned.Drain(f.NewContext(), &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, nil), txn.ErrUnavailable)
 	_, err := pinned.Update(t.Context(), &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: 1})
 	require.ErrorIs(t, err, txn.ErrUnavailable)
 }
@@ -227,9 +233,7 @@ func TestGatewayStopsIfConfirmedCommitsAreLost(t *testing.T) {
 func TestRenewalDoesNotWaitForRounds(t *testing.T) {
 	f := newFaultFixture(t)
 	gateway := f.Backends[0].(*Gateway)
-	// Rounds block when they publish.
-	gateway.publishMutex.Lock()
-	defer gateway.publishMutex.Unlock()
+	defer pauseRounds(gateway)()
 	state, err := gateway.Update(f.NewContext(), &pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: f.State.Holder.Candidate})
 	require.NoError(t, err)
 	require.Equal(t, f.State.UpdateCount+1, state.Holder.Renewal)

@@ -32,6 +32,17 @@ func waitForFlush(t *testing.T, d *storetest.Driver) {
 	}
 }
 
+// pauseRounds blocks the rounds of gateway, in the callback of an enqueue, until resume is called.
+func pauseRounds(gateway *Gateway) (resume func()) {
+	isPaused, isResumed := make(chan struct{}), make(chan struct{})
+	gateway.Enqueue(txn.EncodeQuery(txn.NewID(0), 1), func(error) {
+		close(isPaused)
+		<-isResumed
+	})
+	<-isPaused
+	return sync.OnceFunc(func() { close(isResumed) })
+}
+
 // readAll returns the rows at version, or nil if that has expired.
 func readAll(t *testing.T, d *storetest.Driver, backendIndex int, version *uint64, scan *pb.ScanRange) (rows []storetest.Row, isExpired bool) {
 	result, err := d.TryRead(d.GetBackend(backendIndex), &pb.ReadRequest{Version: version, Scan: scan})
@@ -146,9 +157,7 @@ func TestFlushedData(t *testing.T) {
 		paused := openGateway(t, config, "paused")
 		old := d.Apply(d.NewWinner(storetest.Put("key", "old")))
 		d.Read(paused, &pb.ReadRequest{})
-		// Rounds block when they publish.
-		paused.publishMutex.Lock()
-		release := sync.OnceFunc(paused.publishMutex.Unlock)
+		release := pauseRounds(paused)
 		defer release()
 		d.Apply(d.NewWinner(storetest.Put("key", "new"), storetest.Put("other", "new")))
 		waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1

@@ -97,8 +97,6 @@ type Gateway struct {
 	leaseSession chan *session
 	backupCount  atomic.Int32
 
-	// publishMutex orders the rounds that update head and replica.
-	publishMutex sync.Mutex
 	// head is the newest confirmed record, and replica has the log up to it or is catching up.
 	head       atomic.Pointer[logRecord]
 	replica    atomic.Pointer[replica]
@@ -146,11 +144,8 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.leaseSession <- g.database.newSession()
 	g.membership.Store(&membership{})
-	for _, run := range []func(){g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer, g.runHeartbeats, g.runFlusher} {
+	for _, run := range []func(){g.runRounds, g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer, g.runHeartbeats, g.runFlusher} {
 		g.goroutines.Go(run)
-	}
-	for range roundSessionCount {
-		g.goroutines.Go(g.runRounds)
 	}
 	for range fetchSessionCount {
 		g.goroutines.Go(g.runFetcher)

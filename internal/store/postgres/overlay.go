@@ -18,46 +18,47 @@ const maxSegmentBytes = 128 << 20
 // overlay has every change after its floor, by batch. The tables have every change up to the floor.
 type overlay struct {
 	byteCount atomic.Int64
-	applied   atomic.Pointer[pb.State]
+	latest    atomic.Pointer[snapshot]
 	// spare is an empty segment, or nil.
 	spare atomic.Pointer[segment]
 
+	// mutex guards the content of the last segment, and orders the changes of latest.
 	mutex sync.RWMutex
-	floor *pb.State
-	// segments are oldest first. Elements are never overwritten, because snapshots share them.
-	segments []*segment
 }
 
 func (o *overlay) reset(floor *pb.State) {
-	o.floor = floor
-	o.applied.Store(floor)
+	o.latest.Store(&snapshot{mutex: &o.mutex, floor: floor, state: floor})
 }
 
 // getApplied returns the fields of the state that batches change, after the last applied batch.
-func (o *overlay) getApplied() *pb.State { return o.applied.Load() }
+func (o *overlay) getApplied() *pb.State { return o.latest.Load().state }
 
-// apply adds the next batch. Only one goroutine calls it.
-func (o *overlay) apply(changes *store.Changes, segmentDuration time.Duration) error {
-	// The batch passed the fence when it was appended, so the lease fields are taken from it.
-	state := o.getApplied().CloneVT()
-	state.Epoch, state.Restoring = changes.Batch.Epoch, changes.Batch.Restore != nil
-	if _, err := store.ApplyBatch(state, changes.Batch); err != nil {
-		return err
-	}
+// apply adds the next batches. Only one goroutine calls it.
+func (o *overlay) apply(changes []store.Changes, segmentDuration time.Duration) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	next := *o.latest.Load()
 	var active *segment
-	if len(o.segments) > 0 {
-		active = o.segments[len(o.segments)-1]
+	if len(next.segments) > 0 {
+		active = next.segments[len(next.segments)-1]
 	}
 	if active == nil || time.Since(active.startTime) >= segmentDuration || active.byteCount >= maxSegmentBytes {
 		active = o.startSegment(active)
-		o.segments = append(o.segments, active)
+		next.segments = append(next.segments, active)
 	}
 	previousBytes := active.byteCount
-	active.apply(changes, state)
+	for index := range changes {
+		// The batch passed the fence when it was appended, so the lease fields are taken from it.
+		batch := changes[index].Batch
+		next.state = next.state.CloneVT()
+		next.state.Epoch, next.state.Restoring = batch.Epoch, batch.Restore != nil
+		if _, err := store.ApplyBatch(next.state, batch); err != nil {
+			return err
+		}
+		active.apply(&changes[index], next.state)
+	}
 	o.byteCount.Add(active.byteCount - previousBytes)
-	o.applied.Store(state)
+	o.latest.Store(&next)
 	return nil
 }
 
@@ -79,7 +80,8 @@ func (o *overlay) startSegment(previous *segment) *segment {
 // orderKeys orders the keys of the batches applied so far, without delaying the next one.
 func (o *overlay) orderKeys() {
 	o.mutex.RLock()
-	segments, newKeys := o.segments, make([][]string, len(o.segments))
+	segments := o.latest.Load().segments
+	newKeys := make([][]string, len(segments))
 	for index, current := range segments {
 		newKeys[index] = current.newKeys
 	}
@@ -93,12 +95,14 @@ func (o *overlay) orderKeys() {
 func (o *overlay) dropSegments(flushedSequence uint64) *pb.State {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for len(o.segments) > 0 && o.segments[0].getLastState().Sequence <= flushedSequence {
-		o.floor = o.segments[0].getLastState()
-		o.byteCount.Add(-o.segments[0].byteCount)
-		o.segments = slices.Clone(o.segments[1:])
+	next := *o.latest.Load()
+	for len(next.segments) > 0 && next.segments[0].getLastState().Sequence <= flushedSequence {
+		next.floor = next.segments[0].getLastState()
+		o.byteCount.Add(-next.segments[0].byteCount)
+		next.segments = slices.Clone(next.segments[1:])
 	}
-	return o.floor
+	o.latest.Store(&next)
+	return next.floor
 }
 
 // getFlushable returns the first segment that ends after flushedSequence, if its last batch is
@@ -106,7 +110,7 @@ func (o *overlay) dropSegments(flushedSequence uint64) *pb.State {
 func (o *overlay) getFlushable(flushedSequence uint64, flushDelay time.Duration) *segment {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
-	for _, candidate := range o.segments {
+	for _, candidate := range o.latest.Load().segments {
 		if candidate.getLastState().Sequence > flushedSequence {
 			if time.Since(candidate.lastApplyTime) < flushDelay {
 				return nil
@@ -121,30 +125,31 @@ func (o *overlay) getFlushable(flushedSequence uint64, flushDelay time.Duration)
 // none after state, it gives the content of the store at that batch.
 type snapshot struct {
 	// mutex must be read-locked around the methods that use segments.
-	mutex        *sync.RWMutex
+	mutex *sync.RWMutex
+	// segments are oldest first.
 	segments     []*segment
 	floor, state *pb.State
 }
 
 // getSnapshot returns the snapshot at the last batch with version, or the latest if version is nil.
 func (o *overlay) getSnapshot(version *uint64) (*snapshot, error) {
-	o.mutex.RLock()
-	defer o.mutex.RUnlock()
-	s := &snapshot{mutex: &o.mutex, segments: o.segments, floor: o.floor, state: o.getApplied()}
-	if version == nil || *version == s.state.Version {
-		return s, nil
+	latest := o.latest.Load()
+	if version == nil || *version == latest.state.Version {
+		return latest, nil
 	}
-	if *version < o.floor.Version {
+	if *version < latest.floor.Version {
 		return nil, newExpiredError(*version)
 	}
-	s.state = o.floor
-	for _, current := range o.segments {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	s := &snapshot{mutex: &o.mutex, segments: latest.segments, floor: latest.floor, state: latest.floor}
+	for _, current := range s.segments {
 		if count := sort.Search(len(current.states), func(index int) bool { return current.states[index].Version > *version }); count > 0 {
 			s.state = current.states[count-1]
 		}
 	}
 	if s.state.Version != *version {
-		return nil, txn.ErrSnapshotUnknown.Withf("read_version %d is in the future or inside a batch; last version is %d", *version, o.getApplied().Version)
+		return nil, txn.ErrSnapshotUnknown.Withf("read_version %d is in the future or inside a batch; last version is %d", *version, latest.state.Version)
 	}
 	return s, nil
 }

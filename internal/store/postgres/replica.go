@@ -19,8 +19,8 @@ type queueEntry struct {
 // replica is a gateway's copy of the confirmed log after a checkpoint, and its expansion.
 type replica struct {
 	overlay overlay
-	// last is the last record added, or an empty one.
-	last atomic.Pointer[logRecord]
+	// position and token are those of the last record added. Only runRounds uses them.
+	position, token int64
 	// isCurrent is set once the overlay has reached the head for the first time.
 	isCurrent atomic.Bool
 	logBytes  atomic.Int64
@@ -35,7 +35,6 @@ type replica struct {
 func newReplica(flushed *pb.State) *replica {
 	r := &replica{entryStart: store.GetCursor(flushed, 0), batchStart: flushed.Sequence + 1}
 	r.overlay.reset(flushed)
-	r.last.Store(&logRecord{})
 	return r
 }
 
@@ -51,9 +50,7 @@ func (r *replica) addRecords(records []*logRecord) (hasEntries, hasBatches bool,
 		if err = r.addRecord(record); err != nil {
 			break
 		}
-		if record.position > r.last.Load().position {
-			r.last.Store(record)
-		}
+		r.position, r.token = record.position, record.token
 	}
 	return len(r.entries) > entryCount, len(r.batches) > batchCount, err
 }
@@ -142,6 +139,14 @@ func (r *replica) trim(flushedSequence uint64) {
 	r.entryStart, r.batchStart = r.entryStart+entryCount, r.batchStart+batchCount
 }
 
+// waitForRecords ends a stream while rounds fail, so that its client moves to another gateway.
+func (g *Gateway) waitForRecords(ctx context.Context, added <-chan struct{}) error {
+	if roundError := g.roundError.Load(); roundError != nil && *roundError != nil {
+		return *roundError
+	}
+	return g.waitFor(ctx, added)
+}
+
 // Drain implements store.Log.
 func (g *Gateway) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
 	if request.Partition != 0 {
@@ -155,7 +160,7 @@ func (g *Gateway) Drain(ctx context.Context, request *pb.DrainRequest, emit func
 		added := g.entriesAdded.getChannel()
 		var err error
 		if entries, err = g.replica.Load().appendEntries(entries[:0], start, store.MaxChunkEntries); err == nil && len(entries) == 0 {
-			err = g.waitFor(ctx, added)
+			err = g.waitForRecords(ctx, added)
 		}
 		chunk := &pb.Chunk{Start: start, Times: make([]int64, 0, len(entries)), Entries: make([][]byte, 0, len(entries))}
 		scratch, ends = scratch[:0], ends[:0]
@@ -187,57 +192,11 @@ func (g *Gateway) Follow(ctx context.Context, request *pb.FollowRequest, emit fu
 			err = emit(batch)
 			sequence++
 		} else if err == nil {
-			err = g.waitFor(ctx, added)
+			err = g.waitForRecords(ctx, added)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return txn.AsError(ctx.Err())
-}
-
-// runApplier expands the confirmed batches into the overlay.
-func (g *Gateway) runApplier() {
-	var changes store.Changes
-	var queued []queueEntry
-	var entries []txn.Entry
-	for g.ctx.Err() == nil {
-		added := g.batchesAdded.getChannel()
-		r := g.replica.Load()
-		applied := r.overlay.getApplied()
-		batch, err := r.getBatch(applied.Sequence + 1)
-		if batch == nil && err == nil {
-			if applied.Sequence >= g.head.Load().state.Sequence && !r.isCurrent.Swap(true) {
-				notify(g.heartbeatRequested)
-			}
-			_ = g.waitFor(g.ctx, added)
-			continue
-		}
-		queued, entries = queued[:0], entries[:0]
-		if len(batch.GetSpans()) > 0 {
-			queued, err = r.appendEntries(queued, batch.Spans[0].Start, int(batch.Spans[0].Count))
-		}
-		for _, item := range queued {
-			entries = append(entries, item.entry)
-		}
-		if err == nil {
-			err = changes.Expand(batch, entries)
-		}
-		if err == nil {
-			err = r.overlay.apply(&changes, g.config.timing.segmentDuration)
-		}
-		if err != nil {
-			g.stop(txn.ErrMalformed.Withf("apply batch %d: %w", applied.Sequence+1, err))
-		}
-		g.batchApplied.broadcast()
-	}
-}
-
-// runKeyOrderer does the work that the next scan would otherwise have to do.
-func (g *Gateway) runKeyOrderer() {
-	for g.ctx.Err() == nil {
-		applied := g.batchApplied.getChannel()
-		g.replica.Load().overlay.orderKeys()
-		_ = g.waitFor(g.ctx, applied)
-	}
 }

@@ -20,10 +20,6 @@ const (
 	maxLogReadBytes = 16 << 20
 )
 
-// roundSessionCount is the number of rounds in flight. With two, a request seldom waits for the end
-// of a round that began before it.
-const roundSessionCount = 2
-
 // errLostCommits is the result of a promotion of a standby that was behind, or of a recovery from
 // a backup, under a running gateway.
 var errLostCommits = errors.New("PostgreSQL has lost confirmed commits")
@@ -31,8 +27,6 @@ var errLostCommits = errors.New("PostgreSQL has lost confirmed commits")
 // barrier is the result of one round for those who asked for it before it began.
 type barrier struct {
 	done chan struct{}
-	// announcedPosition is the highest announced position when the round began.
-	announcedPosition int64
 	// sequence and err are valid once done is closed.
 	sequence uint64
 	err      error
@@ -47,9 +41,8 @@ type roundRequests struct {
 	mutex       sync.Mutex
 	barrier     *barrier
 	isRequested bool
-	// announcedPosition is the highest log position known to exist, and coveredPosition the highest
-	// that was known when a round began.
-	announcedPosition, coveredPosition int64
+	// announcedPosition is the highest log position announced since the last round began.
+	announcedPosition int64
 }
 
 // request returns the barrier of a round that has not begun yet.
@@ -61,7 +54,7 @@ func (r *roundRequests) request() *barrier {
 	return r.barrier
 }
 
-// announce asks for a round unless one reads or has read the record at position.
+// announce asks for a round unless one has read the record at position.
 func (r *roundRequests) announce(position int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -69,23 +62,15 @@ func (r *roundRequests) announce(position int64) {
 	notify(r.wake)
 }
 
-// resetPositions forgets the announcements of records that a crash or a failover has discarded.
-func (r *roundRequests) resetPositions() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.announcedPosition, r.coveredPosition = 0, 0
-}
-
 // take begins a round, or returns nil if a gateway that has read up to position needs none.
 func (r *roundRequests) take(position int64) *barrier {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isRequested && r.announcedPosition <= max(position, r.coveredPosition) {
+	if !r.isRequested && r.announcedPosition <= position {
 		return nil
 	}
 	taken := r.barrier
-	taken.announcedPosition = r.announcedPosition
-	r.barrier, r.isRequested, r.coveredPosition = newBarrier(), false, r.announcedPosition
+	r.barrier, r.isRequested, r.announcedPosition = newBarrier(), false, 0
 	return taken
 }
 
@@ -98,54 +83,51 @@ func (g *Gateway) waitForBarrier(ctx context.Context) (uint64, error) {
 	return barrier.sequence, barrier.err
 }
 
-// runRounds runs rounds on one session. Rounds decide which server is the primary.
+// runRounds runs one round at a time. Rounds decide which server is the primary.
 func (g *Gateway) runRounds() {
 	s := g.database.newSession()
 	defer s.close()
-	hostOffset := 0
+	hostIndex := g.database.primary.Load().hostIndex
 	for g.ctx.Err() == nil {
-		barrier := g.rounds.take(g.replica.Load().last.Load().position)
+		barrier := g.rounds.take(g.replica.Load().position)
 		if barrier == nil {
 			_ = g.waitFor(g.ctx, g.rounds.wake)
 			continue
 		}
 		startTime := time.Now()
-		cause := g.executeRound(s, hostOffset)
+		cause := g.executeRound(s, hostIndex)
 		barrier.sequence, barrier.err = g.head.Load().state.Sequence, wrapUnavailable(cause)
 		if previous := g.roundError.Swap(&barrier.err); previous != nil && *previous != nil && cause == nil {
 			host := g.database.hosts[s.server.hostIndex]
 			slog.Info("PostgreSQL confirms commits again", "host", host.Host, "port", host.Port)
 		}
 		close(barrier.done)
-		if g.head.Load().position < barrier.announcedPosition {
-			g.rounds.resetPositions()
-			g.rounds.request()
-		}
-		if hostOffset = 0; cause == nil {
+		if cause == nil {
 			roundSeconds.Observe(time.Since(startTime).Seconds())
 			continue
 		}
 		roundFailures.Inc()
 		g.logFailure("PostgreSQL did not confirm a round", cause)
 		g.unconfirmed.failAll(barrier.err)
+		g.entriesAdded.broadcast()
+		g.batchesAdded.broadcast()
 		if errors.Is(cause, errLostCommits) || errors.Is(cause, txn.ErrMalformed) {
 			g.stop(cause)
 		}
 		// A deposed primary accepts connections but confirms nothing, so it must be tried last.
 		s.close()
-		hostOffset = 1
+		hostIndex = s.server.hostIndex + 1
 		sleep(g.ctx, retryDelay)
 		g.rounds.request()
 	}
 }
 
 // executeRound reads the new records in a confirmed transaction, and then publishes them.
-func (g *Gateway) executeRound(s *session, hostOffset int) error {
+func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	current, known := g.replica.Load(), g.head.Load()
-	last := current.last.Load()
-	afterPosition := last.position
-	if primary := g.database.primary.Load().server; s.connection == nil || s.server != primary {
-		if err := g.reconnect(s, primary, hostOffset); err != nil {
+	afterPosition := current.position
+	if s.connection == nil {
+		if err := g.reconnect(s, hostIndex); err != nil {
 			return err
 		}
 		// The last known record is read again, to compare its token.
@@ -160,12 +142,12 @@ func (g *Gateway) executeRound(s *session, hostOffset int) error {
 		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
 		return err
 	})
-	ctx, cancel := g.database.limitContext(g.ctx, roundTimeout)
+	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
 	defer cancel()
 	if err := s.sendConfirmed(ctx, batch); err != nil {
 		return err
 	}
-	if head.position < known.position || (len(records) > 0 && records[0].position == last.position && records[0].token != last.token) {
+	if head.position < known.position || (len(records) > 0 && records[0].position == current.position && records[0].token != current.token) {
 		return fmt.Errorf("%w: its log ends at position %d and lacks the record confirmed at position %d", errLostCommits, head.position, known.position)
 	}
 	if len(records) > 0 && records[len(records)-1].position > head.position {
@@ -176,14 +158,8 @@ func (g *Gateway) executeRound(s *session, hostOffset int) error {
 	return err
 }
 
-// reconnect tries the hosts from that of primary on. After a failed round it starts hostOffset after
-// the host that failed, unless another session has confirmed a round on a different server.
-func (g *Gateway) reconnect(s *session, primary server, hostOffset int) error {
-	firstIndex := primary.hostIndex
-	if roundError := g.roundError.Load(); hostOffset > 0 && *roundError != nil {
-		firstIndex = s.server.hostIndex + hostOffset
-	}
-	if err := s.findPrimary(g.ctx, firstIndex); err != nil {
+func (g *Gateway) reconnect(s *session, hostIndex int) error {
+	if err := s.findPrimary(g.ctx, hostIndex); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
@@ -195,25 +171,23 @@ func (g *Gateway) reconnect(s *session, primary server, hostOffset int) error {
 	return err
 }
 
-// publishRecords adds the result of a confirmed round, which read the log after the last record
-// of current. Rounds may end out of order.
+// publishRecords adds the result of a confirmed round.
 func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
-	g.publishMutex.Lock()
-	defer g.publishMutex.Unlock()
 	g.database.setPrimary(s.server)
 	g.clock.advance(head.time)
-	if previous := g.head.Load(); head.position > previous.position {
-		g.head.Store(head)
-		if previous.state.UpdateCount != head.state.UpdateCount || previous.state.Restoring != head.state.Restoring {
-			g.viewChanged.broadcast()
-		}
+	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
+		g.viewChanged.broadcast()
 	}
 	hasEntries, hasBatches, err := current.addRecords(records)
 	if errors.Is(err, txn.ErrTruncated) {
-		hasEntries, hasBatches, err = true, true, g.replaceReplica(s, current)
+		slog.Warn("gateway fell behind the log and restarts from the checkpoint", "error", err)
+		var flushed checkpoint
+		if err = s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) }); err == nil {
+			current, hasEntries = newReplica(flushed.state), true
+			g.replica.Store(current)
+		}
 	}
-	current = g.replica.Load()
-	if current.last.Load().position < head.position {
+	if current.position < head.position {
 		g.rounds.request()
 	}
 	if hasEntries {
@@ -222,19 +196,6 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	// The applier sets isCurrent, and needs a wake-up if there is no batch.
 	if hasBatches || !current.isCurrent.Load() {
 		g.batchesAdded.broadcast()
-	}
-	return err
-}
-
-func (g *Gateway) replaceReplica(s *session, behind *replica) error {
-	if g.replica.Load() != behind {
-		return nil
-	}
-	slog.Warn("gateway fell behind the log and restarts from the checkpoint")
-	var flushed checkpoint
-	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) })
-	if err == nil {
-		g.replica.Store(newReplica(flushed.state))
 	}
 	return err
 }

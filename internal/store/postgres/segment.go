@@ -102,7 +102,7 @@ type segment struct {
 // newSegment returns a segment with capacity for the given counts.
 func newSegment(writeCount, outcomeCount int) *segment {
 	return &segment{
-		writes: make([]pointWrite, 0, writeCount),
+		writes:  make([]pointWrite, 0, writeCount),
 		newKeys: make([]string, 0, writeCount), filter: make([]uint64, max(minFilterWords, 1<<bits.Len(uint(writeCount/8)))),
 		newestWrites: make(map[uint64]int32, writeCount), outcomes: make(map[txn.ID]storedOutcome, outcomeCount),
 	}
