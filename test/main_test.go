@@ -57,6 +57,13 @@ func TestMain(m *testing.M) {
 	os.Exit(code)
 }
 
+// skipWithRaceDetector skips a test whose volume of work must fit into the product's fixed timeouts.
+func skipWithRaceDetector(t *testing.T) {
+	if harness.HasRaceDetector() {
+		t.Skip("the race detector multiplies CPU time and memory, which this test depends on")
+	}
+}
+
 func getBinary(t *testing.T) string {
 	t.Helper()
 	path, err := buildBinary()

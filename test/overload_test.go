@@ -42,6 +42,7 @@ func TestOverloadIsRefused(t *testing.T) {
 		overloadDuration = 6 * time.Second
 		refusalDelay     = 200 * time.Millisecond
 	)
+	skipWithRaceDetector(t)
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreMemoryBytes: storeMemoryBytes}, EmbeddedCount: 4})
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 	require.NoError(t, cluster.SetSyncDelay(200*time.Millisecond, cluster.Stores...))
@@ -65,8 +66,7 @@ func TestOverloadIsRefused(t *testing.T) {
 	require.NoError(t, cluster.SetSyncDelay(0, cluster.Stores...))
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 
-	// The race detector multiplies the memory of a process.
-	if runtime.GOOS == "linux" && !harness.HasRaceDetector() {
+	if runtime.GOOS == "linux" {
 		for _, process := range cluster.GetProcesses() {
 			peak := getPeakMemoryBytes(t, process)
 			t.Logf("peak memory of %s: %d MiB", process.Name, peak>>20)

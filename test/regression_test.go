@@ -49,6 +49,7 @@ func holdRequests(t *testing.T, cluster *harness.Cluster, sender string, frameTy
 // TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
 func TestBacklogOutlastsLease(t *testing.T) {
 	const backlog = 20_000
+	skipWithRaceDetector(t)
 	cluster := startCluster(t, harness.Options{EmbeddedCount: 4})
 	embedded := cluster.GetClientsExcept(cluster.Nodes...)
 	// Long read keys make the batches small, so that the drain takes many round trips.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
+	"sync"
 )
 
 const loopbackHost = "127.0.0.1"
@@ -17,6 +19,16 @@ const (
 	freePortCount   = 22000
 	maxPortAttempts = 1000
 )
+
+// getFreePortCount ends the free ports at the ephemeral range of a Linux system that has lowered it.
+var getFreePortCount = sync.OnceValue(func() int {
+	var firstEphemeralPort int
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(content), &firstEphemeralPort); err != nil || firstEphemeralPort < firstFreePort+maxPortAttempts {
+		return freePortCount
+	}
+	return min(freePortCount, firstEphemeralPort-firstFreePort)
+})
 
 // Port is a reserved loopback TCP port. The reservation is a UDP socket with the same number: it
 // excludes other users of this package in any process, leaves the TCP port free for a child, and
@@ -36,7 +48,7 @@ func ReservePort(number int) (*Port, error) {
 	}
 	var lastError error
 	for range maxPortAttempts {
-		port, err := reserveNumber(firstFreePort + rand.IntN(freePortCount))
+		port, err := reserveNumber(firstFreePort + rand.IntN(getFreePortCount()))
 		if err == nil {
 			return port, nil
 		}
