@@ -36,6 +36,8 @@ const (
 
 	// fallbackMemoryBytes is the default of --memory where the size of the machine is unknown.
 	fallbackMemoryBytes = 1 << 30
+	// programTextBytes is the resident size of the binary.
+	programTextBytes = 32 << 20
 	// storeGCPercent lets a heap that is far below --memory be collected less often.
 	storeGCPercent = 300
 )
@@ -55,12 +57,16 @@ func (s *storeSettings) applyMemoryBudget() error {
 	if s.memoryBytes < raftstore.MinMemoryBytes {
 		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(raftstore.MinMemoryBytes)))
 	}
-	// The limit leaves room for the program text and for memory that the runtime does not count.
-	debug.SetMemoryLimit(s.memoryBytes - s.memoryBytes/16)
+	s.limitHeap(0)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)
 	}
 	return nil
+}
+
+// limitHeap gives the Go runtime the budget, less offHeapBytes and room for the program text.
+func (s *storeSettings) limitHeap(offHeapBytes int64) {
+	debug.SetMemoryLimit(s.memoryBytes - offHeapBytes - max(s.memoryBytes/16, programTextBytes))
 }
 
 // openBackendFunc opens a backend. If that has a method Context() context.Context, the process

@@ -81,6 +81,25 @@ func TestClusterTimeIgnoresWallClockJumps(t *testing.T) {
 	requireNoJump()
 }
 
+func TestPartialRestoreIsNotReadable(t *testing.T) {
+	runOnBothLayouts(t, nil, func(t *testing.T, c *testCluster, w *workload) {
+		state, err := w.GetBackend(0).Update(c.newContext(), &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
+		require.NoError(t, err)
+		dump := &pb.Dump{Rows: []*pb.Row{{Key: []byte("a"), Version: 1}}, RestoreTime: 1}
+		require.NoError(t, w.Commit(w.GetBackend(0), &pb.Batch{Epoch: state.Epoch, Sequence: 1, FirstVersion: 1, LastVersion: 9, Restore: dump}))
+		for _, backend := range w.Backends {
+			w.Read(backend, &pb.ReadRequest{})
+			c.waitUntil(func() error {
+				result := backend.Read(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest("a")})[0]
+				if require.NotNil(t, result.Error); result.Error.Message != errRestoring.Message {
+					return errors.New(result.Error.Message)
+				}
+				return nil
+			})
+		}
+	})
+}
+
 func TestCutOffProcessRefusesReads(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultLayout)

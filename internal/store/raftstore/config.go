@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
-const MinMemoryBytes = 128 << 20
+const MinMemoryBytes = 256 << 20
 
 // Config configures one store process.
 type Config struct {
@@ -79,8 +80,13 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) getStorageBytes() int64 { return c.MemoryBytes * 5 / 8 }
 
-// getLogCacheBytes is the share of each replica.
-func (c *Config) getLogCacheBytes() int { return int(min(c.MemoryBytes/32, 128<<20)) }
+// GetOffHeapBytes returns the part of MemoryBytes that the Go runtime does not count.
+func (c *Config) GetOffHeapBytes() int64 { return storage.GetOffHeapBytes(c.getStorageBytes()) }
+
+// getLogCacheBytes is the share of each of replicaCount replicas.
+func (c *Config) getLogCacheBytes(replicaCount int) int {
+	return int(min(c.MemoryBytes/24/int64(replicaCount), 128<<20))
+}
 
 // getPendingBytes limits the entries that are accepted but not yet durable.
 func (c *Config) getPendingBytes() int { return int(min(max(c.MemoryBytes/16, 16<<20), 256<<20)) }

@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"math"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -75,6 +76,11 @@ func (c *consumer) applyBatch(batch *pb.Batch) error {
 	}
 	if c.recentWrites != nil {
 		c.recentWrites.add(c.changes.Writes)
+	}
+	if batch.Restore != nil && !batch.Restore.Last {
+		c.completeSequence.Store(math.MaxUint64)
+	} else if c.completeSequence.Load() == math.MaxUint64 {
+		c.completeSequence.Store(batch.Sequence)
 	}
 	if err := c.engine.Apply(c.ctx, &c.changes, nil); err != nil {
 		return err

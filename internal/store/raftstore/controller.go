@@ -18,6 +18,7 @@ const (
 	controllerInterval = 100 * time.Millisecond
 	// changeTimeout limits an operator's request, but not the moves that it starts.
 	changeTimeout = 20 * time.Second
+	joinTimeout   = 5 * time.Second
 )
 
 // runController completes moves and replaces lost processes while this one leads partition 0.
@@ -101,6 +102,21 @@ func (b *Backend) serveInit(conn *wire.Conn, frame wire.Frame) error {
 	return nil
 }
 
+// awaitJoiner returns the process at address, which may have just started, once it knows the cluster.
+func (b *Backend) awaitJoiner(ctx context.Context, address string) (*clusterpb.Process, error) {
+	for start := time.Now(); ; {
+		processes, topology, err := b.describeProcesses(ctx, []string{address})
+		if err == nil && topology != nil {
+			return processes[0], nil
+		} else if err == nil {
+			err = txn.ErrUnavailable.Withf("store at %s has not found the cluster; its --peers must name a running store", address)
+		}
+		if !isRetryable(err) || time.Since(start) > joinTimeout || !sleep(ctx, tickInterval) {
+			return nil, err
+		}
+	}
+}
+
 func (b *Backend) serveChange(conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.ChangeRequest
 	if err := conn.Parse(frame, &request); err != nil {
@@ -110,14 +126,11 @@ func (b *Backend) serveChange(conn *wire.Conn, frame wire.Frame) error {
 	defer cancel()
 	var added []*clusterpb.Process
 	for _, address := range request.AddAddresses {
-		processes, topology, err := b.describeProcesses(ctx, []string{address})
+		process, err := b.awaitJoiner(ctx, address)
 		if err != nil {
 			return err
 		}
-		if topology == nil {
-			return txn.ErrUnavailable.Withf("store at %s has not found the cluster; its --peers must name a running store", address)
-		}
-		added = append(added, processes...)
+		added = append(added, process)
 	}
 	for {
 		next := b.offeredTopology.Load().CloneVT()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,9 @@ type dataStore struct {
 	startSequence  uint64
 	hasCaughtUp    atomic.Bool
 	importProgress atomic.Pointer[clusterpb.ImportReport]
+	// completeSequence is the first batch whose snapshot has all of a restore: zero without a
+	// restore, and math.MaxUint64 during one.
+	completeSequence atomic.Uint64
 	// consumedBytes is the size of the log that was applied since the last checkpoint.
 	consumedBytes atomic.Int64
 
@@ -160,6 +164,9 @@ func (d *dataStore) initialize(mustSkipLog bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if position.RestoreTime != 0 && b.views.getState().Restoring {
+		d.completeSequence.Store(math.MaxUint64)
 	}
 	d.startSequence = start.sequence
 	b.data.Store(d)

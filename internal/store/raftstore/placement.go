@@ -96,14 +96,15 @@ func (b *Backend) placeReplicas() error {
 }
 
 func (b *Backend) openReplica(partition uint32, topology *clusterpb.Topology) (err error) {
-	seeds := b.config.Peers
+	seeds, replicaCount := b.config.Peers, 1
 	if topology != nil {
+		replicaCount = len(slices.DeleteFunc(getPartitionPlacements(topology), func(placement *clusterpb.Placement) bool { return !isHolder(placement, b.name) }))
 		seeds = getAddresses(topology, getHolders(topology.Partitions[partition].Placement))
 	}
 	local := &replica{backend: b, partition: partition}
 	local.log, err = raftlog.Open(raftlog.Config{
 		Group: partition, Name: b.name, Address: b.config.Address, Dir: b.getLogPath(partition), FS: b.config.FS,
-		Endpoint: b.config.Endpoint, Seeds: seeds, StateMachine: local, CacheBytes: b.config.getLogCacheBytes(),
+		Endpoint: b.config.Endpoint, Seeds: seeds, StateMachine: local, CacheBytes: b.config.getLogCacheBytes(replicaCount),
 	})
 	if err != nil {
 		return err

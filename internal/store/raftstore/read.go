@@ -25,6 +25,7 @@ const (
 
 var (
 	errNotHeld        = txn.ErrUnavailable.Withf("store has no complete copy of the shard at this snapshot")
+	errRestoring      = txn.ErrUnavailable.Withf("the cluster is being restored from a backup")
 	errTooManyResults = txn.ErrUnavailable.Withf("results exceed the limit of %d bytes per frame", maxResultBytes)
 	errTooManyReads   = txn.ErrUnavailable.Withf("store is serving its limit of %d reads for peers", maxPeerReads)
 )
@@ -93,7 +94,7 @@ func (d *dataStore) read(ctx context.Context, request *pb.ReadRequest, sequence 
 			return store.NewFailedResult(err)
 		}
 	}
-	before := d.holdings.Load()
+	before, appliedSequence := d.holdings.Load(), d.applied.value.Load()
 	if !before.canServe(request) {
 		return store.NewFailedResult(errNotHeld)
 	}
@@ -101,6 +102,9 @@ func (d *dataStore) read(ctx context.Context, request *pb.ReadRequest, sequence 
 	// Rows are deleted only after their extent has left the holdings.
 	if after := d.holdings.Load(); after != before && !after.canServe(request) {
 		return store.NewFailedResult(errNotHeld)
+	}
+	if appliedSequence < d.completeSequence.Load() && (len(request.Keys) > 0 || len(request.OutcomeIds) > 0 || request.Scan != nil) {
+		return store.NewFailedResult(errRestoring)
 	}
 	return result
 }

@@ -35,6 +35,14 @@ const (
 // memoryPollInterval is how often a write that waits for memory checks again.
 const memoryPollInterval = time.Millisecond
 
+// GetOffHeapBytes returns the part of Options.MemoryBytes that the Go runtime does not count.
+func GetOffHeapBytes(memoryBytes int64) int64 {
+	if !isPoolOffHeap {
+		return 0
+	}
+	return memoryBytes * poolPercent / 100
+}
+
 func (e *Engine) isAbove(byteCount, percent int64) bool { return byteCount*100 > e.poolBytes*percent }
 
 func (e *Engine) isUsageAbove(percent int64) bool {

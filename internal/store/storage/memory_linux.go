@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	isPoolOffHeap = true
 	chunkPages    = 4096
 	hugePageBytes = 2 << 20
 )

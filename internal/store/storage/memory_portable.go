@@ -10,3 +10,5 @@ func mapChunk() *[chunkPages]page { return new([chunkPages]page) }
 func prefaultChunk(*[chunkPages]page) {}
 
 func unmapChunk(*[chunkPages]page) {}
+
+const isPoolOffHeap = false
