@@ -195,7 +195,7 @@ func (b *Backend) pinShard(ctx context.Context, copies []*peer, request *cluster
 		if source != nil {
 			address = source.address
 		}
-		if stream, err = b.openStream(ctx, address, typeExport, request); err != nil {
+		if stream, err = b.openStream(ctx, address, dialTimeout, typeExport, request); err != nil {
 			continue
 		}
 		if err = stream.receive(&pb.Dump{}, exportTimeout); err == nil {

@@ -18,8 +18,9 @@ const (
 	// do not add to an overload.
 	silentHedgeDelay = 25 * time.Millisecond
 	busyHedgeDelay   = 200 * time.Millisecond
-	// suspicionDuration covers the time until a silent peer is no longer live.
-	suspicionDuration = livenessTimeout + tickInterval
+	// partTimeout is a last resort. A copy that is behind fails within readTimeout and a silent
+	// peer within linkTimeout, so a longer call is producing a large result.
+	partTimeout = 30 * time.Second
 )
 
 var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
@@ -70,7 +71,7 @@ func (b *Backend) executeParts(ctx context.Context, routing *routing, parts []*r
 	e.sendParts(parts)
 	timer := time.NewTimer(silentHedgeDelay)
 	defer timer.Stop()
-	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < 2*readTimeout; {
+	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < partTimeout; {
 		select {
 		case call := <-e.returned:
 			e.completeCall(call)
@@ -108,15 +109,6 @@ func (e *partExecution) selectCopy(part *readPart, now time.Time) (target *peer,
 	}
 	part.triedCopies |= 1 << selected
 	return copies[selected], true
-}
-
-// isSuspect accepts nil, which is this process.
-func (p *peer) isSuspect(now time.Time) bool {
-	if p == nil {
-		return false
-	}
-	until := p.suspectUntil.Load()
-	return until != nil && now.Before(*until)
 }
 
 // sendParts sends each unfinished part to its next copy, with one call per process.
@@ -209,7 +201,7 @@ func (e *partExecution) hedgeCalls() {
 		caller := call.target.getLink(linkRead)
 		isSilent := caller != nil && caller.GetSilence() >= silentHedgeDelay
 		if isSilent {
-			call.target.suspectUntil.Store(new(now.Add(suspicionDuration)))
+			call.target.markSuspect()
 		}
 		if isSilent || age >= busyHedgeDelay {
 			call.isSettled = true

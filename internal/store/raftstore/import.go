@@ -205,7 +205,7 @@ func (j *importer) importSegment() error {
 		defer j.setRecentWrites(nil)
 	}
 	request.Sequence = j.applied.value.Load()
-	stream, err := j.backend.openStream(j.ctx, source.address, typeExport, request)
+	stream, err := j.backend.openStream(j.ctx, source.address, dialTimeout, typeExport, request)
 	if err != nil {
 		return err
 	}

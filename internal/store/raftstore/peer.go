@@ -49,7 +49,7 @@ type peer struct {
 	report atomic.Pointer[receivedReport]
 	// roundTrip is the round-trip time, in nanoseconds, as measured by the last handshakes.
 	roundTrip atomic.Int64
-	// suspectUntil is the end of the time in which reads avoid the peer because it left one unanswered.
+	// suspectUntil is the end of the time in which requests avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]
 }
 
@@ -76,6 +76,20 @@ func (p *peer) isLive() bool {
 	return report != nil && p.links.Load() != nil && time.Since(report.time) < livenessTimeout
 }
 
+// markSuspect makes requests avoid p for as long as a silent peer takes to be no longer live.
+func (p *peer) markSuspect() {
+	p.suspectUntil.Store(new(time.Now().Add(livenessTimeout + tickInterval)))
+}
+
+// isSuspect accepts nil, which is this process.
+func (p *peer) isSuspect(now time.Time) bool {
+	if p == nil {
+		return false
+	}
+	until := p.suspectUntil.Load()
+	return until != nil && now.Before(*until)
+}
+
 func (b *Backend) startPeer(address string) *peer {
 	ctx, stop := context.WithCancel(b.ctx)
 	p := &peer{address: address, stop: stop}
@@ -99,7 +113,7 @@ func (b *Backend) connectPeer(ctx context.Context, p *peer) error {
 	dialDuration := dialTimeout
 	for kind := range links {
 		start := time.Now()
-		conn, err := b.dial(ctx, p.address)
+		conn, err := b.dial(ctx, p.address, dialTimeout)
 		if err != nil {
 			return err
 		}
@@ -122,8 +136,8 @@ func (b *Backend) connectPeer(ctx context.Context, p *peer) error {
 	return nil
 }
 
-func (b *Backend) dial(ctx context.Context, address string) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+func (b *Backend) dial(ctx context.Context, address string, timeout time.Duration) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return b.config.Endpoint.Dial(ctx, address, serviceName)
 }
@@ -167,9 +181,9 @@ type peerStream struct {
 	stop func() bool
 }
 
-// openStream sends request to address. The stream closes when ctx ends.
-func (b *Backend) openStream(ctx context.Context, address string, frameType wire.Type, request wire.Message) (*peerStream, error) {
-	conn, err := b.dial(ctx, address)
+// openStream connects to address within timeout and sends request. The stream closes when ctx ends.
+func (b *Backend) openStream(ctx context.Context, address string, timeout time.Duration, frameType wire.Type, request wire.Message) (*peerStream, error) {
+	conn, err := b.dial(ctx, address, timeout)
 	if err != nil {
 		return nil, err
 	}

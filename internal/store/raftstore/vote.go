@@ -68,7 +68,7 @@ func requestVotes(asked []*peer) []clusterpb.Vote {
 				return nil
 			}
 		case <-timer.C:
-			asked[index].suspectUntil.Store(new(time.Now().Add(suspicionDuration)))
+			asked[index].markSuspect()
 			return nil
 		}
 	}
