@@ -35,12 +35,13 @@ const (
 // memoryPollInterval is how often a write that waits for memory checks again.
 const memoryPollInterval = time.Millisecond
 
-// GetOffHeapBytes returns the part of Options.MemoryBytes that the Go runtime does not count.
+// GetOffHeapBytes returns the part of Options.MemoryBytes that the Go runtime may not count: the
+// page pool and, in a build with cgo, the block cache.
 func GetOffHeapBytes(memoryBytes int64) int64 {
 	if !isPoolOffHeap {
 		return 0
 	}
-	return memoryBytes * poolPercent / 100
+	return memoryBytes * (poolPercent + blockCachePercent) / 100
 }
 
 func (e *Engine) isAbove(byteCount, percent int64) bool { return byteCount*100 > e.poolBytes*percent }

@@ -22,7 +22,8 @@ func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.D
 
 // openDatabase opens Pebble. All data reaches it by ingestion, so it needs no log and no memtable.
 func (e *Engine) openDatabase() (err error) {
-	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
+	paced := &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
+	e.fs = paced
 	options := &pebble.Options{
 		FS:                         e.fs,
 		Logger:                     pebbleLogger{e.options.Logger},
@@ -67,6 +68,7 @@ func (e *Engine) openDatabase() (err error) {
 		}
 		return err
 	}
+	paced.isOpen.Store(true)
 	e.writerOptions = options.MakeWriterOptions(0, e.db.TableFormat())
 	if err = e.fs.RemoveAll(e.getStagingDirectory()); err == nil {
 		err = e.fs.MkdirAll(e.getStagingDirectory(), 0o700)

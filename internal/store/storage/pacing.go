@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,15 +36,17 @@ type pacedFS struct {
 	vfs.FS
 	engine  *Engine
 	limiter *rate.Limiter
+	// isOpen is set once pebble.Open, which reports a full disk as an error, has returned.
+	isOpen atomic.Bool
 }
 
 func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
 
 func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
 	if !strings.HasSuffix(name, tableFileSuffix) {
-		return file, err
+		return f.createMetadataFile(name, category)
 	}
+	file, err := f.FS.Create(name, category)
 	if err != nil {
 		f.engine.sleep(writeErrorDelay)
 		return nil, err
