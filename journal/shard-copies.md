@@ -1,0 +1,43 @@
+# Copying a shard while the log runs
+
+## Problem
+
+A store must get a copy of a key range in three cases: a move, the rebuild of a lost store, and its
+own return behind the truncated log. `trade` writes 48 MB/s of log at 60,000 tx/s, and a throttled
+copy of 100 GB takes about 50 minutes.
+
+## Options
+
+None of the rejected options was built; their numbers are arithmetic.
+
+| Option | Cost |
+|---|---|
+| Storage inside the Raft snapshot | Ties a shard to a Raft group, so each batch is replicated once per shard. The snapshot is the whole database. |
+| Export one snapshot, then replay the log from it | Needs 50 min x 48 MB/s = 144 GB of retained log, a pinned snapshot on the source, and a second consumer that catches up and is merged into the first. |
+| Pause the consumer for each page | Every read on the destination waits a round trip plus a disk read per page. |
+| **Apply the range's writes first, and import pages underneath them** | Remembers the keys written in the last 3 s. No log retention, no pinned snapshot, no second consumer. |
+
+The last works because `add` is resolved to a put before it reaches storage, so all writes are blind.
+A page from a snapshot that is newer than the destination is harmless: the log repeats those writes.
+A page that is older than the destination is corrected by skipping the keys written since the
+request. The copy is exact once the destination has passed the newest page's snapshot. Pages may come
+from different sources, so the failure of a source costs one page.
+
+A second decision made this small. The design says that a shard answers at version V only if it owned
+the range at V. Instead, a copy answers at any snapshot for which it has applied every write to its
+range, whatever the shard map says. The map only routes. So it need not be ordered with batches, and
+a store with a stale map gives no wrong answer.
+
+## What failed
+
+- The first version opened an engine export every 3 s. With write-back in the engine an export costs
+  a checkpoint, so the engine got a page read instead. Backups still use exports.
+- An empty engine can claim every shard, because all are empty before batch 1. On review that was a
+  way to lose data: the controller could delete the old copies before the replay found the log
+  truncated. A claimed copy now counts only once it is durable past the head at the time of the claim.
+- The first power-loss test lost every data directory. All files were synced, but not the
+  directory's entry in its parent.
+- `--memory` was passed to the Go runtime whole, but half of it is the engine's mapped row cache. An
+  overload test peaked at 1,041 MiB of 1,024; with the cache subtracted it peaks at 533 MiB.
+- A fixed 2 s limit on a read from other stores made 32 MiB reads fail forever under the race
+  detector. Each wait inside such a read is bounded already, so the limit is now only a last resort.
