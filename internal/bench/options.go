@@ -38,6 +38,8 @@ type Options struct {
 	Warmup, Duration time.Duration
 	// NodeProcs is the GOMAXPROCS of a worker. Zero selects 1, or 2 if there are enough cores.
 	NodeProcs int
+	// NodeCores is the number of CPUs that the nodes are pinned to, 0 or AutomaticNodeCores.
+	NodeCores int
 
 	// Connection selects an existing cluster if it has store addresses.
 	Connection Connection

@@ -32,10 +32,11 @@ type runner struct {
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
 	// network is nil unless an event is a partition.
-	network vnet.Network
-	fleet   *loadgen.Fleet
-	db      *seqkv.DB
-	auditor auditor
+	network   vnet.Network
+	placement placement
+	fleet     *loadgen.Fleet
+	db        *seqkv.DB
+	auditor   auditor
 	// sequencers has the names of the workers that were seen as sequencer or standby.
 	sequencers map[string]bool
 	// injection is held while an event may have stopped processes.
@@ -63,6 +64,12 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		hasFailed := err != nil && ctx.Err() == nil || err == nil && options.Part == Whole && recording.check() != nil
 		r.removeDirectory(hasFailed)
 	}()
+	if !options.isExternal() {
+		cpus := listCPUs()
+		r.placement = newPlacement(options.NodeCores, options.NodeCount, cpus)
+		setAffinity(r.placement.serviceCPUs)
+		defer setAffinity(cpus)
+	}
 	for _, stage := range []func(context.Context) error{r.startCluster, r.startNodes, r.prepareDataset, r.runSteps, r.gatherEvidence} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -93,6 +100,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	first, end := r.getNodeRange()
 	procs := cmp.Or(options.NodeProcs, GetDefaultProcs(end-first))
 	r.logf("starting %d node processes, GOMAXPROCS %d, seed %d", end-first, procs, options.Workload.Seed)
+	workerCount := 0
 	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
 		Command:      []string{cmp.Or(options.OldBinary, options.Binary), WorkerCommand},
 		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
@@ -101,7 +109,11 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 		LogDirectory: r.getLogDirectory(),
 		Seed:         options.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) {
-			config := workerConfig{Connection: options.Connection, Workload: options.Workload}
+			config := workerConfig{
+				Connection: options.Connection, Workload: options.Workload,
+				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
+			}
+			workerCount++
 			if host := r.network[worker.Name]; host != nil {
 				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
 			}

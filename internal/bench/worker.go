@@ -60,8 +60,10 @@ func (c *Connection) open(ctx context.Context, name string, onSequencing func(bo
 
 // workerConfig is part of the worker protocol.
 type workerConfig struct {
-	Connection Connection    `json:"connection"`
-	Workload   workload.Spec `json:"workload"`
+	// NodeCPUs and SequencerCPUs are the CPU affinity in each role. Empty means unchanged.
+	NodeCPUs, SequencerCPUs []int
+	Connection              Connection    `json:"connection"`
+	Workload                workload.Spec `json:"workload"`
 }
 
 // ServeWorker is the main function of a worker process: a game server that embeds a node.
@@ -85,11 +87,13 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	nodeProcs := runtime.GOMAXPROCS(0)
 	configureRuntime := func(isSequencing bool) {
 		if isSequencing {
+			setAffinity(config.SequencerCPUs)
 			runtime.GOMAXPROCS(max(nodeProcs, min(runtime.NumCPU(), maxSequencerProcs)))
 			debug.SetGCPercent(sequencerGCPercent)
 		} else {
 			runtime.GOMAXPROCS(nodeProcs)
 			debug.SetGCPercent(nodeGCPercent)
+			setAffinity(config.NodeCPUs)
 		}
 	}
 	configureRuntime(false)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package bench
+
+func listCPUs() []int { return nil }
+
+func setAffinity([]int) {}
