@@ -90,7 +90,11 @@ func (o *Options) Normalize() error {
 		return err
 	}
 	if o.Cluster.StoreCount > cmp.Or(o.Cluster.Replicas, defaultReplicaCount) {
-		o.ShardCount = cmp.Or(o.ShardCount, o.Cluster.StoreCount)
+		shardStoreCount := o.Cluster.StoreCount
+		if o.Cluster.HasDedicatedLog {
+			shardStoreCount -= cmp.Or(o.Cluster.Replicas, defaultReplicaCount)
+		}
+		o.ShardCount = cmp.Or(o.ShardCount, shardStoreCount)
 	}
 	if o.OldBinary != "" {
 		if _, err := exec.LookPath(o.OldBinary); err != nil {

@@ -80,6 +80,7 @@ func addLayoutFlags(flags *pflag.FlagSet, options *devcluster.Options) {
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "use this PostgreSQL database instead of starting one")
 	flags.IntVar(&options.Replicas, "replicas", 0, "copies of each log in a new cluster, 3 or 5 (default 3)")
 	flags.IntVar(&options.QueuePartitions, "queue-partitions", 0, "queue partitions of a new cluster (default: as 'seqkv init')")
+	flags.BoolVar(&options.HasDedicatedLog, "dedicated-log", false, "reserve the first --replicas stores of a new cluster for the commit log")
 	flags.StringArrayVar(&options.StoreFlags, "store-flag", nil, "extra argument of each store, such as --store-flag=--lease-duration=1s")
 }
 

@@ -140,6 +140,9 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	if c.options.QueuePartitions != 0 {
 		arguments = append(arguments, "--queue-partitions", strconv.Itoa(c.options.QueuePartitions))
 	}
+	if c.options.HasDedicatedLog {
+		arguments = append(arguments, "--dedicated-log")
+	}
 	if len(c.options.SplitKeys) > 0 {
 		arguments = append(arguments, "--split-keys", strings.Join(c.options.SplitKeys, ","))
 	}

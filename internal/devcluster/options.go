@@ -37,9 +37,10 @@ type Options struct {
 	// BasePort is the API port of the first node. Zero selects the saved ports, or free ones.
 	BasePort int
 
-	// Replicas, QueuePartitions and SplitKeys are passed to "seqkv init" if they are set.
+	// Replicas, QueuePartitions, HasDedicatedLog and SplitKeys are passed to "seqkv init" if they are set.
 	Replicas        int
 	QueuePartitions int
+	HasDedicatedLog bool
 	SplitKeys       []string
 
 	// Backend defaults to BackendBundled. BackendPostgres makes the stores gateways to PostgresURL,

@@ -334,6 +334,12 @@ func TestFailedPartitionDelaysOnlyItsOwnEntries(t *testing.T) {
 	w.applyBatches(6)
 	require.Equal(t, cursor, w.State.Cursors[1])
 	w.checkAll()
+
+	// A replay needs the entries of the failed partition, which its last replica still has.
+	c.stop(c.processes[0])
+	c.start(c.processes[0])
+	c.waitUntil(c.processes[0].CheckReady)
+	w.checkAll()
 }
 
 func TestRecoveryOverride(t *testing.T) {

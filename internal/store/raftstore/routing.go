@@ -139,16 +139,24 @@ func (r *routing) selectQueueLeader() leader {
 }
 
 // findSources returns the live peers with a current replica of partition, rotated by the rank of
-// this process so that readers are spread over them.
+// this process so that readers are spread over them. While there is none, it returns those with any
+// replica, which may still have what a committed batch refers to.
 func (r *routing) findSources(partition uint32) []*peer {
 	if int(partition) >= len(r.leaders) {
 		return nil
 	}
-	var sources []*peer
+	var sources, others []*peer
 	for _, name := range getHolders(r.topology.Partitions[partition].Placement) {
-		if p := r.peers[name]; p.getLink(linkControl) != nil && findReplicaReport(r.reports[name], partition).GetIsCurrent() {
+		switch p, replica := r.peers[name], findReplicaReport(r.reports[name], partition); {
+		case p.getLink(linkControl) == nil || replica == nil:
+		case replica.IsCurrent:
 			sources = append(sources, p)
+		default:
+			others = append(others, p)
 		}
+	}
+	if len(sources) == 0 {
+		sources = others
 	}
 	first := r.rank % max(len(sources), 1)
 	return slices.Concat(sources[first:], sources[:first])
