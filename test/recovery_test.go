@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +74,40 @@ func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
 	}
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	require.Equal(t, outcome.Version, read(t, client, "trade").Items[0].Version)
+	checkHistory(t, cluster, withFaults)
+}
+
+// TestForcedRecoveryOfIntactMajorityLosesNothing restarts two of three stores, which wait for the
+// third until the operator overrides that.
+func TestForcedRecoveryOfIntactMajorityLosesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	stop := startWorkload(t, cluster.Clients, 1)
+	time.Sleep(time.Second)
+	lost := getStatus(t, cluster).storeLeader
+	killAll(cluster.Stores)
+	var addresses []string
+	for _, store := range cluster.Stores {
+		if store != lost {
+			require.NoError(t, store.Start())
+			addresses = append(addresses, cluster.GetAdvertisedAddress(store))
+		}
+	}
+	require.Nil(t, cluster.Clients[3].Read(newTimeoutContext(t, unavailabilityProbe), []string{"key"}, nil).Snapshot)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := cluster.RunCommand(ctx, "status", "--ask-stores", addresses[0])
+		if !regexp.MustCompile("awaits.*" + lost.Name).Match(output) {
+			return errors.Join(err, fmt.Errorf("status does not name %s as awaited: %s", lost.Name, output))
+		}
+		return nil
+	}))
+	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), "cluster", "recover", "--stores", strings.Join(addresses, ","))
+	require.NoError(t, err)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+
+	require.NoError(t, os.RemoveAll(lost.DataDirectory))
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	stop()
 	checkHistory(t, cluster, withFaults)
 }
 

@@ -172,6 +172,20 @@ func TestCommitIsVisibleOnEveryNode(t *testing.T) {
 	checkHistory(t, cluster, faultFree)
 }
 
+func TestFutureReadVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	future := commit(t, cluster.Clients[0], newPut("key", "1")).Version + 100
+	for _, client := range cluster.Clients {
+		_, err := client.DB.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte("key")}, ReadVersion: future, HasReadVersion: true})
+		require.ErrorIs(t, err, seqkv.ErrSnapshotUnknown)
+		transaction := newPut("key", "2")
+		transaction.ReadVersion, transaction.ReadKeys = &future, []string{"key"}
+		require.Equal(t, history.ConflictFutureVersion, commit(t, client, transaction).Conflict.Reason)
+	}
+	checkHistory(t, cluster, faultFree)
+}
+
 func TestAcknowledgedCommitsSurviveSIGKILLOfAllProcesses(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})

@@ -243,7 +243,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (status *seqkv.ClusterStatus, e
 func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
 	defer cancel()
-	err := workload.Complete(ctx, c.Clients)
+	err := workload.Complete(ctx, c.Clients, history.Range{})
 	report := history.Check(c.Recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps})
 	for _, process := range c.GetProcesses() {
 		if content, _ := os.ReadFile(process.LogPath); bytes.Contains(content, []byte("WARNING: DATA RACE")) {

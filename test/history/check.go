@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -60,6 +61,9 @@ type Options struct {
 	// IsFaultFree requires snapshots and the conflict window to last their documented time. A
 	// restarted store or a cold sequencer may have less.
 	IsFaultFree bool
+	// HasOtherWriters means that unrecorded clients commit to other keys, such as those of a
+	// benchmark. Versions may then be missing from the history, but still must not repeat.
+	HasOtherWriters bool
 	// ClockSteps has the intervals in which every store restarted after a wall clock had jumped.
 	// Cluster time, by which the queue wait is measured, then restarts from a wall clock.
 	ClockSteps []Interval
@@ -105,16 +109,18 @@ type checker struct {
 	report  *Report
 	records map[string]*record
 	model   *model
-	// commits[v-1] is the transaction with version v, up to the first gap.
-	commits []*record
-	// latestStarts[v-1] is the latest time at which any of the versions 1 to v was first sent.
+	// commits is in version order. It ends, like the model, at lastVersion: before the first
+	// missing or repeated version.
+	commits     []*record
+	lastVersion uint64
+	// latestStarts[i] is the latest time at which any of commits[:i+1] was first sent.
 	latestStarts []time.Duration
 	// observations ascend in both end and version.
 	observations []observation
 }
 
 // Check verifies operations, which must include every commit request that the cluster has ever
-// received and an outcome for each.
+// received, unless Options.HasOtherWriters is set, and an outcome for each.
 func Check(operations []Operation, options Options) *Report {
 	c := &checker{options: options, report: &Report{
 		OperationCount: len(operations), ViolationCounts: map[Rule]int{}, StatusCounts: map[Status]int{}, ErrorCounts: map[ErrorKind]int{},
@@ -168,14 +174,28 @@ func (c *checker) orderCommits(ids []string) {
 	previous := &Outcome{}
 	hasGap := false
 	for _, commit := range commits {
-		if commit.outcome.Version != previous.Version+1 {
+		if step := commit.outcome.Version - previous.Version; step == 0 || (step > 1 && !c.options.HasOtherWriters) {
 			c.reportViolation(RuleGapFree, "commit %v follows commit %v", commit.outcome, previous)
 			hasGap = true
 		}
 		if previous = commit.outcome; !hasGap {
-			c.commits = append(c.commits, commit)
+			c.commits, c.lastVersion = append(c.commits, commit), commit.outcome.Version
 		}
 	}
+	if c.options.HasOtherWriters && !hasGap {
+		c.lastVersion = math.MaxUint64
+	}
+}
+
+// findCommit returns the recorded commit with version, or nil.
+func (c *checker) findCommit(version uint64) *record {
+	index, found := slices.BinarySearchFunc(c.commits, version, func(commit *record, version uint64) int {
+		return cmp.Compare(commit.outcome.Version, version)
+	})
+	if !found {
+		return nil
+	}
+	return c.commits[index]
 }
 
 func (c *checker) replayCommits() {
@@ -185,8 +205,8 @@ func (c *checker) replayCommits() {
 	}
 	c.model = newModel(transactions)
 	var latestStart time.Duration
-	for index, commit := range c.commits {
-		previous, transaction := uint64(index), commit.transaction
+	for _, commit := range c.commits {
+		previous, transaction := commit.outcome.Version-1, commit.transaction
 		latestStart = max(latestStart, commit.firstSent)
 		c.latestStarts = append(c.latestStarts, latestStart)
 
@@ -256,7 +276,11 @@ func (c *checker) getLowerBound(instant time.Duration) uint64 {
 
 // getUpperBound returns the highest version that can have been committed at instant.
 func (c *checker) getUpperBound(instant time.Duration) uint64 {
-	return uint64(sort.Search(len(c.latestStarts), func(index int) bool { return c.latestStarts[index] > instant }))
+	index := sort.Search(len(c.latestStarts), func(index int) bool { return c.latestStarts[index] > instant })
+	if index == len(c.commits) {
+		return c.lastVersion
+	}
+	return c.commits[index].outcome.Version - 1
 }
 
 // canBeExpired reports whether the snapshot at version may be gone at instant.
@@ -265,7 +289,7 @@ func (c *checker) canBeExpired(version uint64, instant time.Duration) bool {
 }
 
 // isReplayed reports whether the model has the state at version. It does not after a gap.
-func (c *checker) isReplayed(version uint64) bool { return version <= uint64(len(c.commits)) }
+func (c *checker) isReplayed(version uint64) bool { return version <= c.lastVersion }
 
 func (c *checker) checkOperation(operation *Operation) {
 	if operation.Error != "" {
@@ -281,12 +305,12 @@ func (c *checker) checkOperation(operation *Operation) {
 	version := getObservedVersion(operation)
 	if !c.isReplayed(version) {
 		if c.report.ViolationCounts[RuleGapFree] == 0 {
-			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version, len(c.commits), operation)
+			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version, c.lastVersion, operation)
 		}
 		return
 	}
 	if bound := c.getUpperBound(operation.End); version > bound {
-		late := c.commits[bound]
+		late := c.findCommit(bound + 1)
 		c.reportViolation(RuleRealTime, "%v was first sent at %d, after version %d was observed: %v", late.outcome, late.firstSent, version, operation)
 	}
 	switch {

@@ -159,6 +159,20 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestOtherWritersExplainOnlyGaps(t *testing.T) {
+	first := setInterval(newCommit(newPut("a", "1"), newWinner("1", 10)), 0, 5)
+	for expected, operation := range map[Rule]Operation{
+		"":            newRead(99, Item{"a", "1", 10, true}),
+		RuleSnapshot:  newRead(99, Item{Key: "a"}),
+		RuleFreshRead: newRead(9, Item{Key: "a"}),
+		RuleGapFree:   newCommit(newPut("b", ""), newWinner("2", 10)),
+		RuleRealTime:  newCommit(newPut("b", ""), newWinner("2", 7)),
+	} {
+		report := Check([]Operation{first, setInterval(operation, 10, 15)}, Options{HasOtherWriters: true})
+		require.Equal(t, expected, append(report.Violations, Violation{})[0].Rule, report.String())
+	}
+}
+
 func TestClockStepJustifiesOnlyConcurrentAborts(t *testing.T) {
 	operations := []Operation{setInterval(newCommit(newPut("a", ""), Outcome{ID: "1", Status: Aborted}), 10, 20)}
 	require.Empty(t, Check(operations, Options{ClockSteps: []Interval{{15, 30}}}).Violations)

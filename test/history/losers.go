@@ -78,7 +78,8 @@ func (c *checker) isConflictAt(r *record, version uint64) bool {
 	default:
 		return false
 	}
-	return readVersion < conflict.Version && conflict.Version <= version && writesInto(c.commits[conflict.Version-1].transaction, overwritten)
+	winner := c.findCommit(conflict.Version)
+	return winner != nil && readVersion < conflict.Version && conflict.Version <= version && writesInto(winner.transaction, overwritten)
 }
 
 // writesInto reports whether transaction writes a key of keyRange, present or not.

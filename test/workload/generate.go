@@ -23,7 +23,13 @@ const (
 )
 
 // GetPlayerPrefix returns the prefix of one player's keys, which is a useful split key.
-func GetPlayerPrefix(player int) string { return fmt.Sprintf("player/%02d/", player) }
+func GetPlayerPrefix(player int) string { return fmt.Sprintf("member/%02d/", player) }
+
+// KeyRanges cover every key of the workload and none of "seqkv bench".
+var KeyRanges = []history.Range{
+	{Start: "a/once/", End: "a/once0"}, {Start: "hot/counter/", End: "hot/counter0"}, {Start: "member/", End: "member0"},
+	{Start: "reused", End: "reused0"}, {Start: "z/once/", End: "z/once0"},
+}
 
 // PickSplitKey returns a new key that falls between two keys of the workload.
 func PickSplitKey(random *rand.Rand) string {
@@ -44,7 +50,7 @@ func (g generator) pickItemKey() string {
 
 func (g generator) pickNumberKey() string {
 	if g.hasChance(50) {
-		return "counter/" + strconv.Itoa(g.IntN(counterCount))
+		return "hot/counter/" + strconv.Itoa(g.IntN(counterCount))
 	}
 	return GetPlayerPrefix(g.IntN(playerCount)) + "gold"
 }

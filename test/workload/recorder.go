@@ -72,8 +72,8 @@ func (r *Recorder) NewID(lead time.Duration) string {
 }
 
 // Complete prepares the history for history.Check. It gets a final outcome for every ID that was
-// sent, looks up again each one that had an outcome, and scans all keys through each client.
-func Complete(ctx context.Context, clients []*Client) error {
+// sent, looks up again each one that had an outcome, and scans keyRanges through each client.
+func Complete(ctx context.Context, clients []*Client, keyRanges ...history.Range) error {
 	contents := make(map[string][]*history.Transaction)
 	isDecided := make(map[string]bool)
 	for _, operation := range clients[0].recorder.GetOperations() {
@@ -95,8 +95,11 @@ func Complete(ctx context.Context, clients []*Client) error {
 		return err
 	}
 	for _, client := range clients {
-		if _, err := RetryCall(ctx, func() history.Operation { return client.ScanPages(ctx, history.Scan{Limit: finalScanPageRows}) }); err != nil {
-			return err
+		for _, keyRange := range keyRanges {
+			scan := history.Scan{Range: keyRange, Limit: finalScanPageRows}
+			if _, err := RetryCall(ctx, func() history.Operation { return client.ScanPages(ctx, scan) }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

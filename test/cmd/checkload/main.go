@@ -27,14 +27,15 @@ const (
 )
 
 var (
-	stores        = flag.String("stores", "", "comma-separated store addresses, for the embedded nodes")
-	endpoints     = flag.String("endpoints", "", "comma-separated API addresses of node processes")
-	embeddedCount = flag.Int("embedded", 2, "number of embedded nodes")
-	duration      = flag.Duration("duration", time.Minute, "how long the workload runs")
-	workerCount   = flag.Int("workers", 8, "workers per node")
-	meanPause     = flag.Duration("pause", 10*time.Millisecond, "mean pause of a worker between scenarios")
-	seed          = flag.Uint64("seed", 1, "seed of the workload")
-	historyPath   = flag.String("history", "history.jsonl.gz", "file that receives the history if the check fails")
+	stores          = flag.String("stores", "", "comma-separated store addresses, for the embedded nodes")
+	endpoints       = flag.String("endpoints", "", "comma-separated API addresses of node processes")
+	embeddedCount   = flag.Int("embedded", 2, "number of embedded nodes")
+	duration        = flag.Duration("duration", time.Minute, "how long the workload runs")
+	workerCount     = flag.Int("workers", 8, "workers per node")
+	meanPause       = flag.Duration("pause", 10*time.Millisecond, "mean pause of a worker between scenarios")
+	seed            = flag.Uint64("seed", 1, "seed of the workload")
+	hasOtherWriters = flag.Bool("other-writers", false, "allow 'seqkv bench' on the same cluster; gaps in the versions then go unnoticed")
+	historyPath     = flag.String("history", "history.jsonl.gz", "file that receives the history if the check fails")
 )
 
 func main() {
@@ -102,8 +103,12 @@ func runCheck() error {
 
 	ctx, cancel := context.WithTimeout(context.Background(), completeTimeout)
 	defer cancel()
-	err = workload.Complete(ctx, clients)
-	report := history.Check(recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration})
+	keyRanges := []history.Range{{}}
+	if *hasOtherWriters {
+		keyRanges = workload.KeyRanges
+	}
+	err = workload.Complete(ctx, clients, keyRanges...)
+	report := history.Check(recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, HasOtherWriters: *hasOtherWriters})
 	fmt.Println(report)
 	if err == nil && len(report.Violations) == 0 {
 		return nil
