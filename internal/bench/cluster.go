@@ -73,6 +73,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options := r.options.Cluster
 	options.Binary, options.Directory = cmp.Or(r.options.OldBinary, r.options.Binary), r.directory
 	options.StoreMemoryBytes = cmp.Or(options.StoreMemoryBytes, devcluster.GetStoreMemoryShare(options.StoreCount))
+	options.Environment = slices.Concat(options.Environment, r.placement.getStoreEnvironment(cmp.Or(options.StoreCount, devcluster.DefaultStoreCount)))
 	options.SplitKeys = GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
 	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {

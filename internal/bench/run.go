@@ -99,6 +99,9 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 
 	first, end := r.getNodeRange()
 	procs := cmp.Or(options.NodeProcs, GetDefaultProcs(end-first))
+	if len(r.placement.nodeCPUs) > 0 {
+		procs = cmp.Or(options.NodeProcs, 1)
+	}
 	r.logf("starting %d node processes, GOMAXPROCS %d, seed %d", end-first, procs, options.Workload.Seed)
 	workerCount := 0
 	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
