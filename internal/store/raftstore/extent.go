@@ -40,13 +40,12 @@ func intersectRanges(first, second txn.Range) txn.Range {
 }
 
 // findExtent returns the element of extents that contains inner, or nil.
-func findExtent(extents []*clusterpb.Extent, inner *clusterpb.Extent) *clusterpb.Extent {
-	for _, extent := range extents {
-		if containsRange(getRange(extent), getRange(inner)) && extent.SlotStart <= inner.SlotStart && inner.SlotEnd <= extent.SlotEnd {
-			return extent
-		}
+func findExtent(extents extentSet, inner *clusterpb.Extent) *clusterpb.Extent {
+	extent := extents.findKey(inner.Start)
+	if extent == nil || !containsRange(getRange(extent), getRange(inner)) || inner.SlotStart < extent.SlotStart || extent.SlotEnd < inner.SlotEnd {
+		return nil
 	}
-	return nil
+	return extent
 }
 
 // extentSet is disjoint extents in key order, which is also slot order.

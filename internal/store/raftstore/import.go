@@ -70,10 +70,14 @@ func (d *dataStore) reconcileCopies() error {
 	b := d.backend
 	// An interrupted import or drop may have left rows in any shard that is not held.
 	mayHaveLeftovers := d.applied.value.Load() > 0
-	for ; sleep(d.ctx, tickInterval); mayHaveLeftovers = false {
-		served := d.holdings.Load().served
+	for sleep(d.ctx, tickInterval) {
+		served, topology := d.holdings.Load().served, b.topology.Load()
+		if topology.Version != b.offeredTopology.Load().Version {
+			// The newer topology may assign what this one does not.
+			continue
+		}
 		var kept, dropped, missing extentSet
-		for _, shard := range b.topology.Load().Shards {
+		for _, shard := range topology.Shards {
 			switch held := findExtent(served, shard.Extent); {
 			case held != nil && isHolder(shard.Placement, b.name):
 				part := shard.Extent.CloneVT()
@@ -88,6 +92,7 @@ func (d *dataStore) reconcileCopies() error {
 		if err := d.dropCopies(kept, dropped); err != nil {
 			return err
 		}
+		mayHaveLeftovers = false
 		index := slices.IndexFunc(missing, func(extent *clusterpb.Extent) bool { return b.selectSource(extent) != nil })
 		if index >= 0 && d.hasCaughtUp.Load() && !b.isDiskFull.Load() {
 			if err := d.importCopy(missing[index]); err != nil {
