@@ -43,3 +43,8 @@ written before all of it is known to be sound; that rules out restoring from a p
 The client waits between chunks and TCP passes that on to the store, so no backend needs to know the
 limit. The default of 32 MiB/s equals the bundled store's default copy rate. The file is synced every
 4 MiB so that its writeback cannot stall a store on the same disk.
+
+That the default keeps p99 under 50 ms is not shown. The one run, on PostgreSQL at 10,000 tx/s of `trade`
+for 11 s, had p50 30 ms and p99 116 ms, with the backup at 29 MB/s. The host was taking up to 2.7 cores from
+the VM, and the run just before it, at 13,000 tx/s without a backup, had p99 65 ms. The bundled backend was
+not timed.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond keeps p99 under 50 ms at peak load. See journal/backup.md.
+	// DefaultBytesPerSecond is below the rate at which a store writes at peak load. See journal/backup.md.
 	DefaultBytesPerSecond = 32 << 20
 	// syncIntervalBytes keeps each sync short, because a store may share the disk.
 	syncIntervalBytes = 4 << 20

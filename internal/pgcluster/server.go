@@ -38,6 +38,7 @@ synchronous_standby_names = 'ANY 1 (postgres_1, postgres_2, postgres_3)'
 wal_retrieve_retry_interval = 100ms
 wal_keep_size = 1GB
 wal_buffers = 64MB
+wal_init_zero = off
 max_wal_size = 8GB
 checkpoint_timeout = 30min
 `
