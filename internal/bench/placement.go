@@ -13,22 +13,28 @@ const minPartitionedCPUs = 16
 
 const minStoreProcs = 2
 
-// placement divides the CPUs of the machine. Each node has one of nodeCPUs. The stores, the
+// placement divides the CPUs of the machine. The nodes run on nodeCPUs. The stores, the
 // sequencer and its standby share serviceCPUs, so that they do not queue behind hundreds of load
 // generators, as they would not on machines of their own. The zero value restricts nothing.
 // See journal/wake-ups.md.
 type placement struct {
 	nodeCPUs, serviceCPUs []int
+	// hasManyNodes means that a fixed CPU for each node balances the load well enough.
+	hasManyNodes bool
 }
 
 func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
+	hasManyNodes := nodeCount >= 2*len(cpus)
 	if nodeCores == AutomaticNodeCores && len(cpus) >= minPartitionedCPUs {
-		nodeCores = min(nodeCount, len(cpus)/2)
+		// A few busy nodes coalesce their messages, and need less CPU than many that sleep.
+		if nodeCores = min(nodeCount, len(cpus)*3/8); hasManyNodes {
+			nodeCores = len(cpus) / 2
+		}
 	}
 	if nodeCores = min(nodeCores, len(cpus)-1); nodeCores <= 0 {
 		return placement{}
 	}
-	return placement{nodeCPUs: cpus[:nodeCores], serviceCPUs: cpus[nodeCores:]}
+	return placement{nodeCPUs: cpus[:nodeCores], serviceCPUs: cpus[nodeCores:], hasManyNodes: hasManyNodes}
 }
 
 // getStoreEnvironment gives each of storeCount stores its share of serviceCPUs. Threads beyond that
@@ -42,8 +48,8 @@ func (p placement) getStoreEnvironment(storeCount int) []string {
 
 // getNodeCPUs returns the CPUs of the node with index while it is not sequencing.
 func (p placement) getNodeCPUs(index int) []int {
-	if len(p.nodeCPUs) == 0 {
-		return nil
+	if !p.hasManyNodes {
+		return p.nodeCPUs
 	}
 	return p.nodeCPUs[index%len(p.nodeCPUs):][:1]
 }
