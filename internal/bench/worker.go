@@ -96,7 +96,6 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 			setAffinity(config.NodeCPUs)
 		}
 	}
-	useHugePages()
 	configureRuntime(false)
 	db, err := config.Connection.open(ctx, name, configureRuntime)
 	return &worker{db: db, workload: selected}, err
