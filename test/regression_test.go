@@ -211,22 +211,7 @@ func TestOutcomesAreEqualOnEveryPath(t *testing.T) {
 	for _, lead := range []time.Duration{0, 4 * time.Minute} {
 		key := "gold/" + lead.String()
 		version := read(t, cluster.Clients[0], key).Version
-		winner := newAdd(key, 5)
-		winner.IdempotencyKey = "trade/" + lead.String()
-		for _, test := range []struct {
-			expected    history.Status
-			transaction *history.Transaction
-		}{
-			{history.Committed, winner},
-			{history.Duplicate, winner},
-			{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadKeys: []string{key}}},
-			{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadRanges: []history.Range{{Start: "gold/", End: "gold0"}}}},
-			{history.ConditionFailed, &history.Transaction{
-				Conditions: []history.Condition{{Kind: history.RequireAbsent, Key: key}},
-				Mutations:  []history.Mutation{{Kind: history.Add, Key: key, Delta: -6, Min: new(int64(0))}},
-			}},
-			{history.Aborted, newPut(key, "0")},
-		} {
+		for _, test := range listEveryStatus(key, version) {
 			id := cluster.Recorder.NewID(lead)
 			if test.expected == history.Aborted {
 				cluster.Clients[0].GetOutcome(t.Context(), id)
@@ -253,4 +238,28 @@ func TestOutcomesAreEqualOnEveryPath(t *testing.T) {
 		}
 	}
 	checkHistory(t, cluster, withFaults)
+}
+
+// expectedStatus is a transaction and the status that it must get.
+type expectedStatus struct {
+	expected    history.Status
+	transaction *history.Transaction
+}
+
+// listEveryStatus returns transactions to commit in order, on a key that is absent at version. The
+// ID of the last must be aborted first.
+func listEveryStatus(key string, version uint64) []expectedStatus {
+	winner := newAdd(key, 5)
+	winner.IdempotencyKey = "trade/" + key
+	return []expectedStatus{
+		{history.Committed, winner},
+		{history.Duplicate, winner},
+		{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadKeys: []string{key}}},
+		{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadRanges: []history.Range{{Start: key[:1], End: key + "0"}}}},
+		{history.ConditionFailed, &history.Transaction{
+			Conditions: []history.Condition{{Kind: history.RequireAbsent, Key: key}},
+			Mutations:  []history.Mutation{{Kind: history.Add, Key: key, Delta: -6, Min: new(int64(0))}},
+		}},
+		{history.Aborted, newPut(key, "0")},
+	}
 }

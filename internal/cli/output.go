@@ -84,8 +84,11 @@ func newOutcomeJSON(outcome *seqkv.Outcome) jsonObject {
 		})
 	}
 	if conflict := outcome.Conflict; conflict != nil {
-		object["conflict"] = jsonObject{"reason": seqkvv1.Conflict_Reason(conflict.Reason).String(), "version": conflict.Version}.
-			setBytes("key", conflict.Key).setBytes("start", conflict.Range.Start).setBytes("end", conflict.Range.End)
+		fields := jsonObject{"reason": seqkvv1.Conflict_Reason(conflict.Reason).String(), "version": conflict.Version}
+		if !conflict.WinnerID.IsZero() {
+			fields["winner_transaction_id"] = conflict.WinnerID
+		}
+		object["conflict"] = fields.setBytes("key", conflict.Key).setBytes("start", conflict.Range.Start).setBytes("end", conflict.Range.End)
 	}
 	if len(outcome.Failures) > 0 {
 		object["failures"] = mapToJSON(outcome.Failures, func(failure seqkv.Failure) jsonObject {

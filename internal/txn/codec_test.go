@@ -35,6 +35,7 @@ var sampleOutcomes = map[string]*Outcome{
 	"committed": {Status: StatusCommitted, Version: 301, CommitTime: 1_800_000_000_000_000, AddResults: []AddResult{{Index: 4, Number: -3}}},
 	"key":       {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299}},
 	"range":     {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictRange, Range: Range{Start: []byte("a"), End: []byte("b")}, Version: 2}},
+	"winner_v2": {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299, WinnerID: ID{7}}},
 	"too_old":   {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictTooOld}},
 	"failed": {Status: StatusConditionFailed, Failures: []Failure{
 		{Reason: FailureKeyExists, Index: 2, Key: []byte("c"), Version: 4}, {Reason: FailureBelowMin, Index: 4, Key: []byte("i"), Number: 1},

@@ -4,11 +4,15 @@ import "fmt"
 
 // String describes c with quoted keys.
 func (c Conflict) String() string {
+	winner := fmt.Sprintf("at version %d", c.Version)
+	if !c.WinnerID.IsZero() {
+		winner += " by transaction " + c.WinnerID.String()
+	}
 	switch c.Reason {
 	case ConflictKey:
-		return fmt.Sprintf("key %q was written at version %d", c.Key, c.Version)
+		return fmt.Sprintf("key %q was written %s", c.Key, winner)
 	case ConflictRange:
-		return fmt.Sprintf("range from %q to %q was written at version %d", c.Range.Start, c.Range.End, c.Version)
+		return fmt.Sprintf("range from %q to %q was written %s", c.Range.Start, c.Range.End, winner)
 	case ConflictTooOld:
 		return "read version is too old"
 	case ConflictFutureVersion:

@@ -32,6 +32,15 @@ func AppendRecord(buffer []byte, id ID, hash Hash, status Status, version uint64
 	return append(buffer, detail...)
 }
 
+// Split is the inverse of AppendRecord for the fields after the status.
+func (r Record) Split() (version uint64, commitTime int64, detail []byte) {
+	reader := NewReader(r[RecordHeaderBytes:])
+	if r.Status() == StatusCommitted {
+		version, commitTime = reader.ReadUvarint(), int64(reader.ReadUvarint())
+	}
+	return version, commitTime, reader.data
+}
+
 // NewExpiredRecord returns the answer for an ID that is older than outcome retention.
 func NewExpiredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, StatusExpired, 0, 0, nil) }
 
@@ -53,6 +62,9 @@ func AppendDetail(buffer []byte, outcome *Outcome) []byte {
 			buffer = AppendBytes(buffer, conflict.Key)
 		case ConflictRange:
 			buffer = AppendBytes(AppendBytes(buffer, conflict.Range.Start), conflict.Range.End)
+		}
+		if !conflict.WinnerID.IsZero() {
+			buffer = append(buffer, conflict.WinnerID[:]...)
 		}
 	case StatusConditionFailed:
 		for _, failure := range outcome.Failures {
@@ -122,6 +134,9 @@ func (r *Reader) readConflict() *Conflict {
 	case ConflictTooOld, ConflictFutureVersion:
 	default:
 		r.fail()
+	}
+	if r.Len() > 0 {
+		copy(conflict.WinnerID[:], r.ReadFixed(uint64(len(ID{}))))
 	}
 	return conflict
 }

@@ -2,8 +2,11 @@
 package verdict
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -36,18 +39,93 @@ func DecodeRecord(record txn.Record) (Result, error) {
 	return Result{Outcome: outcome, Hash: record.Hash()}, nil
 }
 
-// newFrame returns the frame of one record: the ID in the envelope and the remainder as the body.
-func newFrame(record txn.Record, ids *[1]txn.ID) wire.Frame {
-	ids[0] = record.ID()
-	return wire.Frame{Type: TypeVerdict, IDs: ids[:], Body: record[len(txn.ID{}):]}
+// frameBuilder encodes the verdicts for one node. The envelope has their IDs in every version.
+//
+// In version 1 a frame has one verdict, and its body is the txn.Record without the ID.
+//
+// In version 2 a frame has all verdicts of a batch. Each is its hash and a store.AppendResult
+// record. A commit adds its version and commit time as varint differences from the previous commit
+// of the frame.
+type frameBuilder struct {
+	frame      wire.Frame
+	version    uint64
+	commitTime int64
+}
+
+// maxFrameVerdicts and maxBodyBytes end a frame of version 2.
+const (
+	maxFrameVerdicts = 1024
+	maxBodyBytes     = 64 << 10
+)
+
+// add appends record and reports whether the frame is full.
+func (b *frameBuilder) add(protocolVersion uint8, record txn.Record) bool {
+	frame := &b.frame
+	frame.Type, frame.IDs = TypeVerdict, append(frame.IDs, record.ID())
+	if protocolVersion == 1 {
+		frame.Body = append(frame.Body, record[len(txn.ID{}):]...)
+		return true
+	}
+	hash := record.Hash()
+	version, commitTime, detail := record.Split()
+	frame.Body = store.AppendResult(append(frame.Body, hash[:]...), record.Status(), detail)
+	if record.Status() == txn.StatusCommitted {
+		frame.Body = binary.AppendVarint(binary.AppendVarint(frame.Body, int64(version-b.version)), commitTime-b.commitTime)
+		b.version, b.commitTime = version, commitTime
+	}
+	return len(frame.IDs) >= maxFrameVerdicts || len(frame.Body) >= maxBodyBytes
+}
+
+// writeTo buffers the frame, if it has a verdict, and starts a new one.
+func (b *frameBuilder) writeTo(conn *wire.Conn) {
+	if len(b.frame.IDs) > 0 {
+		conn.Write(b.frame, nil)
+	}
+	body := b.frame.Body[:0]
+	if cap(body) > 2*maxBodyBytes {
+		body = nil
+	}
+	*b = frameBuilder{frame: wire.Frame{IDs: b.frame.IDs[:0], Body: body}}
 }
 
 // decodeFrame appends the outcomes in frame to results. On error it returns none of them.
 func decodeFrame(frame wire.Frame, results []Result) ([]Result, error) {
-	if frame.Type != TypeVerdict || frame.Version != 1 || len(frame.IDs) != 1 {
+	switch {
+	case frame.Type == TypeVerdict && frame.Version == 1 && len(frame.IDs) == 1:
+		return appendResult(results, append(frame.IDs[0][:], frame.Body...))
+	case frame.Type == TypeVerdict && frame.Version == 2:
+		return decodeVersion2(frame, results)
+	default:
 		return nil, errors.New("not a verdict of a known version")
 	}
-	result, err := DecodeRecord(append(frame.IDs[0][:], frame.Body...))
+}
+
+func decodeVersion2(frame wire.Frame, results []Result) (_ []Result, err error) {
+	reader := txn.NewReader(frame.Body)
+	var version uint64
+	var commitTime int64
+	// The outcomes alias records, so each takes its own part of the buffer.
+	records := make([]byte, 0, len(frame.Body)+32*len(frame.IDs))
+	for _, id := range frame.IDs {
+		var hash txn.Hash
+		copy(hash[:], reader.ReadFixed(uint64(len(hash))))
+		status, detail := store.ReadResult(&reader)
+		if status == txn.StatusCommitted {
+			version, commitTime = version+uint64(reader.ReadVarint()), commitTime+reader.ReadVarint()
+		}
+		records = txn.AppendRecord(records[len(records):], id, hash, status, version, commitTime, detail)
+		if results, err = appendResult(results, records); err != nil {
+			return nil, err
+		}
+	}
+	if reader.Failed() || reader.Len() > 0 {
+		return nil, fmt.Errorf("body does not have %d verdicts", len(frame.IDs))
+	}
+	return results, nil
+}
+
+func appendResult(results []Result, record txn.Record) ([]Result, error) {
+	result, err := DecodeRecord(record)
 	if err != nil {
 		return nil, err
 	}

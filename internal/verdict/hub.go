@@ -8,7 +8,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -31,12 +30,15 @@ type Hub struct {
 	subscribers  map[uint64]*subscriber
 	unflushed    []*subscriber
 	flusherCount int
-	ids          [1]txn.ID
+	// addressed has the subscribers that the current Publish has verdicts for.
+	addressed []*subscriber
 }
 
 type subscriber struct {
-	conn        *wire.Conn
-	isUnflushed bool // Guarded by Hub.mutex.
+	conn *wire.Conn
+	// These are guarded by Hub.mutex.
+	builder     frameBuilder
+	isUnflushed bool
 }
 
 // NewHub registers the verdict service on endpoint.
@@ -56,12 +58,22 @@ func (h *Hub) Publish(verdicts []store.Verdict) {
 		if target == nil {
 			continue
 		}
-		target.conn.Write(newFrame(verdict.Record, &h.ids), nil)
+		if len(target.builder.frame.IDs) == 0 {
+			h.addressed = append(h.addressed, target)
+		}
+		if target.builder.add(target.conn.Version, verdict.Record) {
+			target.builder.writeTo(target.conn)
+		}
+	}
+	for _, target := range h.addressed {
+		target.builder.writeTo(target.conn)
 		if !target.isUnflushed {
 			target.isUnflushed = true
 			h.unflushed = append(h.unflushed, target)
 		}
 	}
+	clear(h.addressed)
+	h.addressed = h.addressed[:0]
 	for h.flusherCount < maxFlushers && h.flusherCount*flushesPerFlusher < len(h.unflushed) {
 		h.flusherCount++
 		go h.flushSubscribers()

@@ -15,7 +15,7 @@ import (
 // The range of protocol versions that this release speaks.
 const (
 	MinVersion = 1
-	MaxVersion = 1
+	MaxVersion = 2
 )
 
 // Type identifies the body of a frame.

@@ -195,6 +195,8 @@ type Conflict struct {
 	Key     string `json:",omitempty"`
 	Range   Range  `json:",omitzero"`
 	Version uint64
+	// WinnerID, if not empty, is the ID of the transaction that committed at Version.
+	WinnerID string `json:",omitempty"`
 }
 
 // FailureReason says why a condition or an add failed.

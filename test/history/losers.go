@@ -79,7 +79,8 @@ func (c *checker) isConflictAt(r *record, version uint64) bool {
 		return false
 	}
 	winner := c.findCommit(conflict.Version)
-	return winner != nil && readVersion < conflict.Version && conflict.Version <= version && writesInto(winner.transaction, overwritten)
+	return winner != nil && readVersion < conflict.Version && conflict.Version <= version && writesInto(winner.transaction, overwritten) &&
+		(conflict.WinnerID == "" || conflict.WinnerID == winner.id)
 }
 
 // writesInto reports whether transaction writes a key of keyRange, present or not.

@@ -111,6 +111,9 @@ func decodeOutcome(outcome *seqkv.Outcome) *history.Outcome {
 		decoded.Conflict = history.Conflict{
 			Reason: conflictReasons[conflict.Reason], Key: string(conflict.Key), Range: decodeRange(conflict.Range), Version: conflict.Version,
 		}
+		if !conflict.WinnerID.IsZero() {
+			decoded.Conflict.WinnerID = conflict.WinnerID.String()
+		}
 	}
 	return decoded
 }

@@ -1317,9 +1317,11 @@ type Conflict struct {
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Range  *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	// The commit that wrote key or wrote into range.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The transaction ID of that commit. Empty for outcomes decided before cluster version 2.
+	WinnerTransactionId string `protobuf:"bytes,5,opt,name=winner_transaction_id,json=winnerTransactionId,proto3" json:"winner_transaction_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
@@ -1378,6 +1380,13 @@ func (x *Conflict) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Conflict) GetWinnerTransactionId() string {
+	if x != nil {
+		return x.WinnerTransactionId
+	}
+	return ""
 }
 
 type Failure struct {
@@ -2296,12 +2305,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\bfailures\x18\a \x03(\v2\x11.seqkv.v1.FailureR\bfailures\"9\n" +
 	"\tAddResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\xa9\x02\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"\xdd\x02\n" +
 	"\bConflict\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seqkv.v1.Conflict.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +
 	"\x05range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeR\x05range\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x96\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x122\n" +
+	"\x15winner_transaction_id\x18\x05 \x01(\tR\x13winnerTransactionId\"\x96\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_KEY_WRITTEN\x10\x01\x12\x18\n" +

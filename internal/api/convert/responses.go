@@ -98,6 +98,9 @@ func EncodeOutcome(outcome *txn.Outcome) *seqkvv1.Outcome {
 		if conflict.Reason == txn.ConflictRange {
 			message.Conflict.Range = encodeRange(conflict.Range)
 		}
+		if !conflict.WinnerID.IsZero() {
+			message.Conflict.WinnerTransactionId = conflict.WinnerID.String()
+		}
 	}
 	return message
 }
@@ -130,6 +133,11 @@ func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
 	if conflict := message.Conflict; conflict != nil {
 		outcome.Conflict = &txn.Conflict{
 			Reason: txn.ConflictReason(conflict.Reason), Key: conflict.Key, Range: decodeRange(conflict.Range), Version: conflict.Version,
+		}
+		if conflict.WinnerTransactionId != "" {
+			if outcome.Conflict.WinnerID, err = DecodeResponseID(conflict.WinnerTransactionId); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return outcome, nil

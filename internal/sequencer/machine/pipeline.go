@@ -151,6 +151,7 @@ func (m *Machine) resolveBatch() {
 		m.startPrefetch(m.resolvedCount, m.resolver.PlanPrefetch(b.Batch))
 		return
 	}
+	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
 	write := m.resolver.Resolve(m.now, m.advanceHorizon())
 	write.Epoch, write.Spans = m.epoch, b.spans
 	b.stageStart = m.now.Monotonic

@@ -26,6 +26,9 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	readHashes, mutationHashes := it.getHashes()
 	if r.window.findConflict(t, readHashes, outcome.Conflict) {
 		outcome.Status = txn.StatusConflict
+		if conflict := outcome.Conflict; conflict.Version != 0 && r.clusterVersion >= txn.WinnerIDVersion {
+			conflict.WinnerID = *r.window.getWinnerID(conflict.Version)
+		}
 		switch conflict := outcome.Conflict; conflict.Reason {
 		case txn.ConflictKey:
 			r.hotKeys.countConflict(conflict.Key)

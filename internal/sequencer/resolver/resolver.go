@@ -63,6 +63,8 @@ type Resolver struct {
 	sequence    uint64
 	horizon     int64
 	restoreTime int64
+	// clusterVersion gates the formats of results.
+	clusterVersion uint32
 
 	window  window
 	ids     idFilter
@@ -104,6 +106,9 @@ func (r *Resolver) Close() {
 	r.cache.free()
 	r.scratch.free()
 }
+
+// SetClusterVersion lets later batches use the stored formats of version.
+func (r *Resolver) SetClusterVersion(version uint32) { r.clusterVersion = version }
 
 // GetSequence returns the sequence number of the last batch resolved or replayed.
 func (r *Resolver) GetSequence() uint64 { return r.sequence }

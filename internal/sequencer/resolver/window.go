@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -25,7 +26,9 @@ type window struct {
 	points   rangeIndex
 	prefixes prefixIndex
 	// ends has, for each version from floor to version, the position after its last write.
-	ends           table
+	ends table
+	// winners has the transaction ID of each of those versions, in two slots.
+	winners        table
 	floor, version uint64
 	marks          []mark
 	maxBytes       uint64
@@ -39,6 +42,7 @@ func newWindow(limits Limits, version uint64) window {
 		points:      rangeIndex{leafRecords: limits.LeafRecords},
 		prefixes:    prefixIndex{limits: limits},
 		ends:        allocateTable(limits.VersionBits),
+		winners:     allocateTable(limits.VersionBits + 1),
 		floor:       version,
 		version:     version,
 		maxBytes:    uint64(limits.WindowBytes),
@@ -73,6 +77,12 @@ func (w *window) commit(t *txn.Transaction, hashes []uint64, addResults []txn.Ad
 		w.indexPoint(key, w.append(hashKey(key), key, summary, w.version, false))
 	}
 	*w.ends.getSlot(w.version) = w.end
+	*w.getWinnerID(w.version) = t.ID
+}
+
+// getWinnerID returns the ID of the commit at version, which is above floor.
+func (w *window) getWinnerID(version uint64) *txn.ID {
+	return (*txn.ID)(unsafe.Pointer(w.winners.getSlot(2 * version)))
 }
 
 func (w *window) indexPoint(key []byte, position uint64) {
@@ -158,5 +168,6 @@ func (w *window) expire(now time.Duration) {
 func (w *window) free() {
 	w.recordLog.free()
 	w.ends.free()
+	w.winners.free()
 	w.prefixes.free()
 }

@@ -1,0 +1,290 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+// previousReleaseFile has the hash of the last commit that spoke only the previous protocol version.
+const previousReleaseFile = "../scripts/previous-release"
+
+var buildPreviousBinary = sync.OnceValues(func() (string, error) {
+	commit, err := os.ReadFile(previousReleaseFile)
+	if err != nil {
+		return "", err
+	}
+	source, archive := filepath.Join(rootDirectory, "previous-source"), filepath.Join(rootDirectory, "previous.tar")
+	for _, command := range [][]string{
+		{"git", "-C", "..", "archive", "--prefix", "previous-source/", "--output", archive, strings.TrimSpace(string(commit))},
+		{"tar", "-x", "-f", archive, "-C", rootDirectory},
+	} {
+		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%v: %w\n%s", command, err, output)
+		}
+	}
+	path := filepath.Join(rootDirectory, "seqkv-previous")
+	return path, harness.BuildBinary(source, harness.FaultBinaryPackage, path)
+})
+
+// mixedCluster is a cluster that started with the previous release.
+type mixedCluster struct {
+	*harness.Cluster
+	t                    *testing.T
+	oldBinary, newBinary string
+	// decided has every transaction of decideEveryStatus, by its outcome's ID.
+	decided  map[string]*history.Transaction
+	outcomes []history.Outcome
+}
+
+func startMixedCluster(t *testing.T) *mixedCluster {
+	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("the previous release is built from git history, and this is not a git checkout")
+	}
+	oldBinary, err := buildPreviousBinary()
+	require.NoError(t, err)
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: oldBinary}})
+	return &mixedCluster{Cluster: cluster, t: t, oldBinary: oldBinary, newBinary: getBinary(t), decided: map[string]*history.Transaction{}}
+}
+
+func (c *mixedCluster) swapBinary(binary string, processes ...*devcluster.Process) {
+	for _, process := range processes {
+		c.LogEvent("restart %s with %s", process.Name, filepath.Base(binary))
+		process.Command[0] = binary
+		require.NoError(c.t, process.Restart(newTimeoutContext(c.t, harness.RecoveryTimeout)))
+	}
+}
+
+// moveSequencer kills sequencers until one runs binary, and then restarts them.
+func (c *mixedCluster) moveSequencer(binary string) {
+	require.NoError(c.t, harness.WaitUntil(c.t.Context(), func(context.Context) error {
+		sequencer := getStatus(c.t, c.Cluster).sequencer
+		if sequencer.Command[0] == binary {
+			return nil
+		}
+		sequencer.Kill()
+		return fmt.Errorf("sequencer %s does not run %s", sequencer.Name, binary)
+	}))
+	require.NoError(c.t, c.WaitForRecovery(c.t.Context()))
+}
+
+// moveStoreLeader gives both followers binary, kills the leader, and restarts it with the other binary.
+func (c *mixedCluster) moveStoreLeader(binary, otherBinary string) {
+	leader := getStatus(c.t, c.Cluster).storeLeader
+	for _, store := range c.Stores {
+		if store != leader && store.Command[0] != binary {
+			c.swapBinary(binary, store)
+		}
+	}
+	leader.Kill()
+	require.NoError(c.t, harness.WaitForCommits(c.t.Context(), c.Clients))
+	leader.Command[0] = otherBinary
+	require.NoError(c.t, c.WaitForRecovery(c.t.Context()))
+}
+
+// decideEveryStatus gets each kind of verdict through each node, and returns the conflicts.
+func (c *mixedCluster) decideEveryStatus() (conflicts []history.Conflict) {
+	for _, client := range c.Clients {
+		key := "upgrade/" + client.DB.NewID().String()
+		for _, test := range listEveryStatus(key, read(c.t, client, key).Version) {
+			id := client.DB.NewID().String()
+			if test.expected == history.Aborted {
+				callUntilAnswered(c.t, func(ctx context.Context) history.Operation { return client.GetOutcome(ctx, id) })
+			}
+			outcome := commitWithID(c.t, client, id, test.transaction)
+			require.Equal(c.t, test.expected, outcome.Status)
+			c.outcomes, c.decided[id] = append(c.outcomes, outcome), test.transaction
+			if outcome.Conflict.Version != 0 {
+				conflicts = append(conflicts, outcome.Conflict)
+			}
+		}
+	}
+	return conflicts
+}
+
+// checkOutcomesUnchanged resends and looks up every decided transaction through other nodes.
+func (c *mixedCluster) checkOutcomesUnchanged() {
+	var checks sync.WaitGroup
+	actual := make([][2]history.Outcome, len(c.outcomes))
+	for index, expected := range c.outcomes {
+		checks.Go(func() {
+			client := c.Clients[index%len(c.Clients)]
+			actual[index][0] = commitWithID(c.t, client, expected.ID, c.decided[expected.ID])
+			if found := callUntilAnswered(c.t, func(ctx context.Context) history.Operation { return client.LookupOutcome(ctx, expected.ID) }).Outcome; found != nil {
+				actual[index][1] = *found
+			}
+		})
+	}
+	checks.Wait()
+	for index, expected := range c.outcomes {
+		require.Equal(c.t, [2]history.Outcome{expected, expected}, actual[index])
+	}
+}
+
+// checkPairings runs both releases as API clients of every node, and every kind of verdict.
+func (c *mixedCluster) checkPairings() {
+	for _, conflict := range c.decideEveryStatus() {
+		require.Empty(c.t, conflict.WinnerID, "the new stored format must wait for the finalize")
+	}
+	c.checkOutcomesUnchanged()
+	for _, node := range c.Nodes {
+		for _, outcome := range c.outcomes[len(c.outcomes)-6:] {
+			oldOutput, _ := c.runCommand(c.oldBinary, "outcome", outcome.ID, "--json", "--endpoint", node.Address)
+			newOutput, _ := c.runCommand(c.newBinary, "outcome", outcome.ID, "--json", "--endpoint", node.Address)
+			require.Contains(c.t, oldOutput, `"STATUS_`)
+			require.Equal(c.t, oldOutput, newOutput)
+		}
+	}
+}
+
+func (c *mixedCluster) runCommand(binary string, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(newTimeoutContext(c.t, harness.RecoveryTimeout), binary, arguments...).CombinedOutput()
+	return string(output), err
+}
+
+func (c *mixedCluster) finalize() (string, error) {
+	return c.runCommand(c.newBinary, "upgrade", "finalize", "--stores", strings.Join(c.StoreAddresses, ","))
+}
+
+// TestRollingUpgrade runs real processes of the previous and of this release together under load.
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t)
+	stop := startWorkload(t, c.Clients, 1)
+	c.checkPairings()
+
+	// Each sequencer release with each store leader release, reached by failovers. Nodes and store
+	// followers of both releases run throughout.
+	c.swapBinary(c.newBinary, c.Stores[0], c.Nodes[0])
+	for _, binaries := range [][2]string{{c.newBinary, c.oldBinary}, {c.oldBinary, c.newBinary}} {
+		c.moveStoreLeader(binaries[0], binaries[1])
+		for _, sequencerBinary := range []string{c.newBinary, c.oldBinary} {
+			c.moveSequencer(sequencerBinary)
+			c.checkPairings()
+		}
+	}
+	output, err := c.finalize()
+	require.Error(t, err)
+	require.Contains(t, output, fmt.Sprintf("up to version %d", wire.MinVersion))
+
+	c.LogEvent("roll back")
+	c.swapBinary(c.oldBinary, c.GetProcesses()...)
+	c.checkPairings()
+	c.swapBinary(c.newBinary, c.GetProcesses()...)
+	c.checkPairings()
+
+	output, err = c.finalize()
+	require.NoError(t, err, output)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if slices.ContainsFunc(c.decideEveryStatus(), func(conflict history.Conflict) bool { return conflict.WinnerID == "" }) {
+			return fmt.Errorf("conflicts have no winner ID at cluster version %d", wire.MaxVersion)
+		}
+		return nil
+	}))
+	getStatus(t, c.Cluster).sequencer.Kill()
+	require.NoError(t, c.WaitForRecovery(t.Context()))
+	c.checkOutcomesUnchanged()
+	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores", strings.Join(c.StoreAddresses, ","))
+	require.Error(t, err)
+	require.Regexp(t, `"late" speaks protocol versions 1 to 1, but "store-\d" speaks 2 to 2`, output)
+	stop()
+	checkHistory(t, c.Cluster, withFaults)
+}
+
+// TestUpgradeOpensQueuedTransactions has only the old release write the data and the queue, and
+// only the new one read them.
+func TestUpgradeOpensQueuedTransactions(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t)
+	c.decideEveryStatus()
+	submitter := c.Nodes[0]
+	submitter.Command = append(submitter.Command, "--priority", "0")
+	c.swapBinary(c.oldBinary, submitter)
+	killAll(c.Nodes[1:])
+
+	const queuedCount = 20
+	ids := make([]string, queuedCount)
+	var commits sync.WaitGroup
+	for index := range ids {
+		ids[index] = c.Recorder.NewID(0)
+		commits.Go(func() { c.Clients[0].Commit(t.Context(), ids[index], newAdd("queued", 1)) })
+	}
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := c.Clients[3].DB.GetStatus(ctx)
+		if err == nil && status.QueueDepth < queuedCount {
+			err = fmt.Errorf("queue depth is %d", status.QueueDepth)
+		}
+		return err
+	}))
+	killAll(c.GetProcesses())
+	commits.Wait()
+	for _, process := range c.GetProcesses() {
+		process.Command[0] = c.newBinary
+	}
+	require.NoError(t, c.WaitForRecovery(t.Context()))
+	// A lookup enqueues nothing, so an outcome proves that the new sequencer decoded the old entry.
+	// It is an abort if the restart took longer than an entry may wait.
+	for _, id := range ids {
+		require.NotNil(t, callUntilAnswered(t, func(ctx context.Context) history.Operation { return c.Clients[1].LookupOutcome(ctx, id) }).Outcome)
+	}
+	c.checkOutcomesUnchanged()
+	checkHistory(t, c.Cluster, withFaults)
+}
+
+func getCounter(t *testing.T, process *devcluster.Process, name string) int {
+	text, err := process.Fetch(t.Context(), "/metrics")
+	require.NoError(t, err)
+	match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindSubmatch(text)
+	require.NotNil(t, match, name)
+	value, err := strconv.Atoi(string(match[1]))
+	require.NoError(t, err)
+	return value
+}
+
+// TestUnparseableVerdictsAreLookedUp runs a sequencer that adds a byte to every verdict frame.
+func TestUnparseableVerdictsAreLookedUp(t *testing.T) {
+	t.Parallel()
+	binary := filepath.Join(t.TempDir(), "seqkv")
+	output, err := exec.Command("../scripts/build-unparseable.sh", binary).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: binary}})
+	start := time.Now()
+	const commitCount = 50
+	for range commitCount {
+		for _, client := range cluster.Clients {
+			require.Equal(t, history.Committed, commit(t, client, newAdd("counter", 1)).Status)
+		}
+	}
+	stop := workload.Start(cluster.Clients, workload.Options{Seed: 1, WorkersPerClient: 4, MeanPause: 10 * time.Millisecond})
+	time.Sleep(time.Second)
+	stop()
+	for _, node := range cluster.Nodes {
+		require.GreaterOrEqual(t, getCounter(t, node, "seqkv_unparseable_verdicts_total"), commitCount)
+		require.GreaterOrEqual(t, getCounter(t, node, "seqkv_lookup_verdicts_total"), commitCount)
+		require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"))
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		lineCount := strings.Count(string(log), "cannot parse frame")
+		require.True(t, lineCount >= 1 && lineCount <= int(time.Since(start).Seconds())+1, "%d log lines", lineCount)
+	}
+	checkHistory(t, cluster, withFaults)
+}
