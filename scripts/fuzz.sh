@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Runs every fuzz test for FUZZ_TIME (default 5s), with each process limited to 2 GiB of data.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+git grep -E '^func Fuzz[A-Za-z0-9]*\(' -- '*_test.go' | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*)\(.*|./\1 \2|' |
+  xargs -P "$(($(nproc) / 4 + 1))" -L 1 sh -c \
+    'go test "$0" -run "^$" -fuzz "^$1\$" -fuzztime "${FUZZ_TIME:-5s}" -parallel 2 -exec "prlimit --data=2147483648"'
