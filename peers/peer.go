@@ -60,13 +60,7 @@ func measurePeer(ctx context.Context, name, directory string, options *options) 
 		return nil, err
 	}
 	defer pool.close()
-	err = forEachChunk(ctx, "load", pool, options.playerCount, func(connection connection, keys, values [][]byte) error {
-		return connection.insertRows(ctx, keys, values)
-	})
-	if err == nil {
-		err = deployment.finishLoad(ctx)
-	}
-	if err != nil {
+	if err := loadPeer(ctx, deployment, pool, options.playerCount); err != nil {
 		return nil, err
 	}
 	// The kernel would otherwise write the loaded data back during the measurement, and delay fsyncs.
@@ -79,6 +73,16 @@ func measurePeer(ctx context.Context, name, directory string, options *options) 
 		return nil, err
 	}
 	return results, checkTotals(ctx, pool, options.playerCount)
+}
+
+func loadPeer(ctx context.Context, deployment *deployment, pool pool, playerCount int) error {
+	err := forEachChunk(ctx, "load", pool, playerCount, func(connection connection, keys, values [][]byte) error {
+		return connection.insertRows(ctx, keys, values)
+	})
+	if err != nil {
+		return err
+	}
+	return deployment.finishLoad(ctx)
 }
 
 func searchPeerRate(ctx context.Context, directory string, options *options, config workerConfig) (results []loadgen.Result, err error) {

@@ -35,12 +35,13 @@ const (
 
 // PhaseResult describes the transactions of surviving nodes that finished in one phase of a trial.
 type PhaseResult struct {
-	Name               string  `json:"name"`
-	Seconds            float64 `json:"duration_s"`
-	CommittedPerSecond float64 `json:"committed_per_second"`
-	P99                float64 `json:"p99_ms"`
-	Longest            float64 `json:"longest_stall_ms"`
-	FailedCount        int64   `json:"failed"`
+	Name                string  `json:"name"`
+	Seconds             float64 `json:"duration_s"`
+	CommittedPerSecond  float64 `json:"committed_per_second"`
+	P99                 float64 `json:"p99_ms"`
+	Longest             float64 `json:"longest_stall_ms"`
+	LongestWithoutRetry float64 `json:"longest_without_retry_ms"`
+	FailedCount         int64   `json:"failed"`
 }
 
 // TrialResult is one injection of an event.
@@ -145,10 +146,11 @@ func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseRe
 	seconds := end.Sub(phase.Start).Seconds()
 	return PhaseResult{
 		Name: name, Seconds: roundToTenths(seconds),
-		CommittedPerSecond: roundToTenths(float64(phase.Latencies.GetSuccessCount()) / seconds),
-		P99:                loadgen.ToMilliseconds(phase.Latencies.GetQuantile(0.99)),
-		Longest:            loadgen.ToMilliseconds(phase.Latencies.Longest),
-		FailedCount:        phase.Latencies.FailedCount,
+		CommittedPerSecond:  roundToTenths(float64(phase.Latencies.GetSuccessCount()) / seconds),
+		P99:                 loadgen.ToMilliseconds(phase.Latencies.GetQuantile(0.99)),
+		Longest:             loadgen.ToMilliseconds(phase.Latencies.Longest),
+		LongestWithoutRetry: loadgen.ToMilliseconds(phase.LongestWithoutRetry),
+		FailedCount:         phase.Latencies.FailedCount,
 	}
 }
 
@@ -228,8 +230,8 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 func (t *TrialResult) getSummary() string {
 	parts := slices.Clone(t.Victims)
 	for _, phase := range t.Phases {
-		parts = append(parts, fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms, p99 %s, failed %d",
-			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, loadgen.FormatLatency(phase.P99), phase.FailedCount))
+		parts = append(parts, fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s, failed %d",
+			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry, loadgen.FormatLatency(phase.P99), phase.FailedCount))
 	}
 	if t.RecoverySeconds != nil {
 		parts = append(parts, fmt.Sprintf("p99 recovered within %d s", *t.RecoverySeconds))

@@ -54,6 +54,8 @@ type Interval struct {
 type Phase struct {
 	Start     Time
 	Latencies Latencies
+	// LongestWithoutRetry separates the stall of the service from the conflicts that follow it.
+	LongestWithoutRetry time.Duration
 }
 
 func newMeasurement(rate float64, start, end Time) *Measurement {
@@ -102,6 +104,9 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
 			phase.Latencies.add(record)
+			if record.Attempts <= 1 {
+				phase.LongestWithoutRetry = max(phase.LongestWithoutRetry, record.End.Sub(record.Start))
+			}
 			break
 		}
 	}
