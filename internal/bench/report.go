@@ -125,6 +125,7 @@ func (s *StepReport) writeDetails(table io.Writer) {
 		fmt.Fprintf(table, "  CPU µs per transaction\t%s\n", formatMap(usage.CPUMicroseconds, "%.1f"))
 		fmt.Fprintf(table, "  per transaction\t%s\n", formatMap(usage.PerTransaction, "%.1f"))
 		fmt.Fprintf(table, "  peak RSS in MB\t%s\n", formatMap(usage.PeakResidentMegabytes, "%.0f"))
+		fmt.Fprintf(table, "  private RSS in MB\t%s\n", formatMap(usage.PrivateMegabytes, "%.0f"))
 		fmt.Fprintf(table, "  store directories in MB\t%s\n", formatMap(usage.Samples[len(usage.Samples)-1].DirectoryMegabytes, "%.0f"))
 	}
 	fmt.Fprintln(table)

@@ -44,7 +44,10 @@ type Usage struct {
 	PerTransaction map[string]float64 `json:"per_transaction"`
 	// PeakResidentMegabytes is that of the largest process of each role, since the process started.
 	PeakResidentMegabytes map[string]float64 `json:"peak_rss_mb"`
-	Samples               []Sample           `json:"samples"`
+	// PrivateMegabytes is the anonymous part of the resident memory at the end. The rest is mostly
+	// pages of the binary, which all processes share.
+	PrivateMegabytes map[string]float64 `json:"private_rss_mb"`
+	Samples          []Sample           `json:"samples"`
 	// StoreCounters is the growth of the stores' metrics.
 	StoreCounters map[string]float64 `json:"store_counters,omitempty"`
 }
@@ -82,7 +85,9 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 		usage.StoreCounters = nil
 	}
 	usage.Samples = append(usage.Samples, r.takeSample(end.Sub(start), roles))
-	usage.PeakResidentMegabytes = r.getResidentMegabytes(r.getRoles(ctx), func(status *procfs.ProcStatus) uint64 { return status.VmHWM })
+	roles = r.getRoles(ctx)
+	usage.PeakResidentMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.VmHWM })
+	usage.PrivateMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.RssAnon })
 
 	var finishedCount int64
 	r.fleet.Collect()

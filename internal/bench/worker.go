@@ -22,11 +22,12 @@ const WorkerCommand = "bench-worker"
 // connectTimeout bounds the first connection to the stores.
 const connectTimeout = 20 * time.Second
 
-// Runtime settings of a worker. The GC percentage of an ordinary node gives its small heap a floor
-// of 8 MiB. See journal/load-generator.md.
+// Runtime settings of a worker. See journal/load-generator.md.
 const (
-	nodeGCPercent      = 200
-	sequencerGCPercent = 200
+	// A node with one thread is one of many and allocates little, so it keeps Go's default, which
+	// saves 4 MB.
+	singleThreadGCPercent = 100
+	busyGCPercent         = 200
 	// maxSequencerProcs avoids the idle spinning of more threads than the pipeline can use.
 	maxSequencerProcs = 8
 )
@@ -84,12 +85,15 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 		return nil, err
 	}
 	// The coordinator sets GOMAXPROCS in the environment, so that no extra thread is ever created.
-	nodeProcs := runtime.GOMAXPROCS(0)
+	nodeProcs, nodeGCPercent := runtime.GOMAXPROCS(0), busyGCPercent
+	if nodeProcs == 1 {
+		nodeGCPercent = singleThreadGCPercent
+	}
 	configureRuntime := func(isSequencing bool) {
 		if isSequencing {
 			setAffinity(config.SequencerCPUs)
 			runtime.GOMAXPROCS(max(nodeProcs, min(runtime.NumCPU(), maxSequencerProcs)))
-			debug.SetGCPercent(sequencerGCPercent)
+			debug.SetGCPercent(busyGCPercent)
 		} else {
 			runtime.GOMAXPROCS(nodeProcs)
 			debug.SetGCPercent(nodeGCPercent)

@@ -1,0 +1,88 @@
+# The load generator
+
+## Problem
+
+The generator shares 32 cores with the system, as 400 to 1,000 processes. At 60,000 tx/s the whole
+machine has 530 µs of CPU per transaction, and one wake-up of a sleeping process costs tens of them.
+It must also stay honest when it is late, paused or killed, because the stall table kills it.
+
+## Where records go
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Histograms in each worker, sent once a second | A wake-up per worker per second; a killed worker loses its last second and its IDs in flight | Not built |
+| One record per transaction in a mapped file | 2.3 GB for 10 minutes at 60,000 tx/s, written back to the disk under test | Not built |
+| A ring of 64-byte records in shared memory, which the coordinator reads every 50 ms | Coordinator: 0.8 µs per transaction at 60,000 tx/s from 400 workers. Worker: a few stores, no system call. | Chosen |
+
+A plain ring stops at its oldest pending record, so it would need room for the longest stall at the
+highest rate. This one skips records that are in use, and needs room only for those in flight.
+
+The coordinator keeps no set of versions. It sums a 64-bit hash of each reported version and compares
+that with the sum over the range that the cluster used. That is constant space and merges across
+machines; the price is that a failure does not name the repeated version.
+
+## Arrival timer
+
+`go test ./internal/bench/loadgen -run '^$' -bench TimerLateness`, 150 arrivals per second, one
+thread, a separate 32-core VM, one run:
+
+| Timer | Lateness p50 | p99 |
+|---|---|---|
+| `time.Sleep` | 601 µs | 1,115 µs |
+| timerfd in the network poller | 84 µs | 173 µs |
+
+Runtime timers would have added 0.5 ms to a p50 of 2 to 4 ms. The timerfd is armed with a raw system
+call and never read. The first profile of 400 nodes at 10,000 tx/s showed why that matters: 18% of
+the nodes' samples were futex calls that woke the runtime's monitor thread on entry to ordinary
+socket calls, against under 1% for arming the timer.
+
+## Workload cost
+
+Drawing a trade, checking its values and building its writes takes under 1.5 µs (`BenchmarkTrade`,
+which also pays for a stub store). Zipf ranks come from rejection-inversion: an alias table for
+1,000,000 players would be at least 8 MB in each process and a cache miss per draw.
+
+## Memory
+
+Ten single-thread nodes at 150 tx/s each for 20 s, on a loaded machine, one run each:
+
+| GOGC | Peak RSS of a node | Node CPU per transaction |
+|---|---|---|
+| 200 | 46 MB | 208 µs |
+| 100 | 42 MB | 210 µs |
+
+The first guess was that the heap decides the 40 MB target. It does not: a node had 7 MB of
+anonymous memory and 33 MB of pages of the 49 MB binary, which all processes share. The report gives
+both. Single-thread nodes use 100. Nodes with several threads and the sequencer use 200, which was not
+compared with other values.
+
+## Does the check fail when it should?
+
+A planted bug made the resolver ignore a conflict on a transaction's first read key only.
+
+| Run at 2,000 tx/s | Attempts that still conflicted | Check |
+|---|---|---|
+| 20,000 players, 8 s | not recorded | passed |
+| 20,000 players, 2 s | 0.4% | passed |
+| 500 players, 2 s | 8% | `failed: the counters sum to 3340758613964128112, expected 0` |
+
+Two trades on one player usually overlap in several keys, so the remaining checks hid the bug until
+conflicts were frequent. The check is exact about what happened, but it is no search for bugs. The
+tests therefore run it with 500 players.
+
+## Partitions on one machine
+
+| Option | Why not |
+|---|---|
+| A proxy on every link | Doubles the messages at 60,000 tx/s, and its kernel still acknowledges, like a pause |
+| A drop filter on the victim's sockets | Misses connections that the victim opens later, through which it could renew its lease |
+| One network namespace per process, routed through a private one | Chosen. Two routing rules drop everything. It needs iproute2, so only runs with a partition use it. |
+
+The kernel limits learned neighbor entries to 1,024 over all namespaces, so the entries are static.
+
+## What a stall means
+
+The stall is the longest latency on a surviving node. With 400 nodes at 30,000 tx/s on a noisy host,
+stalls of 2 s appeared in phases whose p99 was 0.1 to 0.3 s. The likely cause is transactions on hot
+players that conflict until the retry limit while a backlog drains. Clients do see that, so it stays
+the headline; `longest_without_retry_ms` was added to separate the two.
