@@ -94,6 +94,7 @@ func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond 
 	if bytesPerSecond > 0 {
 		limiter.SetLimit(rate.Limit(bytesPerSecond))
 	}
+	var previousBytes int64
 	var advance func(int)
 	finish := func() {}
 	defer func() { finish() }()
@@ -105,7 +106,6 @@ func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond 
 		if dump.Last && dump.RestoreTime != status.GetState().GetRestoreTime() {
 			return errRestoring
 		}
-		previousBytes := e.summary.ByteCount
 		if err := e.writeChunk(dump); err != nil {
 			return err
 		}
@@ -116,6 +116,7 @@ func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond 
 			}
 			advance(min(remaining, rateBurstBytes))
 		}
+		previousBytes = e.summary.ByteCount
 		return nil
 	})
 	if err != nil {

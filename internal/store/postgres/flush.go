@@ -85,11 +85,11 @@ func (f *flusher) flushDueSegments(ctx context.Context) error {
 	g := f.gateway
 	for {
 		known := g.membership.Load()
-		if known.checkpoint.generation > f.claimed.generation || g.CheckReady() != nil {
+		if known.checkpoint.generation > f.claimed.generation || g.checkActive() != nil {
 			f.release()
 		}
 		if f.claimed.generation == 0 {
-			if g.CheckReady() != nil || !known.needsOwner(g.config.Name) {
+			if g.checkActive() != nil || !known.needsOwner(g.config.Name) {
 				return nil
 			}
 			if err := f.claim(ctx, known.checkpoint.generation); err != nil || f.claimed.generation == 0 {
@@ -121,6 +121,7 @@ func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 	})
 	if err == nil && generation != nil {
 		f.claimed, f.lastRotation = current, time.Now()
+		notify(f.gateway.heartbeatRequested)
 		slog.Info("gateway owns the checkpoint", "generation", current.generation, "sequence", current.state.Sequence)
 	}
 	return err

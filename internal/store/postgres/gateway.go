@@ -105,8 +105,8 @@ type Gateway struct {
 	roundError, flushError atomic.Pointer[error]
 	isShuttingDown         atomic.Bool
 
-	entriesAdded, batchesAdded, batchApplied, viewChanged signal
-	heartbeatRequested                                    chan struct{}
+	entriesAdded, batchesAdded, batchApplied, viewChanged, heartbeatSent signal
+	heartbeatRequested                                                   chan struct{}
 }
 
 var _ store.Backend = (*Gateway)(nil)
@@ -215,6 +215,17 @@ func (g *Gateway) Now() int64 { return g.clock.getTime() }
 
 // CheckReady implements store.Backend.
 func (g *Gateway) CheckReady() error {
+	if err := g.checkActive(); err != nil {
+		return err
+	}
+	if known := g.membership.Load(); known.checkpoint.owner == "" || !slices.Contains(known.addresses, g.config.Address) {
+		return txn.ErrUnavailable.Withf("gateway has not registered itself yet")
+	}
+	return nil
+}
+
+// checkActive returns nil if the gateway can serve and is not shutting down.
+func (g *Gateway) checkActive() error {
 	if g.isShuttingDown.Load() {
 		return txn.ErrUnavailable.Withf("gateway is shutting down")
 	}

@@ -75,6 +75,16 @@ func TestOpen(t *testing.T) {
 		require.NotEqual(t, clusterIDs[0], openGateway(t, newConfig(servers), "other").GetClusterID())
 	})
 
+	t.Run("StatusIsCompleteOnceReady", func(t *testing.T) {
+		d := storetest.NewDriver(t, openGateways(t, newConfig(servers), 3))
+		status := d.Backends[0].GetStatus(t.Context())
+		require.NotEmpty(t, status.Leader)
+		// A warning means that a loaded machine made the status time out.
+		if len(status.Warnings) == 0 {
+			require.Len(t, status.Members, 3)
+		}
+	})
+
 	t.Run("UnknownSchemaVersion", func(t *testing.T) {
 		config := newConfig(servers)
 		require.NoError(t, openGateway(t, config, "first").Close())

@@ -25,6 +25,8 @@ const (
 
 // membership is what the last confirmed heartbeat read. It is immutable.
 type membership struct {
+	// startTime is when the heartbeat began.
+	startTime time.Time
 	// members are sorted by name.
 	members []*pb.Member
 	// addresses are those of the members that are ready.
@@ -44,7 +46,7 @@ func (g *Gateway) describeSelf() *pb.Member {
 		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: healthReady,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 	}
-	if err := g.CheckReady(); err != nil {
+	if err := g.checkActive(); err != nil {
 		member.Health = err.Error()
 	} else if flushError := g.flushError.Load(); flushError != nil && *flushError != nil {
 		member.Health = fmt.Sprint("flush failed: ", *flushError)
@@ -74,7 +76,7 @@ func (g *Gateway) runHeartbeats() {
 }
 
 func (g *Gateway) sendHeartbeat(s *session) error {
-	next := &membership{}
+	next := &membership{startTime: time.Now()}
 	var times []int64
 	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
 		batch.Queue(`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
@@ -111,6 +113,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 	if previous := g.membership.Swap(next); !slices.Equal(previous.addresses, next.addresses) {
 		g.viewChanged.broadcast()
 	}
+	g.heartbeatSent.broadcast()
 	current := g.replica.Load()
 	current.trim(next.checkpoint.state.Sequence)
 	retainedBytes.Set(float64(current.getRetainedBytes()))
@@ -133,11 +136,29 @@ func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
 	}
 }
 
+// refreshMembership waits for a heartbeat that begins after the call.
+func (g *Gateway) refreshMembership(ctx context.Context) error {
+	startTime := time.Now()
+	notify(g.heartbeatRequested)
+	for {
+		sent := g.heartbeatSent.getChannel()
+		if !g.membership.Load().startTime.Before(startTime) {
+			return nil
+		}
+		if err := g.waitFor(ctx, sent); err != nil {
+			return err
+		}
+	}
+}
+
 // GetStatus implements store.Backend. The leader is the gateway that owns the checkpoint.
 func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 	ctx, cancel := context.WithTimeoutCause(ctx, heartbeatInterval, txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s", heartbeatInterval))
 	defer cancel()
-	_, err := g.waitForBarrier(ctx)
+	err := g.refreshMembership(ctx)
+	if err == nil {
+		_, err = g.waitForBarrier(ctx)
+	}
 	known := g.membership.Load()
 	status := &pb.StoreStatus{
 		Backend: "postgres", ClusterId: g.clusterID, Leader: known.checkpoint.owner, State: g.head.Load().state,
