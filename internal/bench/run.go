@@ -65,10 +65,10 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		r.removeDirectory(hasFailed)
 	}()
 	if !options.isExternal() {
-		cpus := listCPUs()
+		cpus := devcluster.ListCPUs()
 		r.placement = newPlacement(options.NodeCores, options.NodeCount, cpus)
-		setAffinity(r.placement.serviceCPUs)
-		defer setAffinity(cpus)
+		devcluster.SetAffinity(r.placement.serviceCPUs)
+		defer devcluster.SetAffinity(cpus)
 	}
 	for _, stage := range []func(context.Context) error{r.startCluster, r.startNodes, r.prepareDataset, r.runSteps, r.gatherEvidence} {
 		if err := stage(ctx); err != nil {
@@ -120,7 +120,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 			if host := r.network[worker.Name]; host != nil {
 				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
 			}
-			worker.Config = config
+			worker.Config, worker.CPUs = config, config.NodeCPUs
 		},
 		Observe: r.auditor.observe,
 	})

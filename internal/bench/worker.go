@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
 // WorkerCommand is the hidden subcommand that runs ServeWorker.
@@ -91,13 +92,13 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	configureRuntime := func(isSequencing bool) {
 		if isSequencing {
-			setAffinity(config.SequencerCPUs)
-			runtime.GOMAXPROCS(max(nodeProcs, min(runtime.NumCPU(), maxSequencerProcs)))
+			devcluster.SetAffinity(config.SequencerCPUs)
+			runtime.GOMAXPROCS(max(nodeProcs, min(max(runtime.NumCPU(), len(config.SequencerCPUs)), maxSequencerProcs)))
 			debug.SetGCPercent(busyGCPercent)
 		} else {
 			runtime.GOMAXPROCS(nodeProcs)
 			debug.SetGCPercent(nodeGCPercent)
-			setAffinity(config.NodeCPUs)
+			devcluster.SetAffinity(config.NodeCPUs)
 		}
 	}
 	configureRuntime(false)

@@ -39,7 +39,8 @@ func NewCommand(arguments, environment []string) *exec.Cmd {
 
 // StartChild starts command and appends its output to the file at logPath. On Linux the child has
 // its own process group, and is killed when this process dies.
-func StartChild(command *exec.Cmd, logPath string) (*Child, error) {
+// If cpus are given, the child starts with that affinity.
+func StartChild(command *exec.Cmd, logPath string, cpus ...int) (*Child, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -48,7 +49,11 @@ func StartChild(command *exec.Cmd, logPath string) (*Child, error) {
 	command.Stdout, command.Stderr = log, log
 	bindToParent(command)
 	started := make(chan error)
-	getStarter() <- func() { started <- command.Start() }
+	getStarter() <- func() {
+		defer setThreadAffinity(0, ListCPUs())
+		setThreadAffinity(0, cpus)
+		started <- command.Start()
+	}
 	if err := <-started; err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ const (
 // Worker is the coordinator's handle of one worker process, across restarts. Start, Stop and Kill
 // of one Worker must not overlap.
 type Worker struct {
+	// CPUs, if not empty, is the CPU affinity with which the process starts.
+	CPUs []int
 	Name string
 	// Changes to the following fields apply at the next Start.
 
@@ -92,7 +94,7 @@ func (w *Worker) startProcess() (*workerRun, error) {
 	defer controlFile.Close()
 	command := devcluster.NewCommand(slices.Concat(w.Launcher, w.Command), w.fleet.options.Environment)
 	command.ExtraFiles = []*os.File{controlFile, ledgerFile}
-	child, err := devcluster.StartChild(command, w.getLogPath())
+	child, err := devcluster.StartChild(command, w.getLogPath(), w.CPUs...)
 	if err != nil {
 		ledger.close()
 		return nil, errors.Join(err, control.Close())

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package bench
-
-func listCPUs() []int { return nil }
-
-func setAffinity([]int) {}
