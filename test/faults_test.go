@@ -114,6 +114,21 @@ func TestSequencerThatCannotReceiveLosesLease(t *testing.T) {
 	runEachFault(t, startCluster(t, harness.Options{}), []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
 }
 
+// TestCommitsContinueWithSlowLinksToStoreLeader makes a lease update take longer than its first
+// timeout: one round trip to the leader, and one from there to a follower.
+func TestCommitsContinueWithSlowLinksToStoreLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	before := getStatus(t, cluster)
+	rule := harness.NewIsolationRule(before.storeLeader.Name)
+	rule.Delay = harness.MaxLinkDelay
+	heal := cluster.Network.AddRule(rule)
+	time.Sleep(2 * leaseDuration)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	heal()
+	checkHistory(t, cluster, withFaults)
+}
+
 // TestFaults injects a few random combinations of faults into each layout.
 func TestFaults(t *testing.T) {
 	t.Parallel()

@@ -68,7 +68,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "stale read", path: "internal/store/raftstore/barrier.go",
 		original: "var round *barrierRound", replacement: "if known := b.getKnownHead(); known.sequence > 0 { return known, nil }; var round *barrierRound",
-		faults: []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},
+		faults: []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
 		rules:  []history.Rule{history.RuleFreshRead},
 	},
 }

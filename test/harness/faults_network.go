@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxLinkDelay = 200 * time.Millisecond
+	// MaxLinkDelay is the longest one-way delay of the fault Delay.
+	MaxLinkDelay = 200 * time.Millisecond
 	// takeoverDelay is enough for a standby to take over a vacated lease.
 	takeoverDelay = 400 * time.Millisecond
 )
@@ -61,7 +62,7 @@ var (
 		}}
 
 	Delay = Fault{Name: "delay", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		delay := time.Millisecond + i.pickDuration(maxLinkDelay)
+		delay := time.Millisecond + i.pickDuration(MaxLinkDelay)
 		i.LogEvent("delay is %s", delay)
 		return i.addRule(proxy.Rule{Delay: delay, Matches: NewIsolationRule(target.Name).Matches}), nil
 	}}
