@@ -1,0 +1,71 @@
+# The history checker and the fault tests
+
+## Problem
+
+The guarantees had to be checked from outside, by code that the authors of the product did not write,
+on histories of millions of calls.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Search for a linearization (porcupine), or infer dependency cycles | Not built. The search is exponential in concurrency, and neither checks scans, conditions or the details of a lost transaction. |
+| Replay in the reported version order on an independent model | Chosen. A wrong order cannot hide: it breaks a read, a real-time bound or the replay. It checked 2.2 million calls in one run. |
+
+A loser has no version. The checker bounds its position between the highest version reported before
+it was sent and the lowest version sent after its verdict, and requires its outcome to be exact at
+one version in between. Only versions that wrote one of its keys are tried.
+
+For a power loss on one machine, buffering unsynced writes in the process would have hidden them from
+a restart after a plain SIGKILL. The test file system writes through and keeps an undo log per inode
+instead, which the test applies after the kill.
+
+## Bugs found
+
+None was a wrong answer or a lost commit. All were found within 70 minutes of the first running cluster.
+
+| Symptom | Cause | Found by | State |
+|---|---|---|---|
+| All stores exited when their disks were full. | A checkpoint treated ENOSPC as fatal. | `TestFullDisksRefuseWorkAndRecover` | Fixed |
+| A store panicked on a full disk, occasionally. | ENOSPC in Pebble's manifest is fatal to Pebble. | `full-disk` | Fixed |
+| No commit while the sequencer could send but not receive. | Each retransmitted renewal extended the lease. | `partition-inbound` | Fixed |
+| 20,000 commits became over 120,000 queue entries, and nearly all were aborted for 45 s. | Fixed 20 ms timeouts made nodes change connections and resend what was only slow. | `TestBacklogOutlastsLease` | Fixed |
+| Then the same idle cluster admitted 5 tx/s. | Admission kept shrinking against latency that the disk caused. | The same | Fixed |
+| A store with a truncated table file exited at every start. | Pebble does not report that as corruption. | `truncation` | Fixed |
+| A store used 1,041 MiB with `--memory 1GiB`. | The budget omitted storage's mapped memory. | `TestOverloadIsRefused` | Fixed |
+| Every transaction was aborted, indefinitely, after all stores restarted with clocks that were behind. | The nodes' cluster clocks did not follow the step back, so the outage counted as queue wait. | Rule `justified`: aborts after 1.3 s instead of 4 s | Fixed |
+| No sequencer while the store leader's links had 162 ms of one-way delay. | A lease update took 650 ms and each attempt was abandoned after 600 ms. | `delay` | Open; `TestCommitsContinueWithSlowLinksToStoreLeader` fails |
+| A corrupt store began its rebuild after 52 s, once, on an overloaded VM. | Closing Pebble waited for a compaction, probably in its search for a flipped bit in a 168 kB block. | `corruption` | Open; it recovers by itself |
+
+An abort is always safe, so the rule that aborts need a cause looks too strict, and its first two
+reports were errors of the test. Its third was the clock bug.
+
+## Errors in the tests
+
+- The rule that an abort needs a query or 4 s in the queue measured on the clients' clock. The queue
+  wait is defined by cluster time, which restarts from a wall clock when every store restarts. The
+  rule now exempts only aborts that overlap such a restart after a clock jump.
+- 20,000 clients that retried refusals every 20 ms starved the proxies in the same process. They now
+  back off. The admission bug above remained and was fixed separately.
+- With the race detector the backlog and overload tests missed their timeouts on 8 cores (calls of
+  8.9 s, and a resend storm). They are skipped in race builds.
+- The planted missing fence survived 40 rounds of connection resets and partitions of the sequencer.
+  A deposed sequencer learns its state from a view within milliseconds, and its node gets the
+  successor's verdicts first. The fault `depose-unnoticed` holds both back; it finds the bug in one round.
+- The planted stale read was found with delay alone at first, and later not within 80 s. Cutting a
+  store off from its peers finds it in one or two rounds.
+
+## Runs
+
+| Commit | Machines | Faults | Result |
+|---|---|---|---|
+| 62a3f5d | 8-core VMs, all layouts, 238 of the faults with the race detector | 1,495 in the clusters that passed | The manifest panic, the clock bug, the slow rebuild, and port collisions in the test setup |
+| e3c7559 | The same, without the race detector | 2,453 | One manifest panic |
+| 30891fb | The same | 3,771 | One outage under delay |
+| 7bd8d6b (protocol 2) | A 32-core VM, all layouts | 398 | The same outage |
+| 62a3f5d and 30891fb | 11 networked VMs with a three-store and a sharded cluster | 89: 34 power losses, 36 partitions, 9 pauses, 8 slow disks with packet loss, 2 destroyed machines | 6.0 million calls without a violation |
+
+On the networked VMs, each fault hit the processes of both clusters on that machine, and the sharded
+cluster was splitting shards or changing its replica count every 9 s. The load was 2,000 to 4,500 calls
+per second per cluster, far below peak. The data always fitted in the row cache, so these runs reach
+Pebble only through restarts, copies and outcome lookups.
