@@ -99,7 +99,7 @@ func (l *Log) maintainCommitLink() {
 	q := &l.commits
 	r := route{client: l.client}
 	r.run(l.ctx, func(ctx context.Context, address string) bool {
-		dialContext, cancel := context.WithTimeout(ctx, streamTimeout)
+		dialContext, cancel := context.WithTimeout(ctx, r.scaleTimeout(streamTimeout))
 		commitLink, err := l.client.dial(dialContext, address)
 		cancel()
 		if err != nil {

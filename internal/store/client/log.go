@@ -90,25 +90,53 @@ func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) 
 		return nil, txn.AsError(ctx.Err())
 	}
 	var answer *pb.UpdateResult
+	// A late answer to an earlier attempt is as good as the answer to the current one.
+	answers := make(chan *pb.UpdateResult, 1)
+	var attempts []Request
 	l.updateRoute.run(ctx, func(ctx context.Context, address string) bool {
-		ctx, cancel := context.WithTimeout(ctx, updateAttemptTimeout)
+		ctx, cancel := context.WithTimeout(ctx, l.updateRoute.scaleTimeout(updateAttemptTimeout))
 		defer cancel()
-		leaseLink, err := l.getLeaseLink(ctx, address)
-		result := &pb.UpdateResult{}
-		if err != nil || leaseLink.Call(ctx, store.TypeUpdate, update, result) != nil {
-			return false
+		if leaseLink, err := l.getLeaseLink(ctx, address); err == nil {
+			attempts = append(attempts, startUpdate(leaseLink, update, answers, cancel))
+			select {
+			case answer = <-answers:
+			case <-ctx.Done():
+			}
 		}
-		err = wire.DecodeError(result.Error)
-		if err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) || errors.Is(err, txn.ErrMalformed) {
-			answer = result
-			l.updateRoute.recordSuccess()
+		if answer == nil && len(answers) > 0 {
+			answer = <-answers
 		}
 		return answer != nil
 	})
+	for _, attempt := range attempts {
+		attempt.Forget()
+	}
 	if answer == nil {
 		return nil, txn.AsError(ctx.Err())
 	}
+	l.updateRoute.recordSuccess()
 	return answer.State, wire.DecodeError(answer.Error)
+}
+
+// startUpdate sends update. It passes a definite result to answers, and calls fail after any other.
+func startUpdate(leaseLink *link, update *pb.Update, answers chan<- *pb.UpdateResult, fail func()) Request {
+	defer leaseLink.Flush()
+	id := leaseLink.Start(wire.Frame{Type: store.TypeUpdate}, update, func(frame wire.Frame, err error) {
+		result := &pb.UpdateResult{}
+		if err != nil || leaseLink.Parse(frame, result) != nil || !isDefinite(wire.DecodeError(result.Error)) {
+			fail()
+			return
+		}
+		select {
+		case answers <- result:
+		default:
+		}
+	})
+	return Request{link: leaseLink, id: id}
+}
+
+func isDefinite(err error) bool {
+	return err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) || errors.Is(err, txn.ErrMalformed)
 }
 
 func (l *Log) getLeaseLink(ctx context.Context, address string) (*link, error) {

@@ -8,8 +8,11 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 )
 
-// avoidDuration is how long a route prefers other addresses after one has failed.
-const avoidDuration = time.Second
+const (
+	// avoidDuration is how long a route prefers other addresses after one has failed.
+	avoidDuration    = time.Second
+	maxTimeoutFactor = 4
+)
 
 // route chooses the store process for a dedicated connection: the leader of a partition, or else
 // the home store, or else any other. It is not safe for concurrent use.
@@ -17,7 +20,8 @@ type route struct {
 	client    *Client
 	partition uint32
 	failures  map[string]time.Time
-	delay     time.Duration
+	// failureCount counts the attempts that have failed since the last success.
+	failureCount int
 }
 
 func (r *route) getLeader(view *pb.View) string {
@@ -45,11 +49,16 @@ func (r *route) recordFailure(ctx context.Context, address string) {
 	}
 	r.failures[address] = time.Now()
 	r.client.requestCheck()
-	sleep(ctx, r.delay)
-	r.delay = min(2*r.delay+time.Millisecond, CheckInterval)
+	sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, CheckInterval))
+	r.failureCount++
 }
 
-func (r *route) recordSuccess() { r.delay = 0 }
+func (r *route) recordSuccess() { r.failureCount = 0 }
+
+// scaleTimeout lengthens timeout as failures repeat, so that an attempt succeeds on a slow network.
+func (r *route) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(min(1+r.failureCount/2, maxTimeoutFactor))
+}
 
 // watchLeader returns a context that ends when a view names a new leader other than address.
 func (r *route) watchLeader(ctx context.Context, address string, view *viewState) (context.Context, context.CancelFunc) {

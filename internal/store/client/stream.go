@@ -65,7 +65,7 @@ func followStream[T any, M interface {
 	var finalErr error
 	r := route{client: l.client, partition: partition}
 	r.run(ctx, func(ctx context.Context, address string) bool {
-		err := l.client.receiveStream(ctx, address, frameType, request, streamTimeout, func(conn *wire.Conn, frame wire.Frame) error {
+		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
 			message := M(new(T))
 			if err := conn.Parse(frame, message); err != nil {
 				return err
