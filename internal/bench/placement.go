@@ -37,13 +37,13 @@ func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
 	return placement{nodeCPUs: cpus[:nodeCores], serviceCPUs: cpus[nodeCores:], hasManyNodes: hasManyNodes}
 }
 
-// getStoreEnvironment gives each of storeCount stores its share of serviceCPUs. Threads beyond that
-// share would only preempt the threads of the other stores.
+// getStoreEnvironment gives each of storeCount stores its share of serviceCPUs, and one more for the
+// time that a peer is down. Further threads would only preempt the threads of the other stores.
 func (p placement) getStoreEnvironment(storeCount int) []string {
 	if len(p.serviceCPUs) == 0 || os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
-	return []string{"GOMAXPROCS=" + strconv.Itoa(max(len(p.serviceCPUs)/storeCount, minStoreProcs))}
+	return []string{"GOMAXPROCS=" + strconv.Itoa(max(len(p.serviceCPUs)/storeCount+1, minStoreProcs))}
 }
 
 // getNodeCPUs returns the CPUs of the node with index while it is not sequencing.

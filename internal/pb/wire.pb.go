@@ -613,8 +613,10 @@ type View struct {
 	Time             int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	LeaseDuration    int64 `protobuf:"varint,5,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
 	OutcomeRetention int64 `protobuf:"varint,6,opt,name=outcome_retention,json=outcomeRetention,proto3" json:"outcome_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a server that is not ready. Clients use it only if they must.
+	IsAvoided     bool `protobuf:"varint,7,opt,name=is_avoided,json=isAvoided,proto3" json:"is_avoided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -687,6 +689,13 @@ func (x *View) GetOutcomeRetention() int64 {
 		return x.OutcomeRetention
 	}
 	return 0
+}
+
+func (x *View) GetIsAvoided() bool {
+	if x != nil {
+		return x.IsAvoided
+	}
+	return false
 }
 
 // Span is the queue entries at positions [start, start+count) of one partition.
@@ -1973,14 +1982,16 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"KIND_RENEW\x10\x03\x12\x0f\n" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
-	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xee\x01\n" +
+	"\x12KIND_BEGIN_RESTORE\x10\x06\"\x8d\x02\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
 	"\x10leader_addresses\x18\x03 \x03(\tR\x0fleaderAddresses\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12%\n" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12+\n" +
-	"\x11outcome_retention\x18\x06 \x01(\x03R\x10outcomeRetention\"P\n" +
+	"\x11outcome_retention\x18\x06 \x01(\x03R\x10outcomeRetention\x12\x1d\n" +
+	"\n" +
+	"is_avoided\x18\a \x01(\bR\tisAvoided\"P\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +

@@ -164,6 +164,7 @@ func (m *View) CloneVT() *View {
 	r.Time = m.Time
 	r.LeaseDuration = m.LeaseDuration
 	r.OutcomeRetention = m.OutcomeRetention
+	r.IsAvoided = m.IsAvoided
 	if rhs := m.StoreAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -885,6 +886,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.OutcomeRetention != that.OutcomeRetention {
+		return false
+	}
+	if this.IsAvoided != that.IsAvoided {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1975,6 +1979,16 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAvoided {
+		i--
+		if m.IsAvoided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.OutcomeRetention != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeRetention))
@@ -3316,6 +3330,9 @@ func (m *View) SizeVT() (n int) {
 	}
 	if m.OutcomeRetention != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutcomeRetention))
+	}
+	if m.IsAvoided {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5130,6 +5147,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAvoided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAvoided = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9334,6 +9371,26 @@ func (m *View) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAvoided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAvoided = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

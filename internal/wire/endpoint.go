@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -180,7 +182,8 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 			handshakeCount.Add(-1)
 			if err != nil {
 				conn.Reply(Frame{}, nil, err)
-				if !errors.Is(err, txn.ErrUnavailable) {
+				// A client that has found another store process closes its unfinished handshakes.
+				if !errors.Is(err, txn.ErrUnavailable) && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 					refusalLog.Do(func() { slog.Warn("refused handshake", "address", raw.RemoteAddr().String(), "error", err) })
 				}
 				return

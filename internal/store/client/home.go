@@ -147,7 +147,7 @@ func (c *Client) returnToPreferred(current *link) {
 		return
 	}
 	view := c.verifyLink(home)
-	if view == nil {
+	if view == nil || view.IsAvoided {
 		home.Close()
 		return
 	}
@@ -255,6 +255,11 @@ func (s *search) probeLink(l *link) bool {
 			return false
 		}
 	}
+	if view.IsAvoided && l != s.client.home.Load() {
+		// A process that is ready gets the chance to answer first.
+		s.startNextProber()
+		sleep(s.ctx, CheckInterval)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.home == nil {
@@ -278,6 +283,10 @@ func (s *search) recordFailure(err error) {
 		s.client.lastError.Store(&err)
 		unreachableLog.Do(func() { slog.Warn("no store process can serve", "addresses", s.addresses, "error", err) })
 	}
+	s.startNextProber()
+}
+
+func (s *search) startNextProber() {
 	select {
 	case s.failures <- struct{}{}:
 	default:

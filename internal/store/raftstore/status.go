@@ -81,6 +81,9 @@ func (b *Backend) CheckReady() error {
 	if health := b.routing.Load().local.Health; health != HealthReady {
 		return txn.ErrUnavailable.Withf("%s", health)
 	}
+	if data := b.data.Load(); data != nil && data.engine.IsWarming() {
+		return txn.ErrUnavailable.Withf("storage is loading its cache")
+	}
 	for _, local := range b.getReplicas() {
 		if err := local.log.CheckPeers(); err != nil {
 			return err

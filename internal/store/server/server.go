@@ -31,6 +31,8 @@ type Server struct {
 	start      time.Time
 	view       atomic.Pointer[pb.View]
 	isDraining atomic.Bool
+	// isAvoided says that the backend was not ready at the last tick.
+	isAvoided atomic.Bool
 
 	mutex    sync.Mutex
 	arbiter  lease.Arbiter
@@ -62,6 +64,7 @@ func (s *Server) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tickArbiter(ctx)
+			s.isAvoided.Store(s.backend.CheckReady() != nil)
 		}
 	}
 }

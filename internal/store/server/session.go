@@ -133,7 +133,9 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 	if err := wire.DecodeError(s.server.backend.Read(ctx, []*pb.ReadRequest{{}})[0].Error); err != nil {
 		return nil, err
 	}
-	return s.server.stampView(), nil
+	view := s.server.stampView()
+	view.IsAvoided = s.server.isAvoided.Load()
+	return view, nil
 }
 
 func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.UpdateResult {

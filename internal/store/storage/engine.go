@@ -53,6 +53,8 @@ type Options struct {
 
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
+	isWarming atomic.Bool
+
 	options Options
 	// lifetime ends when Close is called.
 	lifetime    context.Context
@@ -131,6 +133,7 @@ func (e *Engine) open() error {
 	e.users.Go(e.watchDatabase)
 	if hasCheckpoint {
 		warmingGauge.Inc()
+		e.isWarming.Store(true)
 		e.users.Go(e.warmCache)
 	}
 	return nil

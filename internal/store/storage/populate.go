@@ -86,10 +86,14 @@ func (e *Engine) populateWindow(base *baseSnapshot, w *window, accessedFlag uint
 	return true
 }
 
+// IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
+func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
+
 // warmCache loads all rows in key order, if they are likely to fit. A part of a larger keyspace
 // would be a poor guess of what will be read.
 func (e *Engine) warmCache() {
 	defer warmingGauge.Dec()
+	defer e.isWarming.Store(false)
 	storedBytes, err := e.db.EstimateDiskUsage(rowKeyspace.appendKey(nil, nil), rowKeyspace.appendEnd(nil, maxKey))
 	if err != nil || e.isAbove(int64(storedBytes), 100) {
 		return
