@@ -34,7 +34,7 @@ None was a wrong answer or a lost commit. All were found within 70 minutes of th
 | A store with a truncated table file exited at every start. | Pebble does not report that as corruption. | `truncation` | Fixed |
 | A store used 1,041 MiB with `--memory 1GiB`. | The budget omitted storage's mapped memory. | `TestOverloadIsRefused` | Fixed |
 | Every transaction was aborted, indefinitely, after all stores restarted with clocks that were behind. | The nodes' cluster clocks did not follow the step back, so the outage counted as queue wait. | Rule `justified`: aborts after 1.3 s instead of 4 s | Fixed |
-| No sequencer while the store leader's links had 162 ms of one-way delay. | A lease update took 650 ms and each attempt was abandoned after 600 ms. | `delay` | Open; `TestCommitsContinueWithSlowLinksToStoreLeader` fails |
+| No sequencer while the store leader's links had 162 ms of one-way delay. | A lease update took 650 ms and each attempt was abandoned after 600 ms. | `delay` | Fixed |
 | A corrupt store began its rebuild after 52 s, once, on an overloaded VM. | Closing Pebble waited for a compaction, probably in its search for a flipped bit in a 168 kB block. | `corruption` | Open; it recovers by itself |
 
 An abort is always safe, so the rule that aborts need a cause looks too strict, and its first two
@@ -63,6 +63,7 @@ reports were errors of the test. Its third was the clock bug.
 | e3c7559 | The same, without the race detector | 2,453 | One manifest panic |
 | 30891fb | The same | 3,771 | One outage under delay |
 | 7bd8d6b (protocol 2) | A 32-core VM, all layouts | 398 | The same outage |
+| 424dcf1 | The same | 559, of which 172 came from runs with only `delay` | No failure |
 | 62a3f5d and 30891fb | 11 networked VMs with a three-store and a sharded cluster | 89: 34 power losses, 36 partitions, 9 pauses, 8 slow disks with packet loss, 2 destroyed machines | 6.0 million calls without a violation |
 
 On the networked VMs, each fault hit the processes of both clusters on that machine, and the sharded

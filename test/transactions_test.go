@@ -56,7 +56,7 @@ func TestPhantomIsRefused(t *testing.T) {
 	winner := commit(t, cluster.Clients[1], newInsert("inventory/sword"))
 	require.Equal(t, history.Committed, winner.Status)
 	loser := commit(t, cluster.Clients[2], newInsert("inventory/shield"))
-	require.Equal(t, history.Conflict{Reason: history.ConflictRange, Range: inventory, Version: winner.Version}, loser.Conflict)
+	require.Equal(t, history.Conflict{Reason: history.ConflictRange, Range: inventory, Version: winner.Version, WinnerID: winner.ID}, loser.Conflict)
 	checkHistory(t, cluster, faultFree)
 }
 
