@@ -53,9 +53,20 @@ type link struct {
 	isLeaving atomic.Bool
 }
 
+// dialMember connects to a store process that belongs to a cluster. Only the handshake compares
+// cluster IDs, so a connection to an empty store could later lead into any cluster.
+func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, error) {
+	conn, err := c.config.Endpoint.Dial(ctx, address, store.Service)
+	if err == nil && conn.Peer.ClusterId == "" {
+		conn.Close()
+		return nil, txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", conn.Peer.Name)
+	}
+	return conn, err
+}
+
 // dial opens a link that is closed with the client.
 func (c *Client) dial(ctx context.Context, address string) (*link, error) {
-	conn, err := c.config.Endpoint.Dial(ctx, address, store.Service)
+	conn, err := c.dialMember(ctx, address)
 	if err != nil {
 		return nil, err
 	}

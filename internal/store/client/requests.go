@@ -79,13 +79,13 @@ func GetCheckDelay(age time.Duration) time.Duration { return min(age, probeTimeo
 
 // NewTimeoutError returns the error of a call that has used up CallTimeout or whose ctx ended.
 func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error {
-	switch {
+	switch connectionErr := c.CheckConnected(); {
 	case ctx.Err() != nil:
 		return txn.AsError(ctx.Err())
 	case c.ctx.Err() != nil:
 		return ErrClosed
-	case c.CheckConnected() != nil:
-		lastErr = c.CheckConnected()
+	case connectionErr != nil:
+		lastErr = connectionErr
 	case lastErr == nil:
 		return txn.ErrDeadlineExceeded.Withf("no answer within %s", CallTimeout)
 	}
@@ -198,13 +198,14 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
 func (c *Client) getStatusAt(ctx context.Context, address string) (*pb.StoreStatus, error) {
 	dialContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	l, err := c.dial(dialContext, address)
+	// Unlike dialMember, this accepts an empty store, whose status says what it is waiting for.
+	conn, err := c.config.Endpoint.Dial(dialContext, address, store.Service)
 	if err != nil {
 		return nil, err
 	}
-	defer l.Close()
+	defer conn.Close()
 	ctx, cancel = context.WithTimeout(ctx, CallTimeout/2)
 	defer cancel()
 	status := &pb.StoreStatus{}
-	return status, l.Call(ctx, store.TypeStatus, nil, status)
+	return status, wire.NewCaller(conn, nil).Call(ctx, store.TypeStatus, nil, status)
 }

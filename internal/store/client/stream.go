@@ -26,7 +26,7 @@ func (c *Client) receiveStream(ctx context.Context, address string, frameType wi
 	timeout time.Duration, handle func(*wire.Conn, wire.Frame) error,
 ) error {
 	dialContext, cancel := context.WithTimeout(ctx, timeout)
-	conn, err := c.config.Endpoint.Dial(dialContext, address, store.Service)
+	conn, err := c.dialMember(dialContext, address)
 	cancel()
 	if err != nil {
 		return err
