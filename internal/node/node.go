@@ -74,14 +74,14 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
 	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
+	var listener net.Listener
 	if config.Priority > 0 {
-		listener, err := net.Listen("tcp", cmp.Or(config.ListenAddress, "127.0.0.1:0"))
-		if err != nil {
+		var err error
+		if listener, err = net.Listen("tcp", cmp.Or(config.ListenAddress, "127.0.0.1:0")); err != nil {
 			n.cancel()
 			return nil, fmt.Errorf("listen for verdict links: %w", err)
 		}
 		candidate.Address = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
-		n.tasks.Go(func() { endpoint.Serve(n.ctx, listener) })
 	}
 	hub := verdict.NewHub(endpoint, func() []*pb.SequencerStatus_HotKey { return n.member.GetHotKeys() })
 	n.member = sequencer.New(sequencer.Config{
@@ -96,6 +96,10 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 			n.verdicts.ObserveState(view.State)
 		},
 	})
+	// Nodes may still be dialing this address from before a restart, and the hub uses n.member.
+	if listener != nil {
+		n.tasks.Go(func() { endpoint.Serve(n.ctx, listener) })
+	}
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		n.tasks.Wait()
@@ -129,11 +133,11 @@ func (n *Node) NewID() txn.ID { return txn.NewID(n.store.Now()) }
 
 // CheckReady returns nil if the node can expect commits to succeed.
 func (n *Node) CheckReady() error {
-	switch {
+	switch connectionErr := n.store.CheckConnected(); {
 	case n.isClosing.Load():
 		return client.ErrClosed
-	case n.store.CheckConnected() != nil:
-		return txn.AsError(n.store.CheckConnected())
+	case connectionErr != nil:
+		return txn.AsError(connectionErr)
 	case n.store.GetView().State.GetHolder() == nil:
 		return txn.ErrUnavailable.Withf("no node holds the sequencer lease")
 	}
