@@ -32,6 +32,9 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 			return &seqkvv1.ClusterStatus_HotKey{Key: hotKey.Key, ConflictCount: hotKey.ConflictCount}
 		}),
 	}
+	if state.GetRestoring() {
+		status.Warnings = append([]string{"a restore is running or was interrupted; the cluster serves no reads or commits"}, status.Warnings...)
+	}
 	for _, version := range status.NodeVersions {
 		status.NodeCount += version.NodeCount
 	}
