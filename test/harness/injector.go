@@ -71,6 +71,9 @@ type Injector struct {
 	// mayExit has the processes whose exit the current round explains.
 	mayExit     map[*devcluster.Process]bool
 	corruptible *devcluster.Process
+	// minClusterOffset is a lower bound of cluster time less the true time: the lowest offset of
+	// the wall clocks from which cluster time may last have started.
+	minClusterOffset time.Duration
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func(context.Context) error
 }
@@ -196,19 +199,31 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 	return errors.Join(err, i.recoverProcesses(ctx))
 }
 
-// watchClockStep returns a function that records a step of cluster time if every store has
-// restarted since this call. Only an earlier ClockJump can have put a wall clock ahead of it.
+// watchClockStep returns a function that records a forward step of cluster time if every store has
+// restarted since this call, and the wall clock of one may be ahead of cluster time.
 func (i *Injector) watchClockStep() (finish func()) {
-	start := i.Recorder.Now()
+	start, offsets := i.Recorder.Now(), i.listClockOffsets()
 	var children []*devcluster.Child
 	for _, store := range i.Stores {
 		children = append(children, store.GetChild())
 	}
 	return func() {
-		if !slices.ContainsFunc(children, (*devcluster.Child).IsRunning) && i.Counts[ClockJump.Name] > 0 {
+		if slices.ContainsFunc(children, (*devcluster.Child).IsRunning) {
+			return
+		}
+		offsets = append(offsets, i.listClockOffsets()...)
+		if slices.Max(offsets) > i.minClusterOffset {
 			i.clockSteps = append(i.clockSteps, history.Interval{Start: start, End: i.Recorder.Now()})
 		}
+		i.minClusterOffset = slices.Min(offsets)
 	}
+}
+
+func (i *Injector) listClockOffsets() (offsets []time.Duration) {
+	for _, store := range i.Stores {
+		offsets = append(offsets, i.settings[store].ClockOffset)
+	}
+	return offsets
 }
 
 func (i *Injector) recoverProcesses(ctx context.Context) (err error) {

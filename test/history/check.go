@@ -64,8 +64,8 @@ type Options struct {
 	// HasOtherWriters means that unrecorded clients commit to other keys, such as those of a
 	// benchmark. Versions may then be missing from the history, but still must not repeat.
 	HasOtherWriters bool
-	// ClockSteps has the intervals in which every store restarted after a wall clock had jumped.
-	// Cluster time, by which the queue wait is measured, then restarts from a wall clock.
+	// ClockSteps has the intervals in which every store restarted with a wall clock that may be ahead
+	// of cluster time. Cluster time, by which the queue wait is measured, restarts from that clock.
 	ClockSteps []Interval
 }
 
