@@ -57,6 +57,8 @@ var layouts = map[string]layout{
 	"five":      newBundledLayout(devcluster.Options{StoreCount: 5, Replicas: 5}),
 	"short-log": newBundledLayout(devcluster.Options{StoreFlags: slowCopyFlags}),
 	"sharded":   newBundledLayout(shardedOptions, append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)...),
+	"large":     startLargeLayout,
+	"tls":       startTLSLayout,
 	"postgres": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
 		database := pgtest.StartCluster(t)
 		cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: database.GetURL()}})
@@ -67,7 +69,7 @@ var layouts = map[string]layout{
 // runFaults runs the workload during injectFaults, and checks the history even if that fails.
 func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
 	injector := harness.NewInjector(cluster, seed)
-	stop := startWorkload(t, cluster.Clients, seed)
+	stop := startTenantWorkload(t, cluster.Clients, seed, cluster.TenantCount)
 	err := injectFaults(injector)
 	stop()
 	t.Logf("seed %d, faults %v", seed, injector.Counts)

@@ -113,7 +113,11 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 
 // startWorkload runs the random workload until the returned function is called or the test ends.
 func startWorkload(t *testing.T, clients []*workload.Client, seed uint64) (stop func()) {
-	stop = workload.Start(clients, workload.Options{Seed: seed, WorkersPerClient: 6, MeanPause: 10 * time.Millisecond})
+	return startTenantWorkload(t, clients, seed, 0)
+}
+
+func startTenantWorkload(t *testing.T, clients []*workload.Client, seed uint64, tenantCount int) (stop func()) {
+	stop = workload.Start(clients, workload.Options{Seed: seed, WorkersPerClient: 6, MeanPause: 10 * time.Millisecond, TenantCount: tenantCount})
 	t.Cleanup(stop)
 	return stop
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
@@ -51,6 +52,8 @@ type Cluster struct {
 	// Clients has a client for each element of Nodes, followed by the embedded nodes. A client is
 	// named after its node.
 	Clients []*workload.Client
+	// TenantCount is the number of tenants that LoadTenants wrote.
+	TenantCount int
 
 	options Options
 	// advertised has the proxy address of each process.
@@ -81,6 +84,13 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if options.StoreMemoryBytes == 0 {
 		options.StoreMemoryBytes = storeMemoryBytes
 	}
+	if options.TLSDirectory != "" {
+		identity, err := security.LoadIdentity(options.TLSDirectory)
+		if err != nil {
+			return err
+		}
+		c.Network.ServerTLS, c.Network.ClientTLS = identity.NewPeerServerConfig(), identity.NewPeerClientConfig()
+	}
 	options.Advertise = func(name, listenAddress string) string {
 		address, err := c.Network.Listen(name, listenAddress)
 		if err != nil {
@@ -105,7 +115,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		return err
 	}
 	for _, node := range c.Nodes {
-		db, err := seqkv.Dial(ctx, node.Address)
+		db, err := seqkv.DialWithConfig(ctx, seqkv.DialConfig{Endpoints: []string{node.Address}, TLSDirectory: options.TLSDirectory})
 		if err != nil {
 			return err
 		}
@@ -113,7 +123,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	}
 	for index := range c.options.EmbeddedCount {
 		name := fmt.Sprintf("embedded-%d", index+1)
-		db, err := seqkv.Open(ctx, seqkv.Config{Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: true})
+		db, err := seqkv.Open(ctx, seqkv.Config{Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: true, TLSDirectory: options.TLSDirectory})
 		if err != nil {
 			return err
 		}
@@ -145,6 +155,14 @@ func (c *Cluster) Close() {
 	}
 	c.Network.Close()
 	_ = c.eventFile.Close()
+}
+
+// LoadTenants writes tenantCount tenants for workload.Options.TenantCount.
+func (c *Cluster) LoadTenants(ctx context.Context, tenantCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
+	defer cancel()
+	c.TenantCount = tenantCount
+	return workload.LoadTenants(ctx, c.Clients, tenantCount)
 }
 
 // LogEvent appends a line to logs/events.log, with the wall clock and the clock of the history.

@@ -38,6 +38,13 @@ var (
 			return nil, nil
 		}}
 
+	// RenewCertificate replaces the certificate and the key that every process of a TLS cluster uses.
+	RenewCertificate = Fault{Name: "renew-certificate", Target: WholeCluster,
+		Inject: func(ctx context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
+			_, err := i.RunCommand(ctx, "certs")
+			return nil, err
+		}}
+
 	// ClockJump is never healed: the offset lasts until the next jump of the same store.
 	ClockJump = Fault{Name: "clock-jump", Target: AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		offset := pickElement(i.Random, []time.Duration{0, 3 * time.Second, 10 * time.Minute, 100 * time.Hour}) * time.Duration(1-2*i.Random.IntN(2))

@@ -5,6 +5,7 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync"
@@ -41,6 +42,9 @@ type Rule struct {
 
 // Network is a set of proxies with common rules. Its methods are safe for concurrent use.
 type Network struct {
+	// ServerTLS and ClientTLS, if set before Listen, make each proxy terminate TLS on both sides.
+	ServerTLS, ClientTLS *tls.Config
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
@@ -139,10 +143,17 @@ func (n *Network) waitForDelivery(ctx context.Context, link Link, arrival time.T
 	}
 }
 
+func closeWhenDone(ctx context.Context, connection net.Conn) {
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+}
+
 func (n *Network) serveConnection(dialer net.Conn, name, target string) {
 	ctx, reset := context.WithCancel(n.ctx)
 	defer reset()
-	context.AfterFunc(ctx, func() { _ = dialer.Close() })
+	closeWhenDone(ctx, dialer)
+	if n.ServerTLS != nil {
+		dialer = tls.Server(dialer, n.ServerTLS)
+	}
 	reader := bufio.NewReader(dialer)
 	var hello pb.Hello
 	first, err := wire.ReadFrame(reader, wire.MaxFrameBytes)
@@ -166,7 +177,10 @@ func (n *Network) serveConnection(dialer net.Conn, name, target string) {
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { _ = acceptor.Close() })
+	closeWhenDone(ctx, acceptor)
+	if n.ClientTLS != nil {
+		acceptor = tls.Client(acceptor, n.ClientTLS)
+	}
 	if _, err := acceptor.Write(wire.AppendFrame(nil, first, nil)); err != nil {
 		return
 	}
@@ -213,7 +227,7 @@ func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reade
 			_ = writer.Flush()
 		}
 	}
-	_ = destination.(*net.TCPConn).CloseWrite()
+	_ = destination.(interface{ CloseWrite() error }).CloseWrite()
 }
 
 func (n *Network) isUnimpaired(link Link) bool {

@@ -33,26 +33,34 @@ var KeyRanges = []history.Range{
 
 // PickSplitKey returns a new key that falls between two keys of the workload.
 func PickSplitKey(random *rand.Rand) string {
-	g := generator{random}
+	g := generator{Rand: random}
 	return fmt.Sprint(pickOne(g, g.pickKey(), g.pickKey(), "a/once/", "z/once/"), g.Uint32())
 }
 
 // generator makes the random parts of requests.
-type generator struct{ *rand.Rand }
+type generator struct {
+	*rand.Rand
+	// tenantPrefix precedes the keys of players.
+	tenantPrefix string
+}
 
 func (g generator) hasChance(percent int) bool { return g.IntN(100) < percent }
 
 func pickOne[T any](g generator, choices ...T) T { return choices[g.IntN(len(choices))] }
 
+func (g generator) pickPlayerPrefix() string {
+	return g.tenantPrefix + GetPlayerPrefix(g.IntN(playerCount))
+}
+
 func (g generator) pickItemKey() string {
-	return GetPlayerPrefix(g.IntN(playerCount)) + "item/" + strconv.Itoa(g.IntN(itemCount))
+	return g.pickPlayerPrefix() + "item/" + strconv.Itoa(g.IntN(itemCount))
 }
 
 func (g generator) pickNumberKey() string {
 	if g.hasChance(50) {
 		return "hot/counter/" + strconv.Itoa(g.IntN(counterCount))
 	}
-	return GetPlayerPrefix(g.IntN(playerCount)) + "gold"
+	return g.pickPlayerPrefix() + "gold"
 }
 
 func (g generator) pickKey() string {
@@ -73,7 +81,7 @@ func (g generator) pickKeys() []string {
 // pickRange returns the keys of one player, or sometimes a range between any two item keys.
 func (g generator) pickRange() history.Range {
 	if g.hasChance(85) {
-		prefix := GetPlayerPrefix(g.IntN(playerCount))
+		prefix := g.pickPlayerPrefix()
 		return history.Range{Start: prefix, End: strings.TrimSuffix(prefix, "/") + "0"}
 	}
 	first, second := g.pickItemKey(), g.pickItemKey()

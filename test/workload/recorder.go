@@ -21,6 +21,7 @@ const (
 	resolveConcurrency = 64
 	maxRetryDelay      = 2 * time.Second
 	finalScanPageRows  = 1000
+	minInternedBytes   = 512
 )
 
 // Recorder collects the calls of all clients of one cluster. It is safe for concurrent use.
@@ -31,10 +32,12 @@ type Recorder struct {
 
 	mutex      sync.Mutex
 	operations []history.Operation
+	// values has one copy of each value of at least minInternedBytes that a read returned.
+	values map[string]string
 }
 
 // NewRecorder returns an empty Recorder.
-func NewRecorder() *Recorder { return &Recorder{start: time.Now()} }
+func NewRecorder() *Recorder { return &Recorder{start: time.Now(), values: make(map[string]string)} }
 
 // Now returns the time on the clock of the recorded operations.
 func (r *Recorder) Now() time.Duration { return time.Since(r.start) }
@@ -44,6 +47,22 @@ func (r *Recorder) Add(operation history.Operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
+	if operation.Snapshot != nil {
+		r.internValues(operation.Snapshot.Items)
+	}
+}
+
+func (r *Recorder) internValues(items []history.Item) {
+	for index, item := range items {
+		if len(item.Value) < minInternedBytes {
+			continue
+		}
+		if value, ok := r.values[item.Value]; ok {
+			items[index].Value = value
+		} else {
+			r.values[item.Value] = item.Value
+		}
+	}
 }
 
 // GetOperations returns the operations recorded so far. The caller must not modify them.

@@ -30,6 +30,8 @@ type Options struct {
 	WorkersPerClient int
 	// MeanPause is the mean time between two scenarios of a worker.
 	MeanPause time.Duration
+	// TenantCount, if not zero, moves most scenarios to the tenants that LoadTenants wrote.
+	TenantCount int
 }
 
 // Start runs workers on each of clients. The returned function stops them and waits for their calls.
@@ -39,11 +41,14 @@ func Start(clients []*Client, options Options) (stop func()) {
 	var group sync.WaitGroup
 	for index := range len(clients) * options.WorkersPerClient {
 		w := &worker{
-			generator: generator{rand.New(rand.NewPCG(options.Seed, uint64(index)))},
+			generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, uint64(index)))},
 			home:      clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
 		}
 		group.Go(func() {
 			for !isStopped.Load() {
+				if options.TenantCount > 0 {
+					w.switchTenant(options.TenantCount)
+				}
 				w.runScenario()
 				time.Sleep(time.Duration(w.Float64() * 2 * float64(options.MeanPause)))
 			}
