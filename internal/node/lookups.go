@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -33,13 +34,6 @@ func newLookupQueue() lookupQueue {
 	return lookupQueue{ids: make(map[txn.ID]struct{}), added: make(chan struct{}, 1), unlinked: make(chan struct{}, 1)}
 }
 
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 func (q *lookupQueue) add(ids []txn.ID) {
 	if len(ids) == 0 {
 		return
@@ -49,7 +43,7 @@ func (q *lookupQueue) add(ids []txn.ID) {
 		q.ids[id] = struct{}{}
 	}
 	q.mutex.Unlock()
-	signal(q.added)
+	wakeup.Notify(q.added)
 }
 
 func (q *lookupQueue) takeAll() []txn.ID {
@@ -90,7 +84,7 @@ func (n *Node) runLookups() {
 // requestStoreWait starts waitOnStore if there is no link to the sequencer.
 func (n *Node) requestStoreWait() {
 	if !n.verdicts.IsLinked() {
-		signal(n.lookups.unlinked)
+		wakeup.Notify(n.lookups.unlinked)
 	}
 }
 

@@ -182,13 +182,3 @@ func (c *Client) listAddresses() []string {
 	}
 	return addresses
 }
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -98,12 +99,7 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 	}
 }
 
-func (c *Client) requestCheck() {
-	select {
-	case c.checkRequests <- struct{}{}:
-	default:
-	}
-}
+func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }
 
 func (c *Client) maintainHome() {
 	heartbeat := time.NewTicker(heartbeatInterval)
@@ -134,7 +130,7 @@ func (c *Client) maintainHome() {
 		c.adoptHome(home, view)
 		if home == current {
 			// This bounds the rate of verifications while many requests fail.
-			sleep(current.Context(), CheckInterval-time.Since(start))
+			wakeup.Sleep(current.Context(), CheckInterval-time.Since(start))
 		} else if current.isLeaving.Load() {
 			time.AfterFunc(retireDelay, current.Close)
 		} else {
@@ -248,7 +244,7 @@ func (s *search) runProber(existing *link) {
 		cancel()
 		if err != nil {
 			s.recordFailure(err)
-			sleep(s.ctx, delay)
+			wakeup.Sleep(s.ctx, delay)
 		} else if !s.probeLink(l) {
 			l.Close()
 		}
@@ -262,14 +258,14 @@ func (s *search) probeLink(l *link) bool {
 	view, err := s.client.sendHeartbeat(ctx, l)
 	for ; err != nil; view, err = s.client.sendHeartbeat(ctx, l) {
 		s.recordFailure(err)
-		if l.Context().Err() != nil || l.isLeaving.Load() || !sleep(ctx, CheckInterval) {
+		if l.Context().Err() != nil || l.isLeaving.Load() || !wakeup.Sleep(ctx, CheckInterval) {
 			return false
 		}
 	}
 	if view.IsAvoided && l != s.client.home.Load() {
 		// A process that is ready gets the chance to answer first.
 		s.startNextProber()
-		sleep(s.ctx, CheckInterval)
+		wakeup.Sleep(s.ctx, CheckInterval)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -297,9 +293,4 @@ func (s *search) recordFailure(err error) {
 	s.startNextProber()
 }
 
-func (s *search) startNextProber() {
-	select {
-	case s.failures <- struct{}{}:
-	default:
-	}
-}
+func (s *search) startNextProber() { wakeup.Notify(s.failures) }

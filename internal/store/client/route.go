@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -49,7 +50,7 @@ func (r *route) recordFailure(ctx context.Context, address string) {
 	}
 	r.failures[address] = time.Now()
 	r.client.requestCheck()
-	sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, CheckInterval))
+	wakeup.Sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, CheckInterval))
 	r.failureCount++
 }
 

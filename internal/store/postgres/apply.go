@@ -3,6 +3,7 @@ package postgres
 import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // maxApplyBatches limits the batches that share one acquisition of the overlay's lock. Each
@@ -31,7 +32,7 @@ func (g *Gateway) runApplier() {
 			g.stop(txn.ErrMalformed.Withf("apply the batches after %d: %w", sequence, err))
 		}
 		if r.overlay.getApplied().Sequence >= g.head.Load().state.Sequence && !r.isCurrent.Swap(true) {
-			notify(g.heartbeatRequested)
+			wakeup.Notify(g.heartbeatRequested)
 		}
 		if len(changes) == 0 {
 			_ = g.waitFor(g.ctx, added)

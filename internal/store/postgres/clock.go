@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -36,7 +38,7 @@ func (c *clock) advance(observed int64) {
 // clock, and even then cluster time does not fall behind a stored time.
 func (g *Gateway) startClock(ctx context.Context, s *session) error {
 	var first int64
-	for deadline := time.Now().Add(peerWaitTimeout); time.Now().Before(deadline); sleep(ctx, peerPollInterval) {
+	for deadline := time.Now().Add(peerWaitTimeout); time.Now().Before(deadline); wakeup.Sleep(ctx, peerPollInterval) {
 		var latest int64
 		if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 			batch.Queue(`SELECT coalesce(max(cluster_time), 0) FROM members WHERE name <> $1`, g.config.Name).QueryRow(scanInto(&latest))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -60,7 +61,7 @@ func (g *Gateway) runFlusher() {
 		f.sessions[index] = g.database.newSession()
 	}
 	defer f.release()
-	for sleep(g.ctx, flushPollInterval) {
+	for wakeup.Sleep(g.ctx, flushPollInterval) {
 		err := f.flushDueSegments(g.ctx)
 		if err != nil {
 			// The new generation of the next claim fences statements that are still running.
@@ -69,7 +70,7 @@ func (g *Gateway) runFlusher() {
 		}
 		g.flushError.Store(&err)
 		if err != nil {
-			sleep(g.ctx, heartbeatInterval)
+			wakeup.Sleep(g.ctx, heartbeatInterval)
 		}
 	}
 }
@@ -121,7 +122,7 @@ func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 	})
 	if err == nil && generation != nil {
 		f.claimed, f.lastRotation = current, time.Now()
-		notify(f.gateway.heartbeatRequested)
+		wakeup.Notify(f.gateway.heartbeatRequested)
 		slog.Info("gateway owns the checkpoint", "generation", current.generation, "sequence", current.state.Sequence)
 	}
 	return err
@@ -255,7 +256,7 @@ func (f *flusher) writeRows(ctx context.Context, due *segment) error {
 		}
 		if len(next.keys) >= maxFlushRows || next.byteCount >= maxFlushBytes {
 			submit()
-			sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(len(due.newKeys))-time.Since(startTime))
+			wakeup.Sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(len(due.newKeys))-time.Since(startTime))
 		}
 		return ctx.Err() == nil
 	})

@@ -27,6 +27,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -167,7 +168,7 @@ func (g *Gateway) retryInitialize(ctx context.Context) error {
 			return txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s: %w", openTimeout, err)
 		}
 		g.logFailure("waiting for PostgreSQL", err)
-		if !sleep(ctx, retryDelay) {
+		if !wakeup.Sleep(ctx, retryDelay) {
 			return ctx.Err()
 		}
 	}
@@ -254,7 +255,7 @@ func (g *Gateway) getStopError() error {
 // the flush.
 func (g *Gateway) PrepareShutdown(context.Context) error {
 	g.isShuttingDown.Store(true)
-	notify(g.heartbeatRequested)
+	wakeup.Notify(g.heartbeatRequested)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // runListener starts a round when another gateway appends. Heartbeats cover a lost notification.
@@ -14,7 +16,7 @@ func (g *Gateway) runListener() {
 	for g.ctx.Err() == nil {
 		if err := g.receiveNotifications(s); err != nil {
 			s.close()
-			sleep(g.ctx, retryDelay)
+			wakeup.Sleep(g.ctx, retryDelay)
 			g.rounds.request()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -139,7 +140,7 @@ func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
 // refreshMembership waits for a heartbeat that begins after the call.
 func (g *Gateway) refreshMembership(ctx context.Context) error {
 	startTime := time.Now()
-	notify(g.heartbeatRequested)
+	wakeup.Notify(g.heartbeatRequested)
 	for {
 		sent := g.heartbeatSent.getChannel()
 		if !g.membership.Load().startTime.Before(startTime) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 type pendingEntry struct {
@@ -64,7 +65,7 @@ func (q *waitQueue[T]) add(item T, admit func(byteCount int64) error) {
 		item.finish(err)
 		return
 	}
-	notify(q.wake)
+	wakeup.Notify(q.wake)
 }
 
 // take removes the leading items, until they have at least maxBytes.

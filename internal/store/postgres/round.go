@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -50,7 +51,7 @@ func (r *roundRequests) request() *barrier {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRequested = true
-	notify(r.wake)
+	wakeup.Notify(r.wake)
 	return r.barrier
 }
 
@@ -59,7 +60,7 @@ func (r *roundRequests) announce(position int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.announcedPosition = max(r.announcedPosition, position)
-	notify(r.wake)
+	wakeup.Notify(r.wake)
 }
 
 // take begins a round, or returns nil if a gateway that has read up to position needs none.
@@ -117,7 +118,7 @@ func (g *Gateway) runRounds() {
 		// A deposed primary accepts connections but confirms nothing, so it must be tried last.
 		s.close()
 		hostIndex = s.server.hostIndex + 1
-		sleep(g.ctx, retryDelay)
+		wakeup.Sleep(g.ctx, retryDelay)
 		g.rounds.request()
 	}
 }

@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // signal wakes any number of goroutines. The zero value is ready to use.
@@ -28,24 +27,6 @@ func (s *signal) broadcast() {
 	if s.channel != nil {
 		close(s.channel)
 		s.channel = nil
-	}
-}
-
-// notify wakes the one receiver of channel, which has capacity 1.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftlog/logpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -21,18 +22,6 @@ const (
 	// housekeepingTicks is the interval at which gauges are set and idle links closed.
 	housekeepingTicks = 100
 )
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
 
 // update runs input on the calling goroutine and then carries out the replica's output, so that a
 // proposal or a received message reaches the network without a goroutine switch. It returns false,
@@ -51,7 +40,7 @@ func (l *Log) update(input func(*replica)) bool {
 		l.cancel(r.err)
 	}
 	if r.hasBatch() {
-		l.writable.notify()
+		wakeup.Notify(l.writable)
 	}
 	conns := make([]*wire.Conn, 0, 2*maxMembers)
 	for _, outgoing := range r.outbox {
@@ -86,11 +75,11 @@ func (l *Log) publishProgress() {
 	if r.leaderVersion != l.publishedLeaderVersion || r.term != l.leader.Load().Term {
 		l.publishedLeaderVersion = r.leaderVersion
 		l.leader.Store(new(r.getLeader()))
-		l.applicable.notify()
+		wakeup.Notify(l.applicable)
 	}
 	if r.commit != l.publishedCommit {
 		l.publishedCommit = r.commit
-		l.applicable.notify()
+		wakeup.Notify(l.applicable)
 	}
 }
 

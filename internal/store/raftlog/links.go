@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/raftlog/logpb"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -40,7 +41,7 @@ type link struct {
 	hello   *logpb.LinkHello
 	address string
 	// queued signals a non-empty queue, and redial that the peer has just been seen.
-	queued, redial signal
+	queued, redial chan struct{}
 
 	mutex sync.Mutex
 	conn  *wire.Conn // Nil while disconnected.
@@ -66,7 +67,7 @@ func (k *link) write(message *logpb.Message) *wire.Conn {
 	}
 	if len(k.queue) < maxQueuedMessages {
 		k.queue = append(k.queue, message)
-		k.queued.notify()
+		wakeup.Notify(k.queued)
 	}
 	return nil
 }
@@ -106,7 +107,7 @@ func (l *Log) getLinks(address string) *peerLinks {
 		ctx, cancel := context.WithCancel(l.ctx)
 		newLink := func(isBulk bool) *link {
 			hello := &logpb.LinkHello{Address: l.config.Address, IsBulk: isBulk}
-			return &link{hello: hello, address: address, queued: newSignal(), redial: newSignal()}
+			return &link{hello: hello, address: address, queued: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 		}
 		links = &peerLinks{control: newLink(false), bulk: newLink(true), cancel: cancel}
 		l.links[address] = links
@@ -231,8 +232,8 @@ func (l *Log) serveLink(conn *wire.Conn) {
 		}
 		l.inbound[key] = conn
 		if links := l.links[key.address]; links != nil {
-			links.control.redial.notify()
-			links.bulk.redial.notify()
+			wakeup.Notify(links.control.redial)
+			wakeup.Notify(links.bulk.redial)
 		}
 	})
 	defer l.update(func(r *replica) {

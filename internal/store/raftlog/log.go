@@ -29,7 +29,7 @@ type Log struct {
 	closeOnce func() error
 
 	// writable wakes the writer, and applicable the applier.
-	writable, applicable       signal
+	writable, applicable       chan struct{}
 	leader                     atomic.Pointer[Leader]
 	isSpaceLow, isWriteRefused atomic.Bool
 
@@ -55,7 +55,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l := &Log{
 		config: config, logger: logger, metrics: newGroupMetrics(config.Group), disk: disk,
-		writable: newSignal(), applicable: newSignal(),
+		writable: make(chan struct{}, 1), applicable: make(chan struct{}, 1),
 		replica: newReplica(&config, entries, state, logger, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		links:   map[string]*peerLinks{}, inbound: map[inboundKey]*wire.Conn{},
 	}

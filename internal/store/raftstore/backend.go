@@ -38,7 +38,7 @@ type Backend struct {
 	data                   atomic.Pointer[dataStore]
 	isStopping, isDiskFull atomic.Bool
 
-	monitorSignal, placementSignal signal
+	monitorSignal, placementSignal chan struct{}
 	subscribers                    subscriberSet
 
 	enqueuer      enqueuer
@@ -56,7 +56,7 @@ func Open(config Config) (*Backend, error) {
 	config.applyDefaults()
 	b := &Backend{
 		config: config, name: config.Endpoint.Name, clock: clock{start: time.Now()},
-		monitorSignal: newSignal(), placementSignal: newSignal(),
+		monitorSignal: make(chan struct{}, 1), placementSignal: make(chan struct{}, 1),
 		subscribers: subscriberSet{topologyVersions: make(map[*wire.Conn]uint64)},
 		copyLimiter: rate.NewLimiter(rate.Limit(config.CopyRate), maxCopyBurstBytes),
 	}

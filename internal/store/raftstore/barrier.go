@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func (b *Backend) fetchRemoteHead() (head, error) {
 				return head{sequence: result.Sequence, version: result.Version}, nil
 			}
 		}
-		if !sleep(b.ctx, proposalRetryDelay) {
+		if !wakeup.Sleep(b.ctx, proposalRetryDelay) {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 // runController completes moves and replaces lost processes while this one leads partition 0.
 func (b *Backend) runController() {
 	lastSeen := make(map[string]time.Time)
-	for sleep(b.ctx, controllerInterval) {
+	for wakeup.Sleep(b.ctx, controllerInterval) {
 		routing := b.routing.Load()
 		if routing.getLeader(0).replica == nil {
 			clear(lastSeen)
@@ -111,7 +112,7 @@ func (b *Backend) awaitJoiner(ctx context.Context, address string) (*clusterpb.P
 		} else if err == nil {
 			err = txn.ErrUnavailable.Withf("store at %s has not found the cluster; its --peers must name a running store", address)
 		}
-		if !isRetryable(err) || time.Since(start) > joinTimeout || !sleep(ctx, tickInterval) {
+		if !isRetryable(err) || time.Since(start) > joinTimeout || !wakeup.Sleep(ctx, tickInterval) {
 			return nil, err
 		}
 	}
@@ -141,7 +142,7 @@ func (b *Backend) serveChange(conn *wire.Conn, frame wire.Frame) error {
 			return err
 		}
 		err := b.commitTopology(ctx, next)
-		if !errors.Is(err, errTopologyChanged) || !sleep(ctx, tickInterval) {
+		if !errors.Is(err, errTopologyChanged) || !wakeup.Sleep(ctx, tickInterval) {
 			conn.Reply(frame, next, err)
 			return nil
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // diskFullRetryDelay separates two attempts to open storage on a full disk.
@@ -86,7 +87,7 @@ func (b *Backend) runStorage() {
 		}
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
-			sleep(b.ctx, diskFullRetryDelay)
+			wakeup.Sleep(b.ctx, diskFullRetryDelay)
 		} else if err != nil {
 			b.fail("storage: %w", err)
 		}
@@ -170,13 +171,13 @@ func (d *dataStore) initialize(mustSkipLog bool) error {
 	}
 	d.startSequence = start.sequence
 	b.data.Store(d)
-	b.monitorSignal.notify()
+	wakeup.Notify(b.monitorSignal)
 	return nil
 }
 
 // awaitHead returns a fresh head once the topology and the state are known.
 func (d *dataStore) awaitHead() (head, error) {
-	for b := d.backend; sleep(d.ctx, streamRetryDelay); {
+	for b := d.backend; wakeup.Sleep(d.ctx, streamRetryDelay); {
 		if b.topology.Load() != nil && b.views.getState() != nil {
 			if start, err := b.fetchHead(d.ctx); err == nil {
 				return start, nil
@@ -199,7 +200,7 @@ func (d *dataStore) storeHoldings(served extentSet) error {
 // makeCheckpoint waits while the disk is full.
 func (d *dataStore) makeCheckpoint() error {
 	for {
-		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !sleep(d.ctx, placementInterval) {
+		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !wakeup.Sleep(d.ctx, placementInterval) {
 			return err
 		}
 	}
@@ -218,7 +219,7 @@ func (d *dataStore) setHoldings(next *holdings) {
 // forceCheckpoints makes a checkpoint ahead of the engine's own schedule when the log that awaits
 // one is large, or when peers wait for a copy to become durable.
 func (d *dataStore) forceCheckpoints() error {
-	for durableSequence := uint64(0); sleep(d.ctx, tickInterval); {
+	for durableSequence := uint64(0); wakeup.Sleep(d.ctx, tickInterval); {
 		if sequence := d.engine.GetDurable().Sequence; sequence != durableSequence {
 			durableSequence = sequence
 			d.consumedBytes.Store(0)

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -124,7 +125,7 @@ func (b *Backend) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 	var streams []*peerStream
 	var err error
 	for range maxBackupAttempts {
-		if streams, err = b.pinShards(ctx); err == nil || !sleep(ctx, tickInterval) {
+		if streams, err = b.pinShards(ctx); err == nil || !wakeup.Sleep(ctx, tickInterval) {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // sequencePollInterval is the time between barriers of a read that waits for a future batch.
@@ -77,7 +78,7 @@ func (b *Backend) awaitSequence(ctx context.Context, known head, sequence uint64
 		if err != nil {
 			return known, err
 		}
-		if known = fresh; known.sequence < sequence && (time.Since(start) > readTimeout || !sleep(ctx, sequencePollInterval)) {
+		if known = fresh; known.sequence < sequence && (time.Since(start) > readTimeout || !wakeup.Sleep(ctx, sequencePollInterval)) {
 			return known, txn.ErrUnavailable.Withf("batch %d is not committed, the last batch is %d", sequence, known.sequence)
 		}
 	}

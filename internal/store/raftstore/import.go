@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // A shard is copied while the log keeps applying, so a copy of any size needs no log retention.
@@ -70,7 +71,7 @@ func (d *dataStore) reconcileCopies() error {
 	b := d.backend
 	// An interrupted import or drop may have left rows in any shard that is not held.
 	mayHaveLeftovers := d.applied.value.Load() > 0
-	for sleep(d.ctx, tickInterval) {
+	for wakeup.Sleep(d.ctx, tickInterval) {
 		served, topology := d.holdings.Load().served, b.topology.Load()
 		if topology.Version != b.offeredTopology.Load().Version {
 			// The newer topology may assign what this one does not.
@@ -180,7 +181,7 @@ func (d *dataStore) importCopy(extent *clusterpb.Extent) error {
 		}
 		if err != nil {
 			slog.Info("copy of shard was interrupted and will resume", "start", string(extent.Start), "error", err)
-			sleep(d.ctx, placementInterval)
+			wakeup.Sleep(d.ctx, placementInterval)
 		}
 	}
 	if err := d.engine.WaitForSequence(d.ctx, job.sequence); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *logReader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		case len(r.truncatedAt) > 0:
 			return nil, txn.ErrTruncated.Withf("position %d of partition %d was truncated by %q", r.request.Start, r.request.Partition, r.truncatedAt)
 		default:
-			sleep(ctx, streamRetryDelay)
+			wakeup.Sleep(ctx, streamRetryDelay)
 		}
 		switch {
 		case err == nil && len(chunk.GetEntries()) > 0:
@@ -83,7 +84,7 @@ func (r *logReader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		case err != nil:
 			r.close()
 			if r.failureCount, r.recentFailureCount = r.failureCount+1, r.recentFailureCount+1; r.recentFailureCount > 1 {
-				sleep(ctx, streamRetryDelay)
+				wakeup.Sleep(ctx, streamRetryDelay)
 			}
 		}
 	}

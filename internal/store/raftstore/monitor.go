@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/raftlog"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -56,7 +57,7 @@ type monitor struct {
 
 func (b *Backend) runMonitor() {
 	m := &monitor{Backend: b, peers: make(map[string]*peer), lastReport: &clusterpb.Report{}}
-	for b.monitorSignal.wait(b.ctx, tickInterval) {
+	for wakeup.Wait(b.ctx, b.monitorSignal, tickInterval) {
 		m.runPass(time.Now())
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (o *Operator) Initialize(ctx context.Context, layout *clusterpb.InitRequest
 		if ctx.Err() != nil && lastErr != nil {
 			return false, lastErr
 		}
-		if lastErr = err; !isRetryable(err) || !sleep(ctx, progressInterval) {
+		if lastErr = err; !isRetryable(err) || !wakeup.Sleep(ctx, progressInterval) {
 			return result.IsNew, err
 		}
 	}
@@ -168,7 +169,7 @@ func (o *Operator) WaitUntilSettled(ctx context.Context, version uint64, onProgr
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		if !sleep(ctx, progressInterval) {
+		if !wakeup.Sleep(ctx, progressInterval) {
 			return txn.AsError(ctx.Err()).Withf("stopped waiting for topology version %d: %v", version, errors.Join(ctx.Err(), lastErr))
 		}
 	}

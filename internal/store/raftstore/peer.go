@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (b *Backend) startPeer(address string) *peer {
 	ctx, stop := context.WithCancel(b.ctx)
 	p := &peer{address: address, stop: stop}
 	b.tasks.Go(func() {
-		for delay := time.Duration(0); sleep(ctx, delay); {
+		for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
 			delay = redialDelay
 			if err := b.connectPeer(ctx, p); errors.Is(err, txn.ErrIncompatible) {
 				slog.Warn("store peer is incompatible", "address", address, "error", err)
@@ -124,11 +125,11 @@ func (b *Backend) connectPeer(ctx context.Context, p *peer) error {
 	}
 	p.roundTrip.Store(int64(dialDuration / 2))
 	p.links.Store(&links)
-	defer b.monitorSignal.notify()
+	defer wakeup.Notify(b.monitorSignal)
 	defer p.links.Store(nil)
 	links[linkControl].Send(wire.Frame{Type: typeSubscribe}, nil)
 	// Two checks in a row, because after a pause of this process the reports are still unread.
-	for silentCount := 0; silentCount < 2 && sleep(ctx, linkTimeout/4); silentCount++ {
+	for silentCount := 0; silentCount < 2 && wakeup.Sleep(ctx, linkTimeout/4); silentCount++ {
 		if links[linkControl].GetSilence() < linkTimeout*3/4 {
 			silentCount = -1
 		}
@@ -158,7 +159,7 @@ func (b *Backend) receiveReport(p *peer, conn *wire.Conn, frame wire.Frame) {
 	wasLive, previous := p.isLive(), p.report.Load()
 	p.report.Store(&receivedReport{Report: report, time: time.Now()})
 	if !wasLive || affectsRouting(previous.Report, report) {
-		b.monitorSignal.notify()
+		wakeup.Notify(b.monitorSignal)
 	}
 }
 

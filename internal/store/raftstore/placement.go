@@ -10,6 +10,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftlog"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -40,7 +41,7 @@ func (b *Backend) offerTopology(topology *clusterpb.Topology) bool {
 		}
 		if b.offeredTopology.CompareAndSwap(known, topology.CloneVT()) {
 			b.config.Endpoint.SetClusterID(topology.ClusterId)
-			b.placementSignal.notify()
+			wakeup.Notify(b.placementSignal)
 			return true
 		}
 	}
@@ -49,7 +50,7 @@ func (b *Backend) offerTopology(topology *clusterpb.Topology) bool {
 // runPlacement does the disk work that follows from a new topology. The topology is durable before
 // anything acts on it, so that the replay of an old log cannot delete what a newer one assigned.
 func (b *Backend) runPlacement() {
-	for b.placementSignal.wait(b.ctx, placementInterval) {
+	for wakeup.Wait(b.ctx, b.placementSignal, placementInterval) {
 		if usage, err := b.config.FS.GetDiskUsage(b.config.Dir); err == nil {
 			b.isDiskFull.Store(usage.AvailBytes < minFreeDiskBytes)
 		}
@@ -59,7 +60,7 @@ func (b *Backend) runPlacement() {
 				continue
 			}
 			b.topology.Store(offered)
-			b.monitorSignal.notify()
+			wakeup.Notify(b.monitorSignal)
 			slog.Info("adopted topology", "cluster_id", offered.ClusterId, "version", offered.Version)
 		}
 		if err := b.placeReplicas(); err != nil {
@@ -80,7 +81,7 @@ func (b *Backend) placeReplicas() error {
 			(!isAssigned || (local.log.GetStatus().Role == raftlog.RoleRemoved && isMember(topology.Partitions[index].Placement, b.name)))
 		if isObsolete {
 			b.replicas[index].Store(nil)
-			b.monitorSignal.notify()
+			wakeup.Notify(b.monitorSignal)
 			if err := errors.Join(local.close(), b.removeDirectory(b.getLogPath(partition))); err != nil {
 				return fmt.Errorf("delete replica of partition %d: %w", partition, err)
 			}
@@ -112,7 +113,7 @@ func (b *Backend) openReplica(partition uint32, topology *clusterpb.Topology) (e
 	ctx, stop := context.WithCancel(b.ctx)
 	local.stop = stop
 	b.replicas[partition].Store(local)
-	b.monitorSignal.notify()
+	wakeup.Notify(b.monitorSignal)
 	b.tasks.Go(func() { local.manageGroup(ctx) })
 	return nil
 }
@@ -127,7 +128,7 @@ func (r *replica) manageGroup(ctx context.Context) {
 	})
 	defer stop()
 	firstMemberDownAt := time.Now()
-	for sleep(ctx, tickInterval) {
+	for wakeup.Sleep(ctx, tickInterval) {
 		routing := b.routing.Load()
 		if int(r.partition) >= len(routing.topology.GetPartitions()) || b.isStopping.Load() {
 			continue
@@ -153,7 +154,7 @@ func (r *replica) manageGroup(ctx context.Context) {
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			slog.Info("cannot change Raft group yet", "partition", r.partition, "error", err)
-			sleep(ctx, placementInterval)
+			wakeup.Sleep(ctx, placementInterval)
 		}
 	}
 }

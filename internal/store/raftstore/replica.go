@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/raftlog"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -139,7 +140,7 @@ func (r *replica) Apply(entries []raftlog.Entry) error {
 	clear(completed)
 	if r.state.UpdateCount != updateCount && r.lastCurrent.Load() != nil {
 		r.backend.views.offerState(r.state.CloneVT())
-		r.backend.monitorSignal.notify()
+		wakeup.Notify(r.backend.monitorSignal)
 	}
 	if r.topology != topology {
 		r.backend.offerTopology(r.topology)
@@ -185,7 +186,7 @@ func (r *replica) ObserveLeader(leader raftlog.Leader) {
 	r.failProposed(func(proposed *proposedRecord) bool {
 		return proposed.term < leader.Term || (proposed.term == leader.Term && !leader.IsLocal)
 	})
-	r.backend.monitorSignal.notify()
+	wakeup.Notify(r.backend.monitorSignal)
 }
 
 // failProposed fails the longest prefix of the proposed records that satisfies isLost.

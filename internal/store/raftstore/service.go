@@ -5,6 +5,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		switch frame.Type {
 		case typeSubscribe:
 			b.subscribers.add(conn)
-			b.monitorSignal.notify()
+			wakeup.Notify(b.monitorSignal)
 		case typePropose:
 			err = b.servePropose(conn, frame)
 		case typeBarrier:

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -94,10 +95,10 @@ func (b *Backend) CheckReady() error {
 
 // PrepareShutdown implements store.Backend.
 func (b *Backend) PrepareShutdown(ctx context.Context) error {
-	for b.routing.Load().isNeededForRebuild() && sleep(ctx, shutdownPollInterval) {
+	for b.routing.Load().isNeededForRebuild() && wakeup.Sleep(ctx, shutdownPollInterval) {
 	}
 	b.isStopping.Store(true)
-	b.monitorSignal.notify()
+	wakeup.Notify(b.monitorSignal)
 	replicas := b.getReplicas()
 	errs := make([]error, len(replicas))
 	var handoffs sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -106,7 +107,7 @@ func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
 // runTruncation truncates the local logs until the backend closes.
 func (b *Backend) runTruncation() {
 	var marks []mark
-	for sleep(b.ctx, truncationInterval) {
+	for wakeup.Sleep(b.ctx, truncationInterval) {
 		routing, state := b.routing.Load(), b.views.getState()
 		if routing.topology == nil || state == nil {
 			continue

@@ -106,30 +106,3 @@ func isWaitTimeout(err error) bool {
 	classified, _ := errors.AsType[*txn.Error](err)
 	return classified == errWaitTimeout
 }
-
-// signal wakes one goroutine. Notifications that arrive while it is busy are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns after a notification or timeout. It returns false once ctx has ended.
-func (s signal) wait(ctx context.Context, timeout time.Duration) bool {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case <-s:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// sleep returns false once ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool { return signal(nil).wait(ctx, duration) }

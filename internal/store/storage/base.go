@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // baseSnapshot is a checkpoint in Pebble. The engine's base is the last checkpoint that is not
@@ -23,7 +25,7 @@ func (e *Engine) advanceBase(next *baseSnapshot) {
 	}
 	e.baseMutex.Unlock()
 	_ = obsolete.data.Close()
-	sendSignal(e.evictionSignal)
+	wakeup.Notify(e.evictionSignal)
 }
 
 // storedReader reads one keyspace of a Pebble snapshot with one iterator.

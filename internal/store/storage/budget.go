@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // Shares of Options.MemoryBytes. The rest is for the directory, Pebble's buffers and fragmentation.
@@ -50,23 +51,16 @@ func (e *Engine) isUsageAbove(percent int64) bool {
 	return e.isAbove(e.pool.usedPages.Load()*pageBytes, percent)
 }
 
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // scheduleMaintenance wakes the background goroutines that have work after the write of latest.
 func (e *Engine) scheduleMaintenance(latest *snapshot) {
 	dirtyBytes := latest.dirtiedBytes - e.checkpointedBytes.Load()
 	if e.isUsageAbove(dirtyUsagePercent) && e.isAbove(dirtyBytes, dirtyPercent) {
 		e.requestEarlyCheckpoint()
 	} else if !e.isCheckpointScheduled.Load() {
-		sendSignal(e.checkpointSignal)
+		wakeup.Notify(e.checkpointSignal)
 	}
 	if e.isUsageAbove(evictionStartPercent) {
-		sendSignal(e.evictionSignal)
+		wakeup.Notify(e.evictionSignal)
 	}
 	dirtyGauge.Set(float64(dirtyBytes))
 	memoryGauge.Set(float64(e.pool.usedPages.Load() * pageBytes))
@@ -74,7 +68,7 @@ func (e *Engine) scheduleMaintenance(latest *snapshot) {
 
 func (e *Engine) requestEarlyCheckpoint() {
 	e.isCheckpointDue.Store(true)
-	sendSignal(e.checkpointSignal)
+	wakeup.Notify(e.checkpointSignal)
 }
 
 // waitForMemory returns once the page pool is within its budget.
@@ -85,7 +79,7 @@ func (e *Engine) waitForMemory(ctx context.Context) error {
 	start := time.Now()
 	defer func() { stallHistogram.Observe(time.Since(start).Seconds()) }()
 	for e.isUsageAbove(100) {
-		sendSignal(e.evictionSignal)
+		wakeup.Notify(e.evictionSignal)
 		select {
 		case <-time.After(memoryPollInterval):
 		case <-e.lifetime.Done():

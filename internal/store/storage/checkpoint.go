@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -68,7 +69,7 @@ func (e *Engine) requestCheckpoint(sequence *uint64, isExport bool) (*checkpoint
 	if isExport {
 		e.users.Add(1)
 	}
-	sendSignal(e.checkpointSignal)
+	wakeup.Notify(e.checkpointSignal)
 	return e.queueCheckpoint(s, isExport), nil
 }
 
@@ -151,7 +152,7 @@ func (e *Engine) serveCheckpointRequest(request *checkpointRequest) {
 	h.checkpointStamp = e.durableStamp
 	h.mutex.Unlock()
 	close(request.done)
-	sendSignal(e.evictionSignal)
+	wakeup.Notify(e.evictionSignal)
 	if request.err == nil || errors.Is(request.err, ErrClosed) {
 		return
 	}

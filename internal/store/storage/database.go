@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
@@ -40,8 +41,8 @@ func (e *Engine) openDatabase() (err error) {
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(info.Details) },
 			BackgroundError: func(err error) { e.options.Logger.Error("storage compaction failed", "error", e.reportError(err)) },
-			CompactionEnd:   func(pebble.CompactionInfo) { sendSignal(e.metricsSignal) },
-			TableIngested:   func(pebble.TableIngestInfo) { sendSignal(e.metricsSignal) },
+			CompactionEnd:   func(pebble.CompactionInfo) { wakeup.Notify(e.metricsSignal) },
+			TableIngested:   func(pebble.TableIngestInfo) { wakeup.Notify(e.metricsSignal) },
 		},
 	}
 	options.Experimental.ReadSamplingMultiplier = -1

@@ -1,0 +1,31 @@
+// Package wakeup has coalescing notifications and sleeps that end with a context.
+package wakeup
+
+import (
+	"context"
+	"time"
+)
+
+// Notify wakes the one receiver of channel, which has capacity 1. It never blocks: notifications
+// that arrive while the receiver is busy are merged.
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns after a notification on channel or after timeout. It returns false once ctx has ended.
+func Wait(ctx context.Context, channel <-chan struct{}, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-channel:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Sleep waits for duration. It returns false once ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool { return Wait(ctx, nil, duration) }
