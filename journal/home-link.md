@@ -32,3 +32,11 @@ against 180,000 for the real work at 60,000 tx/s. Each call has a pooled timer t
 bounded backlog. The usual writer goroutine per connection would cost a goroutine handoff per
 message, and a blocking write would let one paused node delay the verdicts of all the others. TLS
 sits above this layer, so it has the same property.
+
+## A link must not predate the cluster
+
+Only the handshake compares cluster IDs, and an empty store has none. A node at first kept such a
+link and repeated its heartbeat until the store could serve. So a node that started before `seqkv init`
+never learned the ID, and a node of an old cluster could enter the new one that a restore creates at the
+same addresses. The client now closes a link to a store without an ID and dials again, which can delay a
+node's start by one backoff of 200 ms.

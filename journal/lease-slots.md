@@ -26,7 +26,7 @@ and a planned handoff are one code path. The price is that renewals are log reco
   Without the condition, a holder that moved to another store process would lose its lease.
 - The offer goes to the most recently registered candidate. In a rolling restart that node has been
   restarted already, so the lease moves about twice per wave, not once per node.
-- Invariant 4 says that a batch in doubt raises the epoch. The store client first retransmits the
-  identical batches, which `store.ApplyBatch` accepts as repetitions: within one epoch a sequence
-  number has one content. A batch counts as in doubt only when that gives no answer. Otherwise every
+- A batch in doubt must raise the epoch, so that no later batch in flight can land late. The store
+  client first retransmits the identical batches, which `store.ApplyBatch` accepts as repetitions:
+  within one epoch a sequence number has one content. A batch counts as in doubt only when that gives no answer. Otherwise every
   transfer of Raft leadership would discard the conflict window.

@@ -23,7 +23,7 @@ A page that is older than the destination is corrected by skipping the keys writ
 request. The copy is exact once the destination has passed the newest page's snapshot. Pages may come
 from different sources, so the failure of a source costs one page.
 
-A second decision made this small. The design says that a shard answers at version V only if it owned
+A second decision made this small. The initial plan was that a shard answers at version V only if it owned
 the range at V. Instead, a copy answers at any snapshot for which it has applied every write to its
 range, whatever the shard map says. The map only routes. So it need not be ordered with batches, and
 a store with a stale map gives no wrong answer.
