@@ -21,7 +21,8 @@ import (
 // the backup. The checker then verifies that they are one fresh snapshot.
 func TestBackupUnderLoad(t *testing.T) {
 	t.Parallel()
-	for sourceLayout, targetLayout := range map[string]string{"three": "sharded", "sharded": "three", "postgres": "postgres"} {
+	for _, pair := range [][2]string{{"three", "sharded"}, {"sharded", "three"}, {"postgres", "postgres"}, {"three", "postgres"}, {"postgres", "three"}} {
+		sourceLayout, targetLayout := pair[0], pair[1]
 		t.Run(sourceLayout+" to "+targetLayout, func(t *testing.T) {
 			t.Parallel()
 			source, _ := layouts[sourceLayout](t)

@@ -186,6 +186,18 @@ func TestFutureReadVersionIsRefused(t *testing.T) {
 	checkHistory(t, cluster, faultFree)
 }
 
+func TestIDDatedTooFarAheadIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	for _, client := range cluster.Clients {
+		refused := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+			return client.Commit(ctx, cluster.Recorder.NewID(10*time.Minute), newPut("key", "1"))
+		})
+		require.Contains(t, refused.ErrorText, "ahead of cluster time", client.Name)
+		require.False(t, read(t, client, "key").Items[0].Exists)
+	}
+}
+
 func TestAcknowledgedCommitsSurviveSIGKILLOfAllProcesses(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
