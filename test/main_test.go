@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +36,14 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	return path, harness.BuildBinary("", harness.FaultBinaryPackage, path)
 })
 
+// maxParallelClusters is the default of -parallel on a large machine. The proxies and the clients of
+// all clusters run in this one process.
+const maxParallelClusters = 8
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelClusters))); err != nil {
+		panic(err)
+	}
 	var err error
 	if rootDirectory, err = os.MkdirTemp("", "seqkv-test-"); err != nil {
 		panic(err)
