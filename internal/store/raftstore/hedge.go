@@ -17,7 +17,9 @@ const (
 	// nothing at all, and busyHedgeDelay the wait in any case. The second is long so that hedges
 	// do not add to an overload.
 	silentHedgeDelay = 25 * time.Millisecond
-	busyHedgeDelay   = 200 * time.Millisecond
+	// silentHedgeFactor raises silentHedgeDelay to a multiple of the peer's usual latency.
+	silentHedgeFactor = 4
+	busyHedgeDelay    = 200 * time.Millisecond
 	// partTimeout is a last resort. A copy that is behind fails within readTimeout and a silent
 	// peer within linkTimeout, so a longer call is producing a large result.
 	partTimeout = 30 * time.Second
@@ -162,6 +164,10 @@ func (e *partExecution) startCall(call *partCall) {
 			if err == nil && len(reply.Results) != len(call.requests) {
 				err = caller.ReportMalformed(frame, txn.ErrMalformed.Withf("%d results for %d requests", len(reply.Results), len(call.requests)))
 			}
+			// Only the link's receiving goroutine gets here without an error.
+			if average := &call.target.readLatency; err == nil {
+				average.Add((int64(min(time.Since(call.start), busyHedgeDelay)) - average.Load()) / 64)
+			}
 			call.results, call.err = reply.Results, err
 			e.returned <- call
 		})
@@ -199,7 +205,7 @@ func (e *partExecution) hedgeCalls() {
 			continue
 		}
 		caller := call.target.getLink(linkRead)
-		isSilent := caller != nil && caller.GetSilence() >= silentHedgeDelay
+		isSilent := caller != nil && min(age, caller.GetSilence()) >= max(silentHedgeDelay, silentHedgeFactor*time.Duration(call.target.readLatency.Load()))
 		if isSilent {
 			call.target.markSuspect()
 		}

@@ -50,6 +50,8 @@ type peer struct {
 	report atomic.Pointer[receivedReport]
 	// roundTrip is the round-trip time, in nanoseconds, as measured by the last handshakes.
 	roundTrip atomic.Int64
+	// readLatency is the moving average of the time that the peer takes for a read, in nanoseconds.
+	readLatency atomic.Int64
 	// suspectUntil is the end of the time in which requests avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]
 }
