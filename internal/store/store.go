@@ -23,7 +23,8 @@ type Log interface {
 	Now() int64
 
 	// Update durably applies update with ApplyUpdate and returns the state just after it. If
-	// ApplyUpdate refuses, Update returns that error together with the current state.
+	// ApplyUpdate refuses, Update returns that error together with the current state. Across a
+	// leader change the update may be applied again, and the result is then that of the repetition.
 	Update(ctx context.Context, update *pb.Update) (*pb.State, error)
 
 	// Drain emits the durable entries of one partition in order, from request.Start, as they

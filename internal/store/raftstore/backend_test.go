@@ -35,16 +35,22 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 			})
 		}
 		pending.Wait()
-		// Admission follows the queue at the next tick.
-		time.Sleep(tickInterval)
+		// Admission follows the queue at the next pass of the monitor.
+		depth := backend.GetStatus(t.Context()).QueueDepth
+		c.waitUntil(func() error {
+			if backend.routing.Load().queueDepth < depth {
+				return errors.New("the monitor has not measured the queue")
+			}
+			return nil
+		})
 		if backend.routing.Load().transactionRefusal == nil {
 			return errors.New("transactions are still accepted")
 		}
 		return nil
 	})
 	require.ErrorIs(t, enqueue(entry), txn.ErrOverloaded)
-	require.GreaterOrEqual(t, acceptedCount.Load(), uint64(maxQueueDepth))
-	require.Equal(t, acceptedCount.Load(), backend.GetStatus(t.Context()).QueueDepth)
+	// An enqueue that timed out may be in the queue too, so the depth can exceed acceptedCount.
+	require.GreaterOrEqual(t, backend.GetStatus(t.Context()).QueueDepth, max(acceptedCount.Load(), maxQueueDepth))
 	require.NoError(t, enqueue(txn.EncodeQuery(txn.NewID(backend.Now()), 1)))
 }
 

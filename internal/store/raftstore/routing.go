@@ -133,6 +133,10 @@ func (r *routing) selectQueueLeader() leader {
 		}
 	}
 	if len(usable) == 0 {
+		// With a dedicated log, entries wait for another partition to get a leader.
+		if len(r.leaders) > 1 && slices.ContainsFunc(r.topology.Processes, (*clusterpb.Process).GetIsLogOnly) {
+			return leader{}
+		}
 		return r.leaders[0]
 	}
 	return usable[r.rank*len(usable)/len(r.topology.Processes)]

@@ -140,7 +140,12 @@ func testUpdates(t *testing.T, d *Driver) {
 		{Kind: pb.Update_KIND_FINALIZE, ClusterVersion: 1},
 	} {
 		actual, err := d.GetBackend(index).Update(d.NewContext(), update)
-		if store.ApplyUpdate(d.State, update) == nil {
+		expectedErr := store.ApplyUpdate(d.State, update)
+		// A backend may repeat an update across a leader change, and then reports the last repetition.
+		for expectedErr == nil && (err != nil || actual.GetUpdateCount() > d.State.UpdateCount) && d.State.UpdateCount <= actual.GetUpdateCount() {
+			expectedErr = store.ApplyUpdate(d.State, update)
+		}
+		if expectedErr == nil {
 			require.NoError(t, err, "update %d", index)
 		} else {
 			require.ErrorIs(t, err, txn.ErrFenced, "update %d", index)
