@@ -167,22 +167,27 @@ func testUpdates(t *testing.T, d *Driver) {
 
 func testConcurrentAcquire(t *testing.T, d *Driver) {
 	failures := make([]error, 12)
+	states := make([]*pb.State, len(failures))
 	ctx := d.NewContext()
 	var group sync.WaitGroup
 	for index := range failures {
 		group.Go(func() {
 			update := &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: 1, Candidate: newCandidate(uint64(100+index), 1)}
-			_, failures[index] = d.GetBackend(index).Update(ctx, update)
+			states[index], failures[index] = d.GetBackend(index).Update(ctx, update)
 		})
 	}
 	group.Wait()
 	winnerCount := 0
-	for _, err := range failures {
-		if err == nil {
+	for index, err := range failures {
+		// The winner is refused too if its update was repeated, but the state shows it as the holder.
+		isWinner := store.IsOccupiedBy(states[index].GetHolder(), uint64(100+index))
+		if isWinner {
 			winnerCount++
-		} else {
+		}
+		if err != nil || !isWinner {
 			require.ErrorIs(t, err, txn.ErrFenced)
 		}
+		require.Equal(t, uint64(2), states[index].GetEpoch())
 	}
 	require.Equal(t, 1, winnerCount)
 }
