@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -400,6 +401,30 @@ func TestLostReplicaIsReplaced(t *testing.T) {
 	c.waitUntilReady(followers[1])
 	c.stopReplica(leader)
 	c.requireEntry(c.commitEntries(1, 10), added, followers[1])
+}
+
+func TestRolledBackReplicaRecoversAfterAllItsPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.requireEntry(c.commitEntries(3, 10), c.replicas...)
+	rolledBack, oldAddresses := c.waitForLeader(), c.getAddresses()
+	oldDisk := rolledBack.memory.CrashClone(vfs.CrashCloneCfg{})
+	for _, removed := range slices.DeleteFunc(slices.Clone(c.replicas), func(replica *testReplica) bool { return replica == rolledBack }) {
+		added := c.addReplica()
+		c.startReplica(added)
+		require.NoError(t, c.runOnLeader(func(leader *testReplica) error {
+			return leader.AddMember(c.ctx, added.config.Name, added.config.Address)
+		}))
+		require.NoError(t, c.runOnLeader(func(leader *testReplica) error { return leader.RemoveMember(c.ctx, removed.config.Name) }))
+		c.stopReplica(removed)
+	}
+	last := c.commitEntries(3, 10)
+	c.requireEntry(last, c.replicas[3:]...)
+	c.stopReplica(rolledBack)
+	rolledBack.memory = oldDisk
+	c.configure = func(config *Config) { config.Seeds = oldAddresses }
+	c.startReplica(rolledBack)
+	c.requireEntry(last, rolledBack)
 }
 
 func TestRemovedReplicaCanBeAddedAgain(t *testing.T) {

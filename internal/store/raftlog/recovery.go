@@ -168,9 +168,13 @@ func (r *replica) receiveInRecovery(address string, message *logpb.Message) {
 		r.handleFetchReply(message)
 	case message.Kind == logpb.Kind_KIND_BOOTSTRAP:
 		r.requestBootstrap(message.Addresses, message.Snapshot.Data)
-	case (message.Kind == logpb.Kind_KIND_RAFT || message.Kind == logpb.Kind_KIND_HEALTH) && state.local == nil:
-		// Only members get these messages, so this replica has just been added.
-		state.contact, state.probeTick = address, r.now
+	case message.Kind == logpb.Kind_KIND_RAFT || message.Kind == logpb.Kind_KIND_HEALTH:
+		// Only members get these messages. The sender may be the only reachable peer: this replica
+		// has just been added, or its disk is older than the membership of every current peer.
+		state.contact = address
+		if state.local == nil {
+			state.probeTick = r.now
+		}
 	}
 }
 
