@@ -22,7 +22,7 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 		return storetest.WaitForCallback(func(done func(error)) { backend.Enqueue(entry, done) })
 	}
 	entry := txn.EncodeEntry(&txn.Transaction{ID: txn.NewID(backend.Now())}, 1)
-	var acceptedCount atomic.Uint64
+	var acceptedCount, unknownCount atomic.Uint64
 	c.waitUntil(func() error {
 		var pending sync.WaitGroup
 		for range 5000 {
@@ -30,6 +30,8 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 			backend.Enqueue(entry, func(err error) {
 				if err == nil {
 					acceptedCount.Add(1)
+				} else if !errors.Is(err, txn.ErrOverloaded) {
+					unknownCount.Add(1)
 				}
 				pending.Done()
 			})
@@ -49,8 +51,10 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, enqueue(entry), txn.ErrOverloaded)
-	// An enqueue that timed out may be in the queue too, so the depth can exceed acceptedCount.
-	require.GreaterOrEqual(t, backend.GetStatus(t.Context()).QueueDepth, max(acceptedCount.Load(), maxQueueDepth))
+	// An enqueue that timed out may be in the queue too, but a refused one is not.
+	depth := backend.GetStatus(t.Context()).QueueDepth
+	require.GreaterOrEqual(t, depth, max(acceptedCount.Load(), maxQueueDepth))
+	require.LessOrEqual(t, depth, acceptedCount.Load()+unknownCount.Load())
 	require.NoError(t, enqueue(txn.EncodeQuery(txn.NewID(backend.Now()), 1)))
 }
 
