@@ -26,6 +26,7 @@ collapsed ([congestion.md](congestion.md)). [wake-ups.md](wake-ups.md) has the c
 | 180,000 tx/s with 16 nodes | 150,000 committed with a p99 of 84 ms, in the best 5 s run | 155 µs per transaction, of which the stores take 92. |
 | p50 at or below PostgreSQL's when idle | 2.9 to 3.8 ms against 2.0 | The durable queue makes two quorum syncs in series, where PostgreSQL makes one. Each takes about 1 ms. |
 | 100 ms stall in a rolling restart at 60,000 tx/s | 147 ms | While one store is down, two carry every node at close to their CPU share. It was 937 ms until a store waited for its cache before it became ready. |
+| The same at 20,000 tx/s | 141 ms, the worst of 7 trials; 3 were under 100 ms | The worst moments are in the waves of 20 restarting nodes. Their cause was not traced. Each later restart of the stores also took longer (11 to 25 s), which was not traced either. |
 | 40 MB per node | 43 MB, of which 34 are the shared pages of a binary that also contains the store | |
 
 Not measured: the gain of the immediate first retry, and a literal merged write in the bundled log.
