@@ -63,8 +63,9 @@ func (e *Engine) openDatabase() (err error) {
 	// watchDatabase takes its first sample.
 	e.sublevelCount.Store(urgentSublevels)
 	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
-		// Pebble does not mark missing and truncated files as corruption.
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+		// Pebble does not mark missing and truncated files, or a damaged name in OPTIONS, as corruption.
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+			strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), " name from file ") {
 			return ErrCorrupt.Withf("storage is corrupt: %w", err)
 		}
 		return err

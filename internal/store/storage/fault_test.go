@@ -146,6 +146,14 @@ func TestDamagedFilesNeverGiveWrongAnswers(t *testing.T) {
 	for _, percent := range []int{0, 10, 30, 50, 80, 95, 99, 100} {
 		damages[fmt.Sprintf("flipped at %d%%", percent)] = flipByte(percent)
 	}
+	for _, option := range []string{"comparer", "merger"} {
+		damages["truncated in the name of the "+option] = func(content []byte) []byte {
+			if before, _, found := strings.Cut(string(content), option+"="); found {
+				return []byte(before + option + "=x")
+			}
+			return content
+		}
+	}
 	corruptCount := 0
 	for _, name := range names {
 		for damageName, damage := range damages {
