@@ -44,11 +44,18 @@ reports were errors of the test. Its third was the clock bug.
 
 - The rule that an abort needs a query or 4 s in the queue measured on the clients' clock. The queue
   wait is defined by cluster time, which restarts from a wall clock when every store restarts. The
-  rule now exempts only aborts that overlap such a restart after a clock jump.
+  rule then exempted every such restart after any clock jump, which a second reader found too wide. It
+  now exempts one only if a store's wall clock can be ahead of cluster time.
 - 20,000 clients that retried refusals every 20 ms starved the proxies in the same process. They now
-  back off. The admission bug above remained and was fixed separately.
+  back off. The admission bug above remained and was fixed separately. This did lighten the backlog
+  test: with the 20 ms retries put back, 1 of 5 runs on an 8-core VM did not drain in 45 s (838,204
+  refusals, no violation). Whether the proxies or the product were the limit there is not known.
 - With the race detector the backlog and overload tests missed their timeouts on 8 cores (calls of
-  8.9 s, and a resend storm). They are skipped in race builds.
+  8.9 s, and a resend storm). They are skipped in race builds. With only the test process built that
+  way, calls took 10 s while a 10 ms sleep took at most 0.35 s. A goroutine dump showed the callers
+  queued on the mutex under which `wire.Conn.Write` copies a frame. It is not held during I/O, so the
+  cause is CPU time, but a call cannot time out while it waits there. With only the processes built that
+  way, a store used 2.5 GiB and the backlog did not drain in 45 s. Neither run had a wrong answer.
 - The planted missing fence survived 40 rounds of connection resets and partitions of the sequencer.
   A deposed sequencer learns its state from a view within milliseconds, and its node gets the
   successor's verdicts first. The fault `depose-unnoticed` holds both back; it finds the bug in one round.
@@ -70,3 +77,31 @@ On the networked VMs, each fault hit the processes of both clusters on that mach
 cluster was splitting shards or changing its replica count every 9 s. The load was 2,000 to 4,500 calls
 per second per cluster, far below peak. The data always fitted in the row cache, so these runs reach
 Pebble only through restarts, copies and outcome lookups.
+
+## The last check
+
+A second tester added the layouts `large` (about 560 MiB on disk and a row cache of 128 MiB; half of
+the lookups miss) and `tls`. All seven layouts then ran on networked VMs with 8 cores, each cluster on
+one VM. The counts are those of the clusters that passed.
+
+| Commit | Faults | Calls | Clusters that failed | Runs of `./test` | With the race detector, as in CI |
+|---|---|---|---|---|---|
+| 1ea6ec4 | 5,004, of which 461 in `large` | 4.3 million | 3 of 37 | 10 of 10 passed | 9 of 9 passed |
+| 970e22f | 3,145, of which 159 in `large` | 3.2 million | 1 of 34 | 9 of 9 passed | 6 of 6 passed |
+| 970e22f with the `OPTIONS` fix | 977, of which 7 in `large` | 0.9 million | 1 of 19 | Not run | Not run |
+
+No history that was checked had a wrong answer or a lost commit. The history of the cluster whose
+store exited could not be completed.
+
+| Symptom | Cause | State |
+|---|---|---|
+| `sharded`: a replica with a rolled-back disk awaited two stores forever. | Both had left its group since, and it probed only the members and seeds on its disk. | Fixed in 970e22f |
+| `postgres`: one valid ID was refused as dated 650 s ahead, just after all gateways restarted with clocks 10 minutes apart. | Probably one node already had the later cluster time and another did not. | Open |
+| `large`: a rebuild took 150 s instead of about 5 s. | One store lost its disk, and the copy found latent corruption in a second. Both then copied from the third at 3.5 MB/s, for an unknown reason. | Open; it recovers by itself |
+| `short-log`: a store exited at its start after Pebble's `OPTIONS` file was truncated. | A damaged comparer name was not classified as corruption. | Fixed after 970e22f |
+| `tls`: no verdict for the 45 s in which a follower could send but not receive. The lease stayed with its holder. | The holder had taken over while the store leader was cut off from the nodes. It probably drained through that follower, whose keepalives continued. | Open; commits resumed when the link did |
+
+Documented behaviour without a test: the stall and latency targets (benchmark only), the second signal
+that ends a process at once, the three steps that replace a certificate authority, the limits of 256
+stores and 1,024 shards, the loss of all copies of a shard, the systemd units, and random faults in a
+cluster of mixed releases.
