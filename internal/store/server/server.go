@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type Server struct {
 	isDraining atomic.Bool
 	// isAvoided says that the backend was not ready at the last tick.
 	isAvoided atomic.Bool
+	// isCutOff says that the last freshness barrier of watchBarrier failed.
+	isCutOff atomic.Bool
 
 	mutex    sync.Mutex
 	arbiter  lease.Arbiter
@@ -56,6 +59,7 @@ func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
+	tasks.Go(func() { s.watchBarrier(ctx) })
 	ticker := time.NewTicker(lease.TickInterval)
 	defer ticker.Stop()
 	for {
@@ -67,6 +71,20 @@ func (s *Server) Run(ctx context.Context) {
 			s.isAvoided.Store(s.backend.CheckReady() != nil)
 		}
 	}
+}
+
+// watchBarrier maintains isCutOff until ctx ends.
+func (s *Server) watchBarrier(ctx context.Context) {
+	for wakeup.Sleep(ctx, store.KeepaliveInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, taskTimeout)
+		s.isCutOff.Store(s.passBarrier(attemptContext) != nil)
+		cancel()
+	}
+}
+
+// passBarrier returns nil if this process can serve a fresh read.
+func (s *Server) passBarrier(ctx context.Context) error {
+	return wire.DecodeError(s.backend.Read(ctx, []*pb.ReadRequest{{}})[0].Error)
 }
 
 // Drain tells clients to move to other store processes and waits briefly until they have.

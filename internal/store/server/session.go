@@ -130,7 +130,7 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 	if err := s.server.checkServing(); err != nil {
 		return nil, err
 	}
-	if err := wire.DecodeError(s.server.backend.Read(ctx, []*pb.ReadRequest{{}})[0].Error); err != nil {
+	if err := s.server.passBarrier(ctx); err != nil {
 		return nil, err
 	}
 	view := s.server.stampView()
@@ -213,7 +213,11 @@ func (s *session) sendKeepalives(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
+			// A process that is cut off from the log gets no new entries. Its silence makes the
+			// client resume the stream on another process.
+			if !s.server.isCutOff.Load() {
+				s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
+			}
 		}
 	}
 }
