@@ -105,3 +105,6 @@ Documented behaviour without a test: the stall and latency targets (benchmark on
 that ends a process at once, the three steps that replace a certificate authority, the limits of 256
 stores and 1,024 shards, the loss of all copies of a shard, the systemd units, and random faults in a
 cluster of mixed releases.
+
+After the keepalive change, one more long run on a 32-core VM (layouts `three`, `five`, `short-log`,
+`sharded`, `postgres` and `tls`, 60 s each) passed 437 faults and 620,153 operations.
