@@ -42,7 +42,11 @@ func (r *runner) createDirectory() (err error) {
 			return err
 		}
 	}
-	return os.MkdirAll(r.getLogDirectory(), 0o700)
+	if err := os.MkdirAll(r.getLogDirectory(), 0o700); err != nil {
+		return err
+	}
+	r.timeline, err = os.OpenFile(r.getLogPath("timeline"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return err
 }
 
 // removeDirectory removes a temporary directory, except for the logs of a failed run.
@@ -50,6 +54,7 @@ func (r *runner) removeDirectory(hasFailed bool) {
 	if hasFailed {
 		r.logf("logs are in %s", r.getLogDirectory())
 	}
+	_ = r.timeline.Close()
 	if r.options.Cluster.Directory != "" {
 		return
 	}

@@ -131,6 +131,7 @@ func (o *Options) validateEvents() error {
 
 // beginPhase ends the current phase, if any, and begins one with the given name.
 func (t *trial) beginPhase(name string) {
+	t.markTimeline("phase %q begins", name)
 	ended := t.phase
 	t.fleet.Update(func(measurement *loadgen.Measurement) { t.phase = measurement.BeginPhase(loadgen.Now()) })
 	if ended != nil {

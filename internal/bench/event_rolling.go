@@ -46,6 +46,7 @@ func (t *trial) runRollingUpgrade(ctx context.Context) error {
 // restartNodes restarts the workers in waves with SIGTERM. An empty binary keeps the current one.
 func (t *trial) restartNodes(ctx context.Context, binary string) error {
 	for wave := range slices.Chunk(t.fleet.Workers, (len(t.fleet.Workers)+waveCount-1)/waveCount) {
+		t.markTimeline("restarting %s to %s", wave[0].Name, wave[len(wave)-1].Name)
 		var restarts []func() error
 		for _, worker := range wave {
 			restarts = append(restarts, func() error {
@@ -66,6 +67,7 @@ func (t *trial) restartNodes(ctx context.Context, binary string) error {
 // restartStores restarts one store at a time with SIGTERM, and waits for its readiness.
 func (t *trial) restartStores(ctx context.Context, binary string) error {
 	for _, store := range t.cluster.Stores {
+		t.markTimeline("restarting %s", store.Name)
 		store.Command = slices.Concat([]string{cmp.Or(binary, store.Command[0])}, store.Command[1:])
 		if err := cmp.Or(store.Restart(ctx), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -29,6 +30,8 @@ const (
 type runner struct {
 	options   Options
 	directory string
+	// timeline is the log of the progress lines and of the latency over time.
+	timeline *os.File
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
 	// network is nil unless an event is a partition.
@@ -80,6 +83,11 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 
 func (r *runner) logf(format string, arguments ...any) {
 	fmt.Fprintf(r.options.Progress, format+"\n", arguments...)
+	r.markTimeline(format, arguments...)
+}
+
+func (r *runner) markTimeline(format string, arguments ...any) {
+	fmt.Fprintf(r.timeline, "time=%s msg=%q\n", time.Now().Format(loadgen.LogTimeFormat), fmt.Sprintf(format, arguments...))
 }
 
 // getNodeRange returns this part's share of the nodes.

@@ -63,6 +63,9 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if err := step.Measurement.WriteTimeline(r.timeline); err != nil {
+		return nil, err
+	}
 	r.auditor.describeWrongAnswer(step.Measurement.Errors[loadgen.StateWrongAnswer.String()])
 	r.recording.Steps = append(r.recording.Steps, step)
 	result := step.Measurement.GetResult()

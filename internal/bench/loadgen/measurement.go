@@ -40,7 +40,8 @@ type Measurement struct {
 	// Errors has one example per State name, warm-up included.
 	Errors map[string]string `json:"errors"`
 
-	phases []*Phase
+	phases   []*Phase
+	timeline timeline
 }
 
 // Interval is one second of a Measurement.
@@ -65,6 +66,7 @@ func newMeasurement(rate float64, start, end Time) *Measurement {
 		Lateness:  newHistogram(coarseDigits),
 		Counters:  map[string]float64{},
 		Errors:    map[string]string{},
+		timeline:  timeline{},
 	}
 }
 

@@ -237,7 +237,11 @@ func (w *Worker) collect(exited bool) int {
 			observe(record)
 		}
 		if measurement := w.fleet.measurement; measurement != nil {
-			measurement.add(record, record.Start < w.excludeUntil)
+			isExcluded := record.Start < w.excludeUntil
+			measurement.add(record, isExcluded)
+			if !isExcluded && measurement.contains(record.Start) {
+				measurement.timeline.add(record, w.Name)
+			}
 		}
 	})
 }
