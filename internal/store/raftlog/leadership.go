@@ -13,8 +13,8 @@ import (
 const (
 	heartbeatTicks = 5
 	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it
-	// ignores candidates.
-	leaderTimeoutTicks = 70
+	// ignores candidates. It covers a heartbeat interval and one TCP retransmission timeout of 200 ms.
+	leaderTimeoutTicks = 40
 	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down.
 	quorumTimeoutTicks = 80
 	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
