@@ -128,23 +128,26 @@ func TestLoadRefusesToOverwriteOtherData(t *testing.T) {
 	require.ErrorContains(t, err, `key "player/00000007/item/1", which no benchmark wrote`)
 }
 
+// takeoverMilliseconds is the least silence after which a standby replaces the sequencer.
+const takeoverMilliseconds = 300.0
+
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0])
 	require.Len(t, report.Events, 4)
 	require.Len(t, report.Events[0].Trials[0].Victims, 2)
-	require.Greater(t, report.Events[1].Longest, 1000.0, "a paused sequencer must stall commits until its lease expires")
+	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds, "a paused sequencer must stall commits until its standby takes over")
 	require.Positive(t, report.ExcludedCount)
 	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
 }
 
-func TestPartitionStallsCommitsUntilTheLeaseExpires(t *testing.T) {
+func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
 	t.Parallel()
 	if output, err := exec.Command("unshare", "--net", "--user", "--map-root-user", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
 		t.Skipf("network namespaces with veth links are not available: %v: %s", err, output)
 	}
 	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s")
-	require.Greater(t, report.Events[0].Longest, 1000.0)
+	require.Greater(t, report.Events[0].Longest, takeoverMilliseconds)
 }
 
 func TestPartsMergeIntoOneCheckedReport(t *testing.T) {

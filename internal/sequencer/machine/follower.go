@@ -63,6 +63,7 @@ func (e batchEvent) applyTo(m *Machine) {
 }
 
 func (m *Machine) advanceFollower() {
+	followedCount := len(m.followed)
 	for budget := maxReplayedEntries; len(m.followed) > 0 && m.queue.hasEntries(m.followed[0].Spans); {
 		if budget <= 0 {
 			m.requestStep()
@@ -75,6 +76,7 @@ func (m *Machine) advanceFollower() {
 		budget -= entryCount + 1
 	}
 	if m.phase != PhaseCatchingUp {
+		m.trackWaitingWork(len(m.followed) != followedCount)
 		return
 	}
 	state := m.acquiredState

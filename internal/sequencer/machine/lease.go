@@ -89,6 +89,7 @@ func (e UpdateEvent) applyTo(m *Machine) {
 		m.isRenewing = false
 		if e.Err == nil && m.phase == PhaseStandby {
 			m.ensureFollowing(e.State)
+			m.observeProbe(e.State)
 		}
 	case pb.Update_KIND_VACATE:
 		m.setPhase(PhaseEnded, nil)
@@ -157,6 +158,10 @@ func (m *Machine) advanceStandby() {
 	case (m.state.Holder == nil || hasHolderSlot) && !m.state.Restoring && m.hasReached(m.nextAcquire):
 		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
 		m.setPhase(PhaseAcquiring, nil)
+	case m.isHolderSilent() && m.hasReached(m.nextAcquire):
+		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
+		m.setPhase(PhaseAcquiring, txn.ErrUnavailable.Withf("holder %q has committed nothing for %s while entries were queued",
+			m.state.Holder.GetCandidate().GetName(), m.silenceDuration.Round(time.Millisecond)))
 	}
 }
 
@@ -188,6 +193,8 @@ func (m *Machine) renewIfDue() {
 	interval := m.leaseDuration / renewalsPerLease
 	if m.isShuttingDown {
 		interval = min(interval, handoffRenewalInterval)
+	} else if m.isWorkDelayed() {
+		interval = min(interval, probeInterval)
 	}
 	if (m.phase == PhaseStandby && isReady != m.reportedReady) || m.hasReached(m.lastRenewal+interval) {
 		m.isRenewing, m.lastRenewal, m.reportedReady = true, m.now.Monotonic, isReady

@@ -76,6 +76,7 @@ type Machine struct {
 
 	lease
 	follower
+	takeover
 	pipeline
 }
 

@@ -137,3 +137,54 @@ func TestSimulationReplaysFromItsSeed(t *testing.T) {
 		require.NotEqual(t, hashLog(seed), hashLog(seed+1))
 	}
 }
+
+// A standby replaces a paused holder well before the lease expires, and keeps the conflict window.
+func TestSimulationWithPausedHolder(t *testing.T) {
+	sequencertest.RunSeeds(t, 20, nil, func(seed uint64) (map[string]int, error) {
+		s := newSimulation(seed)
+		defer s.close()
+		s.runUntil(2 * time.Second)
+		s.startLoad(5 * time.Second)
+		s.runUntil(3*time.Second + s.drawDuration(time.Second))
+		s.findHolder().pausedUntil = time.Hour
+		s.runUntil(6 * time.Second)
+		if s.store.GetQueueDepth() > 0 || s.maxQueueWait >= simulatedLease/4 || s.store.Coverage["cold takeover"] > 0 {
+			s.fail(fmt.Errorf("queue depth is %d, longest queue wait %s, cases %v", s.store.GetQueueDepth(), s.maxQueueWait, s.store.Coverage))
+		}
+		return s.store.Coverage, s.err
+	})
+}
+
+// A holder that is running keeps its epoch through delays that are not its own, and short pauses.
+func TestSimulationWithDelaysKeepsTheEpoch(t *testing.T) {
+	delays := map[string]func(*simulation){
+		"slow network":  func(s *simulation) { s.maxDelay = s.drawDuration(150 * time.Millisecond) },
+		"paused store":  func(s *simulation) { s.storePausedUntil = s.now + s.drawDuration(700*time.Millisecond) },
+		"paused holder": func(s *simulation) { s.findHolder().pausedUntil = s.now + s.drawDuration(250*time.Millisecond) },
+		"paused machine": func(s *simulation) {
+			s.storePausedUntil = s.now + s.drawDuration(700*time.Millisecond)
+			for _, n := range s.nodes {
+				n.pausedUntil = s.storePausedUntil + s.drawDuration(50*time.Millisecond)
+			}
+		},
+	}
+	for name, delay := range delays {
+		t.Run(name, func(t *testing.T) {
+			sequencertest.RunSeeds(t, 10, nil, func(seed uint64) (map[string]int, error) {
+				s := newSimulation(seed)
+				defer s.close()
+				s.runUntil(2 * time.Second)
+				epoch := s.store.State.Epoch
+				s.startLoad(12 * time.Second)
+				for s.now < 12*time.Second && s.err == nil && s.store.State.Epoch == epoch {
+					delay(s)
+					s.runUntil(s.now + time.Second)
+				}
+				if s.store.State.Epoch != epoch {
+					s.fail(fmt.Errorf("epoch changed from %d to %d", epoch, s.store.State.Epoch))
+				}
+				return s.store.Coverage, s.err
+			})
+		})
+	}
+}
