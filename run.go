@@ -14,6 +14,9 @@ const (
 	// The delay before the second retry is random up to minBackoff. The bound doubles up to maxBackoff.
 	minBackoff = time.Millisecond
 	maxBackoff = 128 * time.Millisecond
+	// conflictsPerDoubling slows that growth after conflicts. A transaction that backs off for longer
+	// than a round trip loses a popular key to each new arrival. See journal/restarts.md.
+	conflictsPerDoubling = 8
 	// outcomeQueryTimeout limits the queries that follow one commit with an unknown outcome.
 	outcomeQueryTimeout = 30 * time.Second
 )
@@ -99,7 +102,7 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 		if attempt == 1 {
 			firstLossTime = time.Now()
 		} else {
-			delay = getBackoff(attempt - 2)
+			delay = getBackoff((attempt - 2) / conflictsPerDoubling)
 		}
 		if time.Since(firstLossTime)+delay >= settings.retryTimeout {
 			return outcome, err
@@ -110,9 +113,9 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 	}
 }
 
-// getBackoff returns the random delay after retryCount earlier delays.
-func getBackoff(retryCount int) time.Duration {
-	return rand.N(min(minBackoff<<min(retryCount, 20), maxBackoff))
+// getBackoff returns the random delay whose bound has doubled doublingCount times.
+func getBackoff(doublingCount int) time.Duration {
+	return rand.N(min(minBackoff<<min(doublingCount, 20), maxBackoff))
 }
 
 func waitFor(ctx context.Context, delay time.Duration) error {

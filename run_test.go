@@ -79,6 +79,7 @@ func TestRetriesAreBounded(t *testing.T) {
 		minDuration, maxDuration time.Duration
 	}{
 		"first retry is immediate": {options: []TransactionOption{WithMaxAttempts(2)}},
+		"early retries are prompt": {options: []TransactionOption{WithMaxAttempts(18)}, maxDuration: 24 * minBackoff},
 		"default":                  {minDuration: defaultRetryTimeout - maxBackoff, maxDuration: defaultRetryTimeout},
 		"retry timeout":            {options: []TransactionOption{WithRetryTimeout(time.Second)}, minDuration: time.Second - maxBackoff, maxDuration: time.Second},
 		"zero retry timeout":       {options: []TransactionOption{WithRetryTimeout(0)}},
