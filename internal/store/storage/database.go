@@ -40,7 +40,7 @@ func (e *Engine) openDatabase() (err error) {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(info.Details) },
-			BackgroundError: func(err error) { e.options.Logger.Error("storage compaction failed", "error", e.reportError(err)) },
+			BackgroundError: e.reportCompactionError,
 			CompactionEnd:   func(pebble.CompactionInfo) { wakeup.Notify(e.metricsSignal) },
 			TableIngested:   func(pebble.TableIngestInfo) { wakeup.Notify(e.metricsSignal) },
 		},
@@ -123,6 +123,12 @@ func (e *Engine) reportError(err error) error {
 		}
 	}
 	return err
+}
+
+func (e *Engine) reportCompactionError(err error) {
+	if e.lifetime.Err() == nil {
+		e.options.Logger.Error("storage compaction failed", "error", e.reportError(err))
+	}
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

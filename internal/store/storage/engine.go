@@ -148,7 +148,7 @@ func (e *Engine) sleep(duration time.Duration) {
 }
 
 // Close waits for running calls and open exports, and releases the engine. It makes no checkpoint,
-// and abandons one that is in progress.
+// and abandons a checkpoint or compaction that is in progress.
 func (e *Engine) Close() error {
 	h := &e.history
 	e.writeMutex.Lock()

@@ -63,6 +63,10 @@ type pacedWriter struct {
 
 func (w *pacedWriter) Write(data []byte) (int, error) {
 	e := w.fs.engine
+	// pebble.DB.Close waits for running compactions, which would keep the store down for seconds.
+	if e.lifetime.Err() != nil {
+		return 0, ErrClosed
+	}
 	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
 	if w.isCheckpoint {
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)

@@ -2,6 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Limits of one step of warming the cache.
@@ -9,6 +13,9 @@ const (
 	warmWindowRows  = 512
 	warmWindowBytes = 256 << 10
 )
+
+// maxWarmers limits the key ranges that are loaded at once.
+const maxWarmers = 4
 
 // canPopulate reports whether rows read from base may be cached. The caller holds the lock of their
 // segment. After the base has advanced, an uncached row may be one that was rewritten and evicted.
@@ -89,7 +96,7 @@ func (e *Engine) populateWindow(base *baseSnapshot, w *window, accessedFlag uint
 // IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
 func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 
-// warmCache loads all rows in key order, if they are likely to fit. A part of a larger keyspace
+// warmCache loads all rows, if they are likely to fit. A part of a larger keyspace
 // would be a poor guess of what will be read.
 func (e *Engine) warmCache() {
 	defer warmingGauge.Dec()
@@ -98,19 +105,46 @@ func (e *Engine) warmCache() {
 	if err != nil || e.isAbove(int64(storedBytes), 100) {
 		return
 	}
+	var group errgroup.Group
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxWarmers))
+	bounds := e.listTableBounds()
+	for index := 1; index < len(bounds); index++ {
+		group.Go(func() error { return e.warmRange(bounds[index-1], bounds[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
+	}
+}
+
+// listTableBounds returns ascending keys that divide all rows at the starts of the table files.
+func (e *Engine) listTableBounds() [][]byte {
+	bounds := [][]byte{{}, maxKey}
+	// After an error there is one range.
+	levels, _ := e.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if key, isRow := bytes.CutPrefix(table.Smallest.UserKey, rowKeyspace.appendKey(nil, nil)); isRow && isBelow(key, maxKey) {
+			bounds = append(bounds, key)
+		}
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	return slices.CompactFunc(bounds, bytes.Equal)
+}
+
+// warmRange loads the rows in [start, end) in key order, while the cache has room.
+func (e *Engine) warmRange(start, end []byte) error {
 	var w window
-	for start := []byte{}; isBelow(start, maxKey) && !e.isUsageAbove(warmPercent) && e.lifetime.Err() == nil; {
+	for isBelow(start, end) && !e.isUsageAbove(warmPercent) && e.lifetime.Err() == nil {
 		reader, err := e.openBase(rowKeyspace)
 		if err == nil {
-			err = reader.readWindow(&w, start, maxKey, false, warmWindowRows, warmWindowBytes)
+			err = reader.readWindow(&w, start, end, false, warmWindowRows, warmWindowBytes)
 			reader.close()
 		}
 		if err != nil {
-			e.options.Logger.Warn("storage stopped warming its cache", "error", e.reportError(err))
-			return
+			return err
 		}
 		if e.populateWindow(reader.base, &w, 0) {
 			start = w.end
 		}
 	}
+	return nil
 }
