@@ -46,3 +46,7 @@ const (
 
 // KeepaliveInterval is the period of TypeKeepalive.
 const KeepaliveInterval = 100 * time.Millisecond
+
+// AvoidanceDelay is the head start that other store processes get over one that sets View.IsAvoided,
+// when a node looks for a home link. It exceeds the latency of a congested process.
+const AvoidanceDelay = 200 * time.Millisecond

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +27,25 @@ func startEmptyStore(t *testing.T) string {
 			}
 		}
 	})
+	return serveEndpoint(t, endpoint)
+}
+
+// startStore returns the address of a store that answers every request after latency.
+func startStore(t *testing.T, latency time.Duration, isAvoided bool) string {
+	endpoint := &wire.Endpoint{Name: "store"}
+	endpoint.SetClusterID("cluster")
+	endpoint.Handle(store.Service, func(conn *wire.Conn) {
+		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
+			if frame.RequestID != 0 {
+				time.Sleep(latency)
+				conn.Reply(frame, &pb.View{State: &pb.State{}, IsAvoided: isAvoided}, nil)
+			}
+		}
+	})
+	return serveEndpoint(t, endpoint)
+}
+
+func serveEndpoint(t *testing.T, endpoint *wire.Endpoint) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -51,4 +71,12 @@ func TestClientRefusesStoreThatJoinsAnotherClusterAfterHandshake(t *testing.T) {
 	endpoint.SetClusterID("old")
 	_, err := Open(t.Context(), Config{Endpoint: endpoint, Addresses: []string{startEmptyStore(t)}})
 	require.ErrorIs(t, err, txn.ErrIncompatible)
+}
+
+func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
+	congested := startStore(t, 2*CheckInterval, false)
+	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{startStore(t, 0, true), congested}})
+	require.NoError(t, err)
+	defer client.Close()
+	require.Equal(t, congested, client.home.Load().address)
 }

@@ -265,7 +265,7 @@ func (s *search) probeLink(l *link) bool {
 	if view.IsAvoided && l != s.client.home.Load() {
 		// A process that is ready gets the chance to answer first.
 		s.startNextProber()
-		wakeup.Sleep(s.ctx, CheckInterval)
+		wakeup.Sleep(s.ctx, store.AvoidanceDelay)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

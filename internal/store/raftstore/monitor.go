@@ -35,6 +35,9 @@ const (
 // HealthReady is the health of a process that CheckReady accepts.
 const HealthReady = "ready"
 
+// healthWarming is the health of a process that is current, but whose reads would miss its cache.
+const healthWarming = "storage is loading its cache"
+
 var errNotInitialized = txn.ErrUnavailable.Withf("not initialized: run 'seqkv init', or start a store named in --peers")
 
 type lagSample struct {
@@ -68,7 +71,10 @@ func (m *monitor) runPass(now time.Time) {
 	m.startClock(now)
 	report := m.buildReport(now, topology)
 	routing := m.buildRouting(topology, report)
-	m.routing.Store(routing)
+	// The health in report was derived from the previous leader.
+	if m.routing.Swap(routing).getLeader(0).name != routing.getLeader(0).name {
+		wakeup.Notify(m.monitorSignal)
+	}
 	if m.clock.isRunning() {
 		m.views.setAddresses(routing.getAddresses())
 	}
@@ -240,11 +246,13 @@ func (m *monitor) describeHealth(report *clusterpb.Report, topology *clusterpb.T
 			return fmt.Sprintf("storage is copying shard %.64q (%d MiB so far)", shard.Extent.Start, report.Import.GetCopiedBytes()>>20)
 		}
 	}
-	switch {
+	switch data := m.data.Load(); {
 	case report.IsDiskFull:
 		return "disk is full"
 	case report.Lag > maxReadyLag.Microseconds():
 		return fmt.Sprintf("storage is more than %s behind the log", maxReadyLag)
+	case data != nil && data.engine.IsWarming():
+		return healthWarming
 	default:
 		return HealthReady
 	}

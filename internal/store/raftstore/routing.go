@@ -177,7 +177,7 @@ func (r *routing) findCopies(names []string, extent *clusterpb.Extent) (reports 
 }
 
 // orderCopies puts this process first and then keeps the order of the placement, so that each
-// shard's reads meet in one row cache. Copies that are behind, stopping or incomplete go last.
+// shard's reads meet in one row cache. Copies that are stopping, cold, behind or incomplete go last.
 func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 	names := slices.DeleteFunc(getHolders(shard.Placement), func(name string) bool { return !r.isLive(name) })
 	bestLag := int64(lagReplaying)
@@ -187,8 +187,12 @@ func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 	getRank := func(name string) int {
 		switch report := r.reports[name]; {
 		case findExtent(report.Extents, shard.Extent) == nil:
-			return 4
+			return 6
 		case (report.Lag-maxReadLag.Microseconds())/2 > bestLag:
+			return 5
+		case report.Health == healthWarming && name != r.local.Name:
+			return 4
+		case report.Health == healthWarming:
 			return 3
 		case name == r.local.Name:
 			return 0

@@ -74,6 +74,13 @@ func (r *routing) describeMember(name, address string) *pb.Member {
 	return member
 }
 
+// IsAvoided reports whether nodes should prefer another process. Unlike CheckReady, it does not
+// depend on the recovery of peers, during which this process is the one to use.
+func (b *Backend) IsAvoided() bool {
+	local := b.routing.Load().local
+	return local.Health != HealthReady || local.Lag > maxReadLag.Microseconds()
+}
+
 // CheckReady implements store.Backend.
 func (b *Backend) CheckReady() error {
 	if b.ctx.Err() != nil {
@@ -81,9 +88,6 @@ func (b *Backend) CheckReady() error {
 	}
 	if health := b.routing.Load().local.Health; health != HealthReady {
 		return txn.ErrUnavailable.Withf("%s", health)
-	}
-	if data := b.data.Load(); data != nil && data.engine.IsWarming() {
-		return txn.ErrUnavailable.Withf("storage is loading its cache")
 	}
 	for _, local := range b.getReplicas() {
 		if err := local.log.CheckPeers(); err != nil {

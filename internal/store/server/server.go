@@ -32,7 +32,7 @@ type Server struct {
 	start      time.Time
 	view       atomic.Pointer[pb.View]
 	isDraining atomic.Bool
-	// isAvoided says that the backend was not ready at the last tick.
+	// isAvoided is the result of isBackendAvoided at the last tick.
 	isAvoided atomic.Bool
 	// isCutOff says that the last freshness barrier of watchBarrier failed.
 	isCutOff atomic.Bool
@@ -68,8 +68,30 @@ func (s *Server) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tickArbiter(ctx)
-			s.isAvoided.Store(s.backend.CheckReady() != nil)
+			s.isAvoided.Store(s.isBackendAvoided())
 		}
+	}
+}
+
+// isBackendAvoided reports whether nodes should prefer another process.
+func (s *Server) isBackendAvoided() bool {
+	if backend, ok := s.backend.(interface{ IsAvoided() bool }); ok {
+		return backend.IsAvoided()
+	}
+	return s.backend.CheckReady() != nil
+}
+
+// delayNewClient makes a client of protocol version 1, which may ignore View.IsAvoided, choose
+// another process if one answers.
+func (s *Server) delayNewClient(ctx context.Context, session *session) {
+	if session.conn.Version > 1 || !s.isAvoided.Load() {
+		return
+	}
+	s.mutex.Lock()
+	isRegistered := session.candidate != nil
+	s.mutex.Unlock()
+	if !isRegistered {
+		wakeup.Sleep(ctx, store.AvoidanceDelay)
 	}
 }
 
