@@ -37,6 +37,39 @@ interval, which is high only if a queue is standing.
 A transaction over the limit waits in a short FIFO queue instead of being refused at once. Otherwise a
 caller with 200 goroutines in a closed loop would get errors from a cluster that is merely slow.
 
+## The backlog that did not drain
+
+With clients that retry every 20 ms, 1 of 3 runs of `TestBacklogOutlastsLease` on 8 cores did not drain
+in 45 s. Counters printed every 2 s showed two causes, neither of them CPU.
+
+**The limit stayed at its floor.** One node decided about 30 transactions per second for 35 s: 32 in
+progress, at the 1 s that a commit takes with a 250 ms fsync. Its base latency was still that of the
+fast disk. The rule that accepts a latency needs one that halving the concurrency does not lower, and
+this one had fallen from 4 s to 1 s. At the floor nothing can be halved again.
+
+| Option | Assessment |
+|---|---|
+| Accept any latency that persists at the floor | Not built. 400 nodes at the floor are 12,800 transactions, a real queue. Each node that accepted it would push the others to the floor at a higher latency, without bound. |
+| The store reports its fsync time | Not built. It does not cover a slow network. |
+| Accept it if the cluster's rate times that latency is under 2,048 transactions | Kept. The rate comes from the queue cursors in the views, so the protocol is unchanged. |
+
+**Resends multiplied.** After 1 s the last-resort timer resent every waiting entry. The store refused
+the copies, and a refused resend was repeated after each heartbeat, every 20 ms. The timer now resends
+at most 32 entries per second, and a refused resend waits for the next check, up to 500 ms.
+
+| | Resends for 20,000 commits | Runs that drained |
+|---|---|---|
+| Before, 8 cores | 34,000, 224,000 and 408,000 | 2 of 3 |
+| After, 8 cores | 15,000, 21,000 and 29,000 | 3 of 3, in 10 to 11 s with the check |
+| After, 2 or 4 cores of a machine with a load average of 78 | 47,000 in the slowest run | 5 of 5, in 10 to 17 s |
+
+The remaining resends follow changes of store connection. The two fixes were not measured separately
+in this test; `TestAdmissionLeavesFloorAfterBacklog` covers the first alone.
+
+With the race detector the test still failed in 2 of 2 runs on 8 busy cores, once with calls of 8.3 s
+and once with a changed epoch. The retrying clients and the proxies share one process, which used all
+the CPU that it could get. The skip stays.
+
 ## Two lease and clock bugs that the independent tests found
 
 - A sequencer that could send but not receive kept the lease for ever: the client retransmitted one

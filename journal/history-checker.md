@@ -46,10 +46,9 @@ reports were errors of the test. Its third was the clock bug.
   wait is defined by cluster time, which restarts from a wall clock when every store restarts. The
   rule then exempted every such restart after any clock jump, which a second reader found too wide. It
   now exempts one only if a store's wall clock can be ahead of cluster time.
-- 20,000 clients that retried refusals every 20 ms starved the proxies in the same process. They now
-  back off. The admission bug above remained and was fixed separately. This did lighten the backlog
-  test: with the 20 ms retries put back, 1 of 5 runs on an 8-core VM did not drain in 45 s (838,204
-  refusals, no violation). Whether the proxies or the product were the limit there is not known.
+- 20,000 clients that retried refusals every 20 ms seemed to starve the proxies in the same process. That was the
+  wrong guess: making them back off only hid two bugs of the node ([congestion](congestion.md)). The
+  20 ms retries are restored.
 - With the race detector the backlog and overload tests missed their timeouts on 8 cores (calls of
   8.9 s, and a resend storm). They are skipped in race builds. With only the test process built that
   way, calls took 10 s while a 10 ms sleep took at most 0.35 s. A goroutine dump showed the callers

@@ -23,6 +23,12 @@ const (
 	// threshold is a multiple of the base latency instead.
 	minTargetLatency  = 20 * time.Millisecond
 	baseLatencyFactor = 3
+	// minQueueingConcurrency is the number of transactions in progress in the whole cluster below
+	// which a node at minConcurrency does not attribute its latency to load.
+	minQueueingConcurrency = 2048
+	// minRateDuration is the shortest period over which the cluster's rate is measured. The views
+	// that it comes from can be 750 ms old.
+	minRateDuration = 2 * time.Second
 	// A transaction over the limit waits if the queue is shorter than minQueueLength or than the
 	// transactions that finish in maxExpectedWait. Otherwise it is refused at once.
 	minQueueLength  = 64
@@ -45,10 +51,14 @@ const (
 // cluster. The limit then becomes the concurrency that the measured throughput needs at the target
 // latency (Little's law). In other intervals it grows back to maxConcurrency. If halving the
 // concurrency does not lower the latency, the cause is not load, and that latency becomes the base.
+// So does a latency that persists at minConcurrency in a cluster with few transactions in progress.
 type admissionController struct {
+	// getConsumedCount returns the number of queue entries that the whole cluster has decided.
+	getConsumedCount func() uint64
+
 	mutex       sync.Mutex
 	activeCount int
-	// reduction is maxConcurrency minus the current limit, so that the zero value is ready to use.
+	// reduction is maxConcurrency minus the current limit, so that the limit starts at its maximum.
 	reduction int
 	queue     []chan struct{}
 
@@ -68,6 +78,9 @@ type congestion struct {
 	peakLatency time.Duration
 	// unrelieved is the time for which a low concurrency has not lowered the latency.
 	unrelieved time.Duration
+	// floorDuration is the time spent at minConcurrency since the cluster had consumed floorStartCount entries.
+	floorDuration   time.Duration
+	floorStartCount uint64
 }
 
 // observe records a slow interval and reports whether the latency is independent of the load.
@@ -81,6 +94,22 @@ func (c *congestion) observe(activeCount int, latency, elapsed time.Duration) bo
 	return c.unrelieved > 2*c.peakLatency+admissionInterval
 }
 
+// observeFloor records a slow interval and reports whether the latency persists although neither
+// this node nor the cluster has enough transactions in progress to cause it. At minConcurrency the
+// concurrency cannot be halved, so observe would never accept the latency.
+func (c *congestion) observeFloor(activeCount int, latency, elapsed time.Duration, consumedCount uint64) bool {
+	if activeCount > minConcurrency || c.floorStartCount == 0 {
+		c.floorDuration, c.floorStartCount = 0, consumedCount
+		return false
+	}
+	if c.floorDuration += elapsed; c.floorDuration < max(minRateDuration, 2*latency) {
+		return false
+	}
+	clusterConcurrency := float64(consumedCount-c.floorStartCount) * latency.Seconds() / c.floorDuration.Seconds()
+	c.floorDuration, c.floorStartCount = 0, consumedCount
+	return clusterConcurrency < minQueueingConcurrency
+}
+
 // Ticket is the permission to run one transaction.
 type Ticket struct{ controller *admissionController }
 
@@ -90,6 +119,13 @@ func (n *Node) Admit(ctx context.Context) (Ticket, error) {
 		return Ticket{}, client.ErrClosed
 	}
 	return n.admission.admit(ctx)
+}
+
+func (n *Node) getConsumedCount() (count uint64) {
+	for _, cursor := range n.store.GetView().State.GetCursors() {
+		count += cursor
+	}
+	return count
 }
 
 func (c *admissionController) admit(ctx context.Context) (Ticket, error) {
@@ -176,11 +212,12 @@ func (c *admissionController) adjustLimit(elapsed time.Duration) {
 			*base = min(latency, *base+*base/1000)
 		}
 	}
-	limit := maxConcurrency - c.reduction
+	limit, slowestLatency := maxConcurrency-c.reduction, slices.Max(c.minLatency[:])
 	switch {
 	case !isCongested:
 		c.congestion, limit = congestion{}, limit+limit/4+1
-	case c.congestion.observe(c.activeCount, slices.Max(c.minLatency[:]), elapsed):
+	case c.congestion.observe(c.activeCount, slowestLatency, elapsed),
+		c.congestion.observeFloor(c.activeCount, slowestLatency, elapsed, c.getConsumedCount()):
 		for index, latency := range c.minLatency {
 			c.baseLatency[index] = max(c.baseLatency[index], latency)
 		}

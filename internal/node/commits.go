@@ -15,6 +15,9 @@ const (
 	// The last-resort timer looks up and resends an entry that has no verdict although no failure
 	// was noticed. It waits minFallbackDelay longer than verdicts currently take.
 	minFallbackDelay = time.Second
+	// fallbackResendRate limits those resends per second. The store reports a failed enqueue, so
+	// many late entries mean a backlog, which their copies would lengthen.
+	fallbackResendRate = 32
 	// maxCommitTimeout limits the age at which a commit counts as late.
 	maxCommitTimeout = 2 * time.Second
 )
@@ -122,6 +125,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
+	var isRefused bool
 	for w.timer.Reset(n.commitLatency.GetTimeout(maxCommitTimeout)); ; {
 		select {
 		case event := <-w.events:
@@ -137,7 +141,10 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			if lastErr == nil && isRefusal(event.err) {
 				return verdict.Result{}, txn.AsError(event.err)
 			}
-			lastErr, retry = event.err, n.store.RequestRetry(sent)
+			// An overloaded store passes every verification, so a refused resend waits for the timer.
+			if lastErr, isRefused = event.err, isRefusal(event.err); !isRefused {
+				retry = n.store.RequestRetry(sent)
+			}
 		case <-retry:
 			resends.Inc()
 			retry, sent = nil, n.store.Enqueue(entry, w.deliverFailure)
@@ -149,13 +156,18 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			sent.ReportLate()
 			n.verdicts.ReportLate(n.store.GetLinkTimeout())
 			n.requestStoreWait()
+			if isRefused {
+				isRefused, retry = false, n.store.RequestRetry(sent)
+			}
 			// While a link is down, waitOnStore or the pending retry covers the delay.
 			if !n.verdicts.IsLinked() || retry != nil {
 				lastExplainedAge = age
-			} else if age-lastExplainedAge >= minFallbackDelay+n.commitLatency.GetTimeout(maxCommitTimeout) && sent.Forget() {
+			} else if age-lastExplainedAge >= minFallbackDelay+n.commitLatency.GetTimeout(maxCommitTimeout) {
 				fallbackLookups.Inc()
 				n.lookups.add([]txn.ID{entry.ID()})
-				lastExplainedAge, lastErr, retry = age, errNoVerdict, n.store.RequestRetry(sent)
+				if lastExplainedAge = age; n.fallbackResends.Allow() && sent.Forget() {
+					lastErr, retry = errNoVerdict, n.store.RequestRetry(sent)
+				}
 			}
 			w.timer.Reset(client.GetCheckDelay(age))
 		case <-ctx.Done():

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -55,7 +57,8 @@ type Node struct {
 	lookups   lookupQueue
 	admission admissionController
 	// commitLatency is the time from an enqueue to its verdict.
-	commitLatency client.Estimator
+	commitLatency   client.Estimator
+	fallbackResends *rate.Limiter
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -70,7 +73,8 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		host, _ := os.Hostname()
 		config.Name = fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
 	}
-	n := &Node{origin: rand.Uint64() | 1, lookups: newLookupQueue()}
+	n := &Node{origin: rand.Uint64() | 1, lookups: newLookupQueue(), fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate)}
+	n.admission.getConsumedCount = n.getConsumedCount
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
 	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}

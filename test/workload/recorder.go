@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -19,7 +18,6 @@ import (
 
 const (
 	resolveConcurrency = 64
-	maxRetryDelay      = 2 * time.Second
 	finalScanPageRows  = 1000
 	minInternedBytes   = 512
 )
@@ -137,10 +135,9 @@ func resolveID(ctx context.Context, client *Client, id string, isDecided bool, t
 	return err
 }
 
-// RetryCall repeats call, with jittered exponential backoff, while its error is transient and ctx
-// has not ended.
+// RetryCall repeats call while its error is transient, until ctx ends.
 func RetryCall(ctx context.Context, call func() history.Operation) (history.Operation, error) {
-	for delay := errorDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for {
 		operation := call()
 		if !slices.Contains([]history.ErrorKind{history.ErrorUnknown, history.ErrorRefused, history.ErrorSnapshotExpired}, operation.Error) {
 			return operation, nil
@@ -148,7 +145,7 @@ func RetryCall(ctx context.Context, call func() history.Operation) (history.Oper
 		select {
 		case <-ctx.Done():
 			return operation, fmt.Errorf("%s through %s: %w; last error: %s", operation.Method, operation.Node, ctx.Err(), operation.ErrorText)
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(errorDelay):
 		}
 	}
 }
