@@ -98,7 +98,7 @@ store exited could not be completed.
 | `postgres`: one valid ID was refused as dated 650 s ahead, just after all gateways restarted with clocks 10 minutes apart. | Probably one node already had the later cluster time and another did not. | Open |
 | `large`: a rebuild took 150 s instead of about 5 s. | One store lost its disk, and the copy found latent corruption in a second. Both then copied from the third at 3.5 MB/s, for an unknown reason. | Open; it recovers by itself |
 | `short-log`: a store exited at its start after Pebble's `OPTIONS` file was truncated. | A damaged comparer name was not classified as corruption. | Fixed after 970e22f |
-| `tls`: no verdict for the 45 s in which a follower could send but not receive. The lease stayed with its holder. | The holder had taken over while the store leader was cut off from the nodes. It probably drained through that follower, whose keepalives continued. | Commits resumed when the link did. A process that fails its freshness barrier now sends no keepalives (`TestStreamOfCutOffProcessFallsSilent`). The stall itself was not reproduced, so the fix is unconfirmed. |
+| `tls`: no verdict for the 45 s in which a follower could send but not receive. The lease stayed with its holder. | The holder had taken over while the store leader was cut off from the nodes. It drained through that follower, whose keepalives continued. | Commits resumed when the link did. A process that fails its freshness barrier now sends no keepalives (`TestStreamOfCutOffProcessFallsSilent`). `TestNodesLeaveFollowerThatCannotReceive` routes one kind of request through the follower and then cuts it off. With the fix reverted, `drain` had no commit for 45 s, while `lease`, `commit` and `home` passed. With it, all four passed in 3 of 3 runs. |
 
 Documented behaviour without a test: the stall and latency targets (benchmark only), the second signal
 that ends a process at once, the three steps that replace a certificate authority, the limits of 256
