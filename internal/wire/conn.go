@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"context"
 	"log/slog"
 	"net"
@@ -40,7 +39,7 @@ type Conn struct {
 	service string
 	socket  *socket
 	stream  net.Conn // socket, or TLS over it.
-	reader  *bufio.Reader
+	reader  frameReader
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 
@@ -70,7 +69,10 @@ func (c *Conn) SetReadDeadline(deadline time.Time) { _ = c.socket.SetReadDeadlin
 // Receive returns the next frame, answering pings on the way. An error closes the connection.
 func (c *Conn) Receive() (Frame, error) {
 	for {
-		frame, err := ReadFrame(c.reader, MaxFrameBytes)
+		frame, err := c.reader.readFrame(MaxFrameBytes)
+		if err == errWouldBlock { //nolint:errorlint // TLS and bufio return it unwrapped.
+			return frame, err
+		}
 		if err != nil {
 			c.closeWithError(err)
 			return frame, context.Cause(c.ctx)

@@ -88,11 +88,11 @@ func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
 func newConn(socket *socket, stream net.Conn) *Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	return &Conn{socket: socket, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), ctx: ctx, cancel: cancel}
+	return &Conn{socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)}, ctx: ctx, cancel: cancel}
 }
 
 func (c *Conn) receiveHello(local *pb.Hello) error {
-	frame, err := ReadFrame(c.reader, maxHelloBytes)
+	frame, err := c.reader.readFrame(maxHelloBytes)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ package wire
 import (
 	"bufio"
 	"encoding/binary"
-	"io"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -89,34 +88,61 @@ func AppendFrame(buffer []byte, frame Frame, message Message) []byte {
 	return buffer
 }
 
+// frameReader decodes the frames of a stream. After errWouldBlock it resumes within a frame.
+type frameReader struct {
+	*bufio.Reader
+	// While isPartial is set, frame has the header, and frame.Body the IDs and body so far.
+	isPartial       bool
+	frame           Frame
+	length, idCount int
+}
+
 // ReadFrame reads one frame of at most maxBytes. The caller owns its IDs and Body.
 func ReadFrame(reader *bufio.Reader, maxBytes int) (Frame, error) {
-	header, err := reader.Peek(headerBytes)
+	return (&frameReader{Reader: reader}).readFrame(maxBytes)
+}
+
+func (r *frameReader) readHeader(maxBytes int) error {
+	header, err := r.Peek(headerBytes)
 	if err != nil {
-		return Frame{}, err
+		return err
 	}
-	length := int(binary.LittleEndian.Uint32(header))
-	idCount := int(binary.LittleEndian.Uint16(header[6:]))
-	frame := Frame{Type: Type(header[4]), Version: header[5], RequestID: binary.LittleEndian.Uint64(header[8:])}
-	if length > maxBytes || idCount*idBytes > length {
-		return frame, txn.ErrMalformed.Withf("frame has %d bytes and %d IDs, limit is %d bytes", length, idCount, maxBytes)
+	r.length, r.idCount = int(binary.LittleEndian.Uint32(header)), int(binary.LittleEndian.Uint16(header[6:]))
+	r.frame = Frame{Type: Type(header[4]), Version: header[5], RequestID: binary.LittleEndian.Uint64(header[8:])}
+	if r.length > maxBytes || r.idCount*idBytes > r.length {
+		return txn.ErrMalformed.Withf("frame has %d bytes and %d IDs, limit is %d bytes", r.length, r.idCount, maxBytes)
 	}
-	_, _ = reader.Discard(headerBytes)
-	if idCount > 0 {
-		frame.IDs = make([]txn.ID, idCount)
+	_, _ = r.Discard(headerBytes)
+	r.isPartial = true
+	return nil
+}
+
+func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
+	if !r.isPartial {
+		if err := r.readHeader(maxBytes); err != nil {
+			return r.frame, err
+		}
+	}
+	for payload := &r.frame.Body; len(*payload) < r.length; {
+		start := len(*payload)
+		if start == cap(*payload) {
+			*payload = append(make([]byte, 0, min(r.length, start+max(allocationStep, 3*start))), *payload...)
+		}
+		count, err := r.Read((*payload)[start:cap(*payload)])
+		if *payload = (*payload)[:start+count]; err != nil && len(*payload) < r.length {
+			return r.frame, err
+		}
+	}
+	frame := r.frame
+	r.frame, r.isPartial = Frame{}, false
+	if r.idCount > 0 {
+		frame.IDs = make([]txn.ID, r.idCount)
 	}
 	for index := range frame.IDs {
-		if _, err := io.ReadFull(reader, frame.IDs[index][:]); err != nil {
-			return frame, err
-		}
+		frame.IDs[index], frame.Body = txn.ID(frame.Body), frame.Body[idBytes:]
 	}
-	for bodySize := length - idCount*idBytes; len(frame.Body) < bodySize; {
-		start := len(frame.Body)
-		step := min(bodySize-start, max(allocationStep, 3*start))
-		frame.Body = slices.Grow(frame.Body, step)[:start+step]
-		if _, err := io.ReadFull(reader, frame.Body[start:]); err != nil {
-			return frame, err
-		}
+	if len(frame.Body) == 0 {
+		frame.Body = nil
 	}
 	return frame, nil
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -20,6 +21,9 @@ type rawIO struct {
 	conn          net.Conn
 	raw           syscall.RawConn
 	read, written transfer
+	// With isPolled, a read never waits, and is attempted only while readBudget is positive.
+	isPolled   bool
+	readBudget int
 }
 
 // transfer holds the arguments and results of one direction, so that a call allocates no closure.
@@ -43,11 +47,11 @@ func newRawIO(conn net.Conn) *rawIO {
 		r.raw, _ = provider.SyscallConn()
 	}
 	r.read.attempt = func(descriptor uintptr) bool {
-		r.read.call(unix.SYS_RECVFROM, descriptor, 0)
-		return r.read.errno != syscall.EAGAIN
+		r.read.call(unix.SYS_RECVFROM, descriptor, syscall.MSG_DONTWAIT)
+		return r.read.errno != syscall.EAGAIN || r.isPolled
 	}
 	r.written.attempt = func(descriptor uintptr) bool {
-		r.written.call(unix.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL)
+		r.written.call(unix.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL|syscall.MSG_DONTWAIT)
 		return true
 	}
 	return r
@@ -58,12 +62,21 @@ func (r *rawIO) Read(data []byte) (int, error) {
 	if r.raw == nil || len(data) == 0 {
 		return r.conn.Read(data)
 	}
+	if r.isPolled && r.readBudget <= 0 {
+		return 0, errWouldBlock
+	}
 	r.read.data = data
 	err := r.raw.Read(r.read.attempt)
 	r.read.data = nil
+	// A short read has emptied the socket.
+	if r.readBudget -= r.read.count; r.read.count < len(data) {
+		r.readBudget = 0
+	}
 	switch {
 	case err != nil:
 		return 0, err
+	case r.read.errno == syscall.EAGAIN:
+		return 0, errWouldBlock
 	case r.read.errno != 0:
 		return 0, os.NewSyscallError("read", r.read.errno)
 	case r.read.count == 0:
@@ -83,4 +96,40 @@ func (r *rawIO) writeNonblocking(data []byte) int {
 	_ = r.raw.Write(r.written.attempt)
 	r.written.data = nil
 	return r.written.count
+}
+
+// polledFile is a socket in blocking mode, which the runtime's network poller does not watch.
+type polledFile struct {
+	*os.File
+	raw syscall.RawConn
+}
+
+// Close also ends a write that is blocked.
+func (f polledFile) Close() error {
+	_ = f.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
+	return f.File.Close()
+}
+
+// detach moves s out of the runtime's network poller, which would otherwise wake a thread for each
+// packet. Only the reading goroutine may call it. After an error s is unchanged.
+func (s *socket) detach() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.raw.raw == nil || s.backlogBytes > 0 {
+		return errors.ErrUnsupported
+	}
+	var duplicate int
+	var err error
+	if controlErr := s.raw.raw.Control(func(descriptor uintptr) {
+		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	}); controlErr != nil || err != nil {
+		return errors.Join(controlErr, err)
+	}
+	_ = s.Conn.Close()
+	// Neither call fails for an open descriptor.
+	_ = unix.SetNonblock(duplicate, false)
+	file := os.NewFile(uintptr(duplicate), "socket")
+	s.raw.raw, _ = file.SyscallConn()
+	s.raw.isPolled, s.raw.readBudget, s.output = true, 0, polledFile{File: file, raw: s.raw.raw}
+	return nil
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 )
@@ -14,6 +15,16 @@ const (
 	writableBacklogBytes = 1 << 20
 )
 
+// wouldBlockError is temporary, so that TLS keeps a partial record and can be read again.
+type wouldBlockError struct{}
+
+func (wouldBlockError) Error() string   { return "socket has no input" }
+func (wouldBlockError) Timeout() bool   { return true }
+func (wouldBlockError) Temporary() bool { return true }
+
+// errWouldBlock is the result of a read that would wait, on a socket that a Poller owns.
+var errWouldBlock error = wouldBlockError{}
+
 var errBacklogFull = errors.New("peer does not read: send backlog is full")
 
 // socket is a net.Conn whose Write never blocks, so that a paused peer cannot delay a goroutine
@@ -23,14 +34,23 @@ type socket struct {
 	net.Conn
 	raw *rawIO
 
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// output is Conn, until a Poller takes the descriptor over.
+	output       io.WriteCloser
 	backlog      []byte
 	backlogBytes int           // Includes the bytes being written by sendBacklog.
 	progress     chan struct{} // Closed when backlogBytes falls.
 	err          error
 }
 
-func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, raw: newRawIO(conn)} }
+func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, raw: newRawIO(conn), output: conn} }
+
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	output := s.output
+	s.mutex.Unlock()
+	return output.Close()
+}
 
 func (s *socket) Read(data []byte) (int, error) { return s.raw.Read(data) }
 
@@ -62,15 +82,15 @@ func (s *socket) sendBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.backlogBytes > 0 {
-		data := s.backlog
+		data, output := s.backlog, s.output
 		s.backlog = nil
 		s.mutex.Unlock()
-		_, err := s.Conn.Write(data)
+		_, err := output.Write(data)
 		s.mutex.Lock()
 		s.backlogBytes -= len(data)
 		if err != nil {
 			s.err, s.backlog, s.backlogBytes = err, nil, 0
-			_ = s.Close()
+			_ = output.Close()
 		}
 		close(s.progress)
 		s.progress = make(chan struct{})

@@ -59,6 +59,9 @@ func (s *session) handleRead(frame wire.Frame) error {
 			return s.server.backend.Read(ctx, []*pb.ReadRequest{request})[0], nil
 		})
 	}
+	if s.loop != nil && s.loop.add(s, frame.RequestID, request) {
+		return nil
+	}
 	return s.reads.add(frame.RequestID, request)
 }
 
@@ -142,6 +145,21 @@ func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb
 	return requests, requestIDs
 }
 
+// observeReplies adapts groupCost to the size of the replies to reads of the given cost.
+func (q *readQueue) observeReplies(cost, byteCount int64) {
+	q.groupCost.Store(min(1+cost*targetGroupBytes/(byteCount+1), maxGroupCost))
+}
+
+func (s *Server) read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	results := s.backend.Read(ctx, requests)
+	if s.view.Load().GetState().GetRestoring() {
+		for index := range results {
+			results[index] = store.NewFailedResult(errRestoring)
+		}
+	}
+	return results
+}
+
 func (q *readQueue) serveReads() {
 	server, conn := q.session.server, q.session.conn
 	var requests []*pb.ReadRequest
@@ -150,13 +168,9 @@ func (q *readQueue) serveReads() {
 		if requests, requestIDs = q.take(requests[:0], requestIDs[:0]); len(requests) == 0 {
 			return
 		}
-		results := server.backend.Read(conn.Context(), requests)
-		isRestoring := server.view.Load().GetState().GetRestoring()
+		results := server.read(conn.Context(), requests)
 		var bufferedBytes, totalBytes, totalCost int64
 		for index, result := range results {
-			if isRestoring {
-				result = store.NewFailedResult(errRestoring)
-			}
 			conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestIDs[index]}, result)
 			size := int64(result.SizeVT())
 			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
@@ -167,7 +181,7 @@ func (q *readQueue) serveReads() {
 				}
 			}
 		}
-		q.groupCost.Store(min(1+totalCost*targetGroupBytes/(totalBytes+1), maxGroupCost))
+		q.observeReplies(totalCost, totalBytes)
 		clear(requests)
 	}
 }

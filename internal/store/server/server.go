@@ -37,6 +37,9 @@ type Server struct {
 	// isCutOff says that the last freshness barrier of watchBarrier failed.
 	isCutOff atomic.Bool
 
+	loops     []*receiveLoop
+	joinCount atomic.Uint64
+
 	mutex    sync.Mutex
 	arbiter  lease.Arbiter
 	sessions map[*session]struct{}
@@ -50,6 +53,7 @@ func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 		endpoint: endpoint, backend: backend, start: time.Now(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
+	s.loops = newReceiveLoops(s)
 	endpoint.Handle(store.Service, s.serveConnection)
 	return s
 }
@@ -60,6 +64,9 @@ func (s *Server) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
 	tasks.Go(func() { s.watchBarrier(ctx) })
+	for _, loop := range s.loops {
+		tasks.Go(func() { loop.run(ctx) })
+	}
 	ticker := time.NewTicker(lease.TickInterval)
 	defer ticker.Stop()
 	for {

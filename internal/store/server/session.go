@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lease"
@@ -29,6 +30,10 @@ type session struct {
 	taskSlots chan struct{}
 	candidate *pb.Candidate // Guarded by server.mutex.
 
+	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
+	loop       *receiveLoop
+	sharedCost atomic.Int64
+
 	// decoder and transaction validate entries on the receiving goroutine.
 	decoder     txn.Decoder
 	transaction txn.Transaction
@@ -47,11 +52,10 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 		if err != nil {
 			break
 		}
-		if err := session.handleFrame(frame); err != nil {
-			conn.Reply(frame, nil, err)
-		}
-		if !conn.HasBufferedInput() {
-			session.reads.dispatch()
+		session.receiveFrame(frame)
+		// The connections of a sequencer do not register, and keep their own goroutines.
+		if frame.Type == store.TypeRegister && session.joinLoop() {
+			break
 		}
 	}
 	s.removeSession(session)
@@ -62,6 +66,30 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 	if session.slot != nil && !s.isDraining.Load() {
 		s.vacateSlot(context.Background(), lease.NewVacateUpdate(session.slot), "connection closed")
 	}
+}
+
+func (s *session) receiveFrame(frame wire.Frame) {
+	if err := s.handleFrame(frame); err != nil {
+		s.conn.Reply(frame, nil, err)
+	}
+	if !s.conn.HasBufferedInput() || s.loop != nil {
+		s.reads.dispatch()
+	}
+}
+
+// joinLoop serves the connection in a receive loop until it closes. It returns false at once if
+// that is not possible.
+func (s *session) joinLoop() bool {
+	s.reads.dispatch()
+	loops := s.server.loops
+	if len(loops) == 0 {
+		return false
+	}
+	s.loop = loops[s.server.joinCount.Add(1)%uint64(len(loops))]
+	if s.loop.poller.Receive(s.conn, s.receiveFrame) != nil {
+		s.loop = nil
+	}
+	return s.loop != nil
 }
 
 func (s *session) handleFrame(frame wire.Frame) error {
