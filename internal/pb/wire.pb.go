@@ -776,7 +776,9 @@ type Batch struct {
 	// One store.AppendResult record per entry.
 	Results []byte `protobuf:"bytes,9,opt,name=results,proto3" json:"results,omitempty"`
 	// Present only in the batches of a restore.
-	Restore       *Dump `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Dump `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The batch is refused unless it follows this record in the log.
+	Guard         *Guard `protobuf:"bytes,11,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,67 @@ func (x *Batch) GetRestore() *Dump {
 	return nil
 }
 
+func (x *Batch) GetGuard() *Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+// Guard identifies a record of partition 0 that was drained before it was durable. A log that has
+// the record also has every entry that was drained before it.
+type Guard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard) Reset() {
+	*x = Guard{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard) ProtoMessage() {}
+
+func (x *Guard) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard.ProtoReflect.Descriptor instead.
+func (*Guard) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Guard) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Guard) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Row is a key with its value and the version that wrote it.
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -893,7 +956,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +968,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +981,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetKey() []byte {
@@ -963,7 +1026,7 @@ type Dump struct {
 
 func (x *Dump) Reset() {
 	*x = Dump{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1038,7 @@ func (x *Dump) String() string {
 func (*Dump) ProtoMessage() {}
 
 func (x *Dump) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1051,7 @@ func (x *Dump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dump.ProtoReflect.Descriptor instead.
 func (*Dump) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Dump) GetRows() []*Row {
@@ -1048,16 +1111,20 @@ func (x *Dump) GetEstimatedBytes() uint64 {
 }
 
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Start     uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Accept entries of partition 0 that are not durable yet.
+	IsEarly bool `protobuf:"varint,3,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
+	// The last guard of the entries before start, unless they are known to be durable.
+	Guard         *Guard `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1136,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1149,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -1099,7 +1166,21 @@ func (x *DrainRequest) GetStart() uint64 {
 	return 0
 }
 
-// Chunk is consecutive durable queue entries.
+func (x *DrainRequest) GetIsEarly() bool {
+	if x != nil {
+		return x.IsEarly
+	}
+	return false
+}
+
+func (x *DrainRequest) GetGuard() *Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+// Chunk is consecutive queue entries.
 type Chunk struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1108,14 +1189,17 @@ type Chunk struct {
 	// Entries in summary form (txn.Summarizer).
 	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Enqueue time of each entry.
-	Times         []int64 `protobuf:"varint,4,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Times []int64 `protobuf:"varint,4,rep,packed,name=times,proto3" json:"times,omitempty"`
+	// Set if the entries are not durable yet. Every later batch of the receiver must carry this guard
+	// or a later one, until one such batch has committed.
+	Guard         *Guard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1211,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1224,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -1171,6 +1255,13 @@ func (x *Chunk) GetTimes() []int64 {
 	return nil
 }
 
+func (x *Chunk) GetGuard() *Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with batch after_sequence + 1.
@@ -1181,7 +1272,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1284,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1297,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -1236,7 +1327,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1339,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1352,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -1320,7 +1411,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1423,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1436,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -1396,7 +1487,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1499,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1512,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -1492,7 +1583,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1595,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1608,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetName() string {
@@ -1585,7 +1676,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1688,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1701,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -1673,7 +1764,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1776,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1789,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -1725,7 +1816,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1828,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1841,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Subscription) GetOrigin() uint64 {
@@ -1771,7 +1862,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1874,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1887,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -1824,7 +1915,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1927,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1940,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -1883,7 +1974,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1986,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1999,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -1995,7 +2086,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xc3\x02\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xef\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2007,7 +2098,11 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x13.seqkv.wire.v1.SpanR\x05spans\x12\x18\n" +
 	"\aresults\x18\t \x01(\fR\aresults\x12-\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x13.seqkv.wire.v1.DumpR\arestore\"G\n" +
+	" \x01(\v2\x13.seqkv.wire.v1.DumpR\arestore\x12*\n" +
+	"\x05guard\x18\v \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"1\n" +
+	"\x05Guard\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2020,15 +2115,18 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\ahorizon\x18\x05 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x06 \x01(\x03R\vrestoreTime\x12\x12\n" +
 	"\x04last\x18\a \x01(\bR\x04last\x12'\n" +
-	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\"B\n" +
+	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\"\x89\x01\n" +
 	"\fDrainRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x04R\x05start\"k\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
+	"\bis_early\x18\x03 \x01(\bR\aisEarly\x12*\n" +
+	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\x97\x01\n" +
 	"\x05Chunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x14\n" +
-	"\x05times\x18\x04 \x03(\x03R\x05times\"6\n" +
+	"\x05times\x18\x04 \x03(\x03R\x05times\x12*\n" +
+	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xf2\x01\n" +
 	"\vReadRequest\x12\x12\n" +
@@ -2106,7 +2204,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Update_Kind)(0),                // 0: seqkv.wire.v1.Update.Kind
 	(*Hello)(nil),                   // 1: seqkv.wire.v1.Hello
@@ -2118,21 +2216,22 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*View)(nil),                    // 7: seqkv.wire.v1.View
 	(*Span)(nil),                    // 8: seqkv.wire.v1.Span
 	(*Batch)(nil),                   // 9: seqkv.wire.v1.Batch
-	(*Row)(nil),                     // 10: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 11: seqkv.wire.v1.Dump
-	(*DrainRequest)(nil),            // 12: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 13: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 14: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 15: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 16: seqkv.wire.v1.ScanRange
-	(*ReadResult)(nil),              // 17: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 18: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 19: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 20: seqkv.wire.v1.SequencerStatus
-	(*Subscription)(nil),            // 21: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 22: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 23: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 24: seqkv.wire.v1.SequencerStatus.HotKey
+	(*Guard)(nil),                   // 10: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 11: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 12: seqkv.wire.v1.Dump
+	(*DrainRequest)(nil),            // 13: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 14: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 15: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 16: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 17: seqkv.wire.v1.ScanRange
+	(*ReadResult)(nil),              // 18: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 19: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 20: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 21: seqkv.wire.v1.SequencerStatus
+	(*Subscription)(nil),            // 22: seqkv.wire.v1.Subscription
+	(*UpdateResult)(nil),            // 23: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 24: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 25: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	3,  // 0: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
@@ -2142,22 +2241,25 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	3,  // 4: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
 	5,  // 5: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
 	8,  // 6: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	11, // 7: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	10, // 8: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	16, // 9: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	2,  // 10: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	10, // 11: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	5,  // 12: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	18, // 13: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	23, // 14: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	24, // 15: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	5,  // 16: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	2,  // 17: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 7: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	10, // 8: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	11, // 9: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	10, // 10: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	10, // 11: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	17, // 12: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	2,  // 13: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	11, // 14: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	5,  // 15: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	19, // 16: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	24, // 17: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	25, // 18: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	5,  // 19: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	2,  // 20: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -2165,14 +2267,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[14].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

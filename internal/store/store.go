@@ -30,6 +30,7 @@ type Log interface {
 	// Drain emits the durable entries of one partition in order, from request.Start, as they
 	// arrive, until ctx ends or emit fails. A chunk has at most MaxChunkEntries entries. It returns
 	// txn.ErrTruncated only if a committed batch has consumed the entry at the next position.
+	// With request.IsEarly it may emit entries that are not durable yet, in a chunk with a guard.
 	Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error
 
 	// Follow emits the committed batches in order, as they commit, until ctx ends or emit fails.
@@ -40,7 +41,8 @@ type Log interface {
 	// Commit applies batch with ApplyBatch, atomically with its writes and outcomes. It does not
 	// block. Consecutive calls are applied in call order unless one of them fails. done is called
 	// exactly once and must not block; nil means that the batch is synced on a quorum. A batch may
-	// be sent again. The definite errors are txn.ErrFenced and txn.ErrBatchGap.
+	// be sent again. The definite errors are txn.ErrFenced and txn.ErrBatchGap. A batch
+	// whose guard is not in the log gets txn.ErrFenced.
 	Commit(batch *pb.Batch, done func(error))
 
 	// Read returns one result per request. The requests without version and min_sequence share

@@ -19,7 +19,9 @@ const commitTimeout = time.Second
 
 type pendingCommit struct {
 	batch *pb.Batch
-	done  func(error)
+	// prefix is an encoded pb.Batch with only the guard. Concatenated messages are merged.
+	prefix []byte
+	done   func(error)
 }
 
 // commitQueue holds the unacknowledged batches of a Log. The sequencer bounds their number.
@@ -35,9 +37,21 @@ type commitQueue struct {
 
 // Commit implements store.Log. It retransmits until the batch is committed or fenced, or Close.
 func (l *Log) Commit(batch *pb.Batch, done func(error)) {
-	l.commitOnce.Do(func() { go l.maintainCommitLink() })
+	l.commitOnce.Do(func() {
+		l.startWriting()
+		go l.maintainCommitLink()
+	})
 	q := &l.commits
 	commit := &pendingCommit{batch: batch, done: done}
+	if guard := l.guard.Load(); guard != nil {
+		commit.prefix, _ = (&pb.Batch{Guard: guard}).MarshalVT()
+		commit.done = func(err error) {
+			if err == nil {
+				l.guard.CompareAndSwap(guard, nil)
+			}
+			done(err)
+		}
+	}
 	q.mutex.Lock()
 	if q.isClosed {
 		q.mutex.Unlock()
@@ -59,7 +73,7 @@ func (l *Log) Commit(batch *pb.Batch, done func(error)) {
 }
 
 func (q *commitQueue) startCommit(commitLink *link, commit *pendingCommit) {
-	commitLink.Start(wire.Frame{Type: store.TypeCommit}, commit.batch, func(_ wire.Frame, err error) {
+	commitLink.Start(wire.Frame{Type: store.TypeCommit, Body: commit.prefix}, commit.batch, func(_ wire.Frame, err error) {
 		if err != nil && !errors.Is(err, txn.ErrFenced) {
 			commitLink.Close()
 			return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -35,6 +36,12 @@ type Log struct {
 
 	commitOnce sync.Once
 	commits    commitQueue
+	// notWriting ends at the first Commit. Only a writer drains early: a standby could not tell that
+	// it has replayed a batch over lost entries.
+	notWriting   context.Context
+	startWriting context.CancelFunc
+	// guard is the last one drained, or nil if a batch with it has committed.
+	guard atomic.Pointer[pb.Guard]
 }
 
 var _ store.Log = (*Log)(nil)
@@ -43,6 +50,7 @@ var _ store.Log = (*Log)(nil)
 func (c *Client) OpenLog() *Log {
 	l := &Log{client: c, updateTurn: make(chan struct{}, 1), updateRoute: route{client: c}, leaseLinks: make(map[string]*link)}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	l.notWriting, l.startWriting = context.WithCancel(l.ctx)
 	return l
 }
 

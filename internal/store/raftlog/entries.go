@@ -67,6 +67,11 @@ func (l *entryLog) getTerm(index uint64) uint64 {
 	return term
 }
 
+// hasEntry is false for a compacted entry of a term before that of the snapshot, which is unknown.
+func (l *entryLog) hasEntry(entry position) bool {
+	return l.getTerm(max(entry.index, l.snapshot.Index)) == entry.term
+}
+
 func (l *entryLog) getLastPosition() position {
 	return position{term: l.getTerm(l.getLastIndex()), index: l.getLastIndex()}
 }

@@ -83,20 +83,38 @@ func (l *Log) call(input func(*replica) error) (err error) {
 // Propose appends data, which must not be empty or be modified afterwards, and does not block.
 // The entry is committed if and only if Apply delivers the returned index with the returned term.
 // After an error (ErrNotLeader, txn.ErrOverloaded, txn.ErrDiskFull) nothing was appended.
-func (l *Log) Propose(data []byte) (index, term uint64, err error) { return l.propose(data, false) }
+func (l *Log) Propose(data []byte) (index, term uint64, err error) {
+	return l.propose(data, false, position{})
+}
 
 // ProposeControl is Propose for entries that let the log drain, such as batches and lease updates.
 // They may use the memory and the disk space that are held in reserve.
 func (l *Log) ProposeControl(data []byte) (index, term uint64, err error) {
-	return l.propose(data, true)
+	return l.propose(data, true, position{})
 }
 
-func (l *Log) propose(data []byte, isControl bool) (index, term uint64, err error) {
+// ProposeAfter is ProposeControl, but returns txn.ErrFenced if the leader does not have the entry
+// with requiredIndex and requiredTerm. So data commits only if that entry does.
+func (l *Log) ProposeAfter(data []byte, requiredIndex, requiredTerm uint64) (index, term uint64, err error) {
+	return l.propose(data, true, position{index: requiredIndex, term: requiredTerm})
+}
+
+// HasEntry reports whether the log is known to have, or to have compacted, the given entry.
+func (l *Log) HasEntry(index, term uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.replica.log.hasEntry(position{index: index, term: term})
+}
+
+func (l *Log) propose(data []byte, isControl bool, required position) (index, term uint64, err error) {
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return 0, 0, txn.ErrInvalidArgument.Withf("entry has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
 	}
 	var appended position
 	err = l.call(func(r *replica) (err error) {
+		if required.index != 0 && r.isAcceptingProposals() && !r.log.hasEntry(required) {
+			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader", required.index, required.term)
+		}
 		appended, err = r.propose(data, isControl)
 		return err
 	})

@@ -31,6 +31,8 @@ type logReader struct {
 	// request.Start is the next position.
 	request   *clusterpb.StreamRequest
 	transform transformFunc
+	// early is nil unless the reader may return entries before they are durable.
+	early *earlyDrain
 
 	// stream is nil unless it is open to source.
 	stream *peerStream
@@ -60,7 +62,12 @@ func (r *logReader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		switch local := r.selectSource(); {
 		case local != nil:
 			r.close()
-			if chunk, err = local.awaitChunk(ctx, r.request.Kind, r.request.Start); err == nil {
+			if r.early != nil {
+				chunk, err = r.early.awaitChunk(ctx, local, r.request.Start)
+			} else {
+				chunk, err = local.awaitChunk(ctx, r.request.Kind, r.request.Start)
+			}
+			if err == nil {
 				err = transformChunk(chunk, r.transform)
 			}
 		case r.source != nil:
@@ -181,6 +188,9 @@ func (b *Backend) Drain(ctx context.Context, request *pb.DrainRequest, emit func
 	}
 	reader := b.newLogReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_SUMMARIES, Partition: request.Partition, Start: request.Start})
 	defer reader.close()
+	if request.IsEarly && request.Partition == 0 {
+		reader.early = &earlyDrain{guard: request.Guard}
+	}
 	for {
 		chunk, err := reader.readChunk(ctx)
 		if err == nil {

@@ -38,6 +38,7 @@ type resultFunc func(state *pb.State, err error)
 // proposedRecord is a record that this replica appended as the leader.
 type proposedRecord struct {
 	logIndex, term uint64
+	data           record
 	done           resultFunc
 	state          *pb.State
 	err            error
@@ -64,6 +65,10 @@ type replica struct {
 	topology         *clusterpb.Topology
 	time             int64
 	proposed         []proposedRecord
+	// lastApplied is the log index that entries and batches reflect.
+	lastApplied uint64
+	// earlyEnd is the position after the last entry that an early drain can read.
+	earlyEnd waitList
 	// logBytes is the total weight of the applied records, from an arbitrary origin.
 	logBytes uint64
 	// checkpoints are the possible truncation points. The first is the current one.
@@ -90,6 +95,8 @@ func (r *replica) Restore(logIndex uint64, data []byte) error {
 	r.entries.reset(snapshot.EntryCount)
 	r.batches.reset(r.state.Sequence)
 	r.checkpoints = []checkpoint{r.newCheckpoint(logIndex)}
+	r.lastApplied = logIndex
+	r.publishEarlyEnd()
 	r.mutex.Unlock()
 	r.publish(logIndex)
 	r.backend.offerTopology(snapshot.Topology)
@@ -125,7 +132,8 @@ func (r *replica) Apply(entries []raftlog.Entry) error {
 		r.checkpoints = append(r.checkpoints, r.newCheckpoint(logIndex))
 	}
 	completed := r.proposed[:completedCount]
-	r.proposed = r.proposed[completedCount:]
+	r.proposed, r.lastApplied = r.proposed[completedCount:], logIndex
+	r.publishEarlyEnd()
 	r.mutex.Unlock()
 
 	// This goroutine is the only writer of time, state and topology.
@@ -198,6 +206,7 @@ func (r *replica) failProposed(isLost func(*proposedRecord) bool) {
 	}
 	lost := r.proposed[:count]
 	r.proposed = r.proposed[count:]
+	r.publishEarlyEnd()
 	r.mutex.Unlock()
 	for _, proposed := range lost {
 		proposed.done(nil, errLeadershipLost)
@@ -215,13 +224,16 @@ func (r *replica) propose(data record, done resultFunc) error {
 	propose := r.log.ProposeControl
 	if data.getKind() == recordEntries {
 		propose = r.log.Propose
+	} else if guard := data.getGuard(); guard != nil {
+		propose = func(data []byte) (uint64, uint64, error) { return r.log.ProposeAfter(data, guard.Index, guard.Term) }
 	}
 	// The mutex keeps Apply from passing the index before it is registered.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	logIndex, term, err := propose(data)
 	if err == nil {
-		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, done: done})
+		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: data, done: done})
+		r.publishEarlyEnd()
 	}
 	return err
 }
@@ -250,23 +262,41 @@ func (r *replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 	if err != nil {
 		return nil, err
 	}
-	capacity := min(last.end-position, store.MaxChunkEntries)
-	chunk := &pb.Chunk{Partition: r.partition, Start: position, Entries: make([][]byte, 0, capacity), Times: make([]int64, 0, capacity)}
-	chunkBytes := 0
+	builder := r.newChunkBuilder(position, last.end)
 	for _, ref := range refs {
 		offset := ref.logIndex - refs[0].logIndex
 		if offset >= uint64(len(entries)) {
 			break
 		}
-		elements := record(entries[offset].Data).getElements()
-		for next := ref.start; next < ref.end && len(chunk.Entries) < store.MaxChunkEntries && chunkBytes < store.MaxChunkBytes; next++ {
-			if element := elements.ReadBytes(); next >= position {
-				chunk.Entries, chunk.Times = append(chunk.Entries, element), append(chunk.Times, ref.time)
-				chunkBytes += len(element)
-			}
+		builder.addRecord(entries[offset].Data, ref.start, ref.time)
+	}
+	return builder.chunk, nil
+}
+
+// chunkBuilder collects the elements of consecutive records, up to the limits of a chunk.
+type chunkBuilder struct {
+	chunk     *pb.Chunk
+	byteCount int
+}
+
+func (r *replica) newChunkBuilder(position, end uint64) chunkBuilder {
+	capacity := min(end-position, store.MaxChunkEntries)
+	return chunkBuilder{chunk: &pb.Chunk{Partition: r.partition, Start: position, Entries: make([][]byte, 0, capacity), Times: make([]int64, 0, capacity)}}
+}
+
+func (b *chunkBuilder) isFull() bool {
+	return len(b.chunk.Entries) >= store.MaxChunkEntries || b.byteCount >= store.MaxChunkBytes
+}
+
+// addRecord adds the elements of data, whose first has position start, that belong to the chunk.
+func (b *chunkBuilder) addRecord(data record, start uint64, clusterTime int64) {
+	chunk, elements := b.chunk, data.getElements()
+	for next := start; next < start+uint64(data.getCount()) && !b.isFull(); next++ {
+		if element := elements.ReadBytes(); next >= chunk.Start {
+			chunk.Entries, chunk.Times = append(chunk.Entries, element), append(chunk.Times, clusterTime)
+			b.byteCount += len(element)
 		}
 	}
-	return chunk, nil
 }
 
 // requestHead calls done with a batch at or after every batch acknowledged before the call.
@@ -309,7 +339,7 @@ func (r *replica) measureQueue(cursor uint64) (entryCount, byteCount uint64) {
 }
 
 func (r *replica) getWaitLists() []*waitList {
-	return []*waitList{&r.applied, &r.entries.published, &r.batches.published}
+	return []*waitList{&r.applied, &r.entries.published, &r.batches.published, &r.earlyEnd}
 }
 
 func (r *replica) close() error {
