@@ -62,11 +62,13 @@ func (e *Engine) scheduleMaintenance(latest *snapshot) {
 	if e.isUsageAbove(evictionStartPercent) {
 		wakeup.Notify(e.evictionSignal)
 	}
+	e.dirtyBytes.Store(dirtyBytes)
 	dirtyGauge.Set(float64(dirtyBytes))
 	memoryGauge.Set(float64(e.pool.usedPages.Load() * pageBytes))
 }
 
 func (e *Engine) requestEarlyCheckpoint() {
+	e.checkpointDeadline.Store(nil)
 	e.isCheckpointDue.Store(true)
 	wakeup.Notify(e.checkpointSignal)
 }

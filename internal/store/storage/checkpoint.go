@@ -69,6 +69,7 @@ func (e *Engine) requestCheckpoint(sequence *uint64, isExport bool) (*checkpoint
 	if isExport {
 		e.users.Add(1)
 	}
+	e.checkpointDeadline.Store(nil)
 	wakeup.Notify(e.checkpointSignal)
 	return e.queueCheckpoint(s, isExport), nil
 }
@@ -101,6 +102,8 @@ func (e *Engine) takeCheckpointRequest(isDue bool) (request *checkpointRequest, 
 			})
 		}
 		e.queueCheckpoint(h.snapshots[index], false)
+	} else {
+		e.checkpointDeadline.Store(nil)
 	}
 	request, e.checkpointRequests = e.checkpointRequests[0], e.checkpointRequests[1:]
 	h.checkpointStamp = request.snapshot.stamp
@@ -110,6 +113,8 @@ func (e *Engine) takeCheckpointRequest(isDue bool) (request *checkpointRequest, 
 // runCheckpoints makes all checkpoints, one at a time. It has no timer while nothing is dirty.
 func (e *Engine) runCheckpoints() {
 	var timeout <-chan time.Time
+	// duration is that of the last checkpoint, unless the engine has been clean since.
+	var duration time.Duration
 	for {
 		// A write that comes after this store sends a signal, and an earlier one shows in isDirty.
 		e.isCheckpointScheduled.Store(timeout != nil)
@@ -118,20 +123,26 @@ func (e *Engine) runCheckpoints() {
 		if request != nil {
 			timeout = nil
 			e.isCheckpointScheduled.Store(true)
+			start := time.Now()
 			e.serveCheckpointRequest(request)
+			duration = time.Since(start)
+			e.checkpointDeadline.Store(nil)
 			continue
 		}
 		if isClosed {
 			return
 		}
-		if isDirty && timeout == nil {
+		if !isDirty {
+			duration = 0
+		} else if timeout == nil {
 			// The jitter keeps replicas from writing at the same time.
-			timeout = time.After(e.options.CheckpointInterval - rand.N(e.options.CheckpointInterval/3+1))
+			timeout = time.After(e.options.CheckpointInterval - rand.N(e.options.CheckpointInterval/3+1) - duration)
 			e.isCheckpointScheduled.Store(true)
 		}
 		select {
 		case <-timeout:
 			timeout = nil
+			e.checkpointDeadline.Store(new(time.Now().Add(e.options.CheckpointInterval)))
 			e.isCheckpointDue.Store(true)
 		case <-e.checkpointSignal:
 		case <-e.lifetime.Done():

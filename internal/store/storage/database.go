@@ -34,7 +34,7 @@ func (e *Engine) openDatabase() (err error) {
 		CacheSize:                  max(e.options.MemoryBytes*blockCachePercent/100, 1<<20),
 		BytesPerSync:               bytesPerSync,
 		TargetByteDeletionRate:     deleteBytesPerSecond,
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      compactionSublevels,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              max(e.options.MemoryBytes, 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },

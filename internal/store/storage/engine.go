@@ -43,7 +43,7 @@ type Options struct {
 	FS  vfs.FS
 	// MemoryBytes is the budget for caches, history and unwritten rows. The default is 1 GiB.
 	MemoryBytes int64
-	// CheckpointInterval is the longest pause between checkpoints while there are writes. The
+	// CheckpointInterval is the longest time between the starts of checkpoints while there are writes. The
 	// default is 30 s.
 	CheckpointInterval time.Duration
 	// OnCorruption is called at most once, with an ErrCorrupt, when damage is found. It must not block.
@@ -86,6 +86,10 @@ type Engine struct {
 	isCheckpointScheduled, isCheckpointDue atomic.Bool
 	// checkpointedBytes is snapshot.dirtiedBytes of the last checkpoint that was started.
 	checkpointedBytes atomic.Int64
+	// dirtyBytes is what has been dirtied since.
+	dirtyBytes atomic.Int64
+	// checkpointDeadline is when the running checkpoint stops pausing. It is nil if it must not pause.
+	checkpointDeadline atomic.Pointer[time.Time]
 	// durableStamp and ingestedFileCount belong to runCheckpoints.
 	durableStamp      stamp
 	ingestedFileCount int

@@ -25,6 +25,15 @@ const (
 	urgentSublevels = 12
 	urgentPercent   = 92
 
+	// Work that nothing waits for also pauses before each write, so that it takes neither whole cores
+	// nor the disk in bursts. A full pause lasts pauseFactor times as long as the work since the last
+	// one, up to maxPause, and at least pausePerMiB. See journal/checkpoint-pacing.md.
+	pauseFactor = 4
+	maxPause    = 200 * time.Millisecond
+	pausePerMiB = 35 * time.Millisecond
+	// compactionSublevels starts a compaction of level 0. Its pauses end at urgentSublevels.
+	compactionSublevels = 8
+
 	// writeBufferBytes saves system calls: Pebble writes one block at a time.
 	writeBufferBytes = 128 << 10
 	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
@@ -51,7 +60,7 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		f.engine.sleep(writeErrorDelay)
 		return nil, err
 	}
-	writer := &pacedWriter{file: file, fs: f, isCheckpoint: category == checkpointCategory}
+	writer := &pacedWriter{file: file, fs: f, isCheckpoint: category == checkpointCategory, runStart: time.Now()}
 	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(writer, writeBufferBytes)}, nil
 }
 
@@ -59,6 +68,23 @@ type pacedWriter struct {
 	file         vfs.File
 	fs           *pacedFS
 	isCheckpoint bool
+	// runStart is when the last wait ended.
+	runStart time.Time
+}
+
+// getPauseShare returns how much of a full pause applies. It falls from 1 to 0 as the work
+// approaches its deadline.
+func (w *pacedWriter) getPauseShare() float64 {
+	e := w.fs.engine
+	if !w.isCheckpoint {
+		return float64(urgentSublevels-max(e.sublevelCount.Load(), compactionSublevels)) / (urgentSublevels - compactionSublevels)
+	}
+	// A running checkpoint keeps the previous value of every row that is written meanwhile.
+	isMemoryShort := e.isUsageAbove(dirtyUsagePercent) && e.isAbove(e.dirtyBytes.Load(), dirtyPercent/2)
+	if deadline := e.checkpointDeadline.Load(); deadline != nil && !isMemoryShort {
+		return max(0, float64(time.Until(*deadline))/float64(e.options.CheckpointInterval))
+	}
+	return 0
 }
 
 func (w *pacedWriter) Write(data []byte) (int, error) {
@@ -72,9 +98,14 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
 	}
 	if !isUrgent {
-		// The wait ends early when the engine closes.
+		// Both waits end early when the engine closes.
+		if share := w.getPauseShare(); share > 0 {
+			pause := max(min(pauseFactor*time.Since(w.runStart), maxPause), time.Duration(len(data))*pausePerMiB>>20)
+			e.sleep(time.Duration(share * float64(pause)))
+		}
 		_ = w.fs.limiter.WaitN(e.lifetime, min(len(data), w.fs.limiter.Burst()))
 	}
+	w.runStart = time.Now()
 	length, err := w.file.Write(data)
 	if err != nil {
 		e.sleep(writeErrorDelay)
