@@ -112,6 +112,9 @@ func (l *Log) propose(data []byte, isControl bool, required position) (index, te
 	}
 	var appended position
 	err = l.call(func(r *replica) (err error) {
+		if required.term > r.term {
+			return ErrNotLeader
+		}
 		if required.index != 0 && r.isAcceptingProposals() && !r.log.hasEntry(required) {
 			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader", required.index, required.term)
 		}
