@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	maxFetchBytes = 4 << 20
+	// maxFetchBytes limits one fetch, and the next waits until less than that is unsynced. Larger
+	// bursts hold the source's mutex and fill its network link while it commits.
+	maxFetchBytes = 512 << 10
 	// fetchTimeoutTicks is the silence of the source after which recovery starts over. What has
 	// been copied is kept.
 	fetchTimeoutTicks = 200
@@ -25,6 +27,8 @@ type copyState struct {
 	previousIndex uint64
 	isFetching    bool
 	fetchTick     int64
+	// fetchCount counts the fetches for target, and previousFetchCount those for the one before.
+	fetchCount, previousFetchCount int
 }
 
 func getReportedPosition(reply *logpb.Message) position {
@@ -56,7 +60,7 @@ func (r *replica) advanceCopy() {
 		state.stage, r.open.isDirty = stageSync, true
 	case state.isFetching && r.now-state.fetchTick >= fetchTimeoutTicks:
 		r.abandonSource(state.source)
-	case !state.isFetching && r.getUnsyncedBytes() < maxPendingBytes:
+	case !state.isFetching && r.getUnsyncedBytes() < maxFetchBytes:
 		state.previousIndex = max(state.previousIndex, r.commit)
 		state.isFetching, state.fetchTick, state.sequence = true, r.now, r.random.Uint64()
 		r.send(state.source, &logpb.Message{
@@ -135,6 +139,19 @@ func (r *replica) handleFetchReply(reply *logpb.Message) {
 			return
 		}
 		r.commit = max(r.commit, min(reply.Commit, state.previousIndex))
+		r.extendCopy(getReportedPosition(reply))
 	}
 	r.advanceCopy()
+}
+
+// extendCopy counts a fetch. If that has completed the copy, it adds what the source has appended
+// meanwhile, which Raft would send in one burst. Each extension requires that the last one took fewer
+// fetches than its predecessor, so the copy ends even if the source appends faster.
+func (r *replica) extendCopy(sourcePosition position) {
+	state := r.recovery
+	state.fetchCount++
+	isConverging := state.previousFetchCount == 0 || state.fetchCount < state.previousFetchCount
+	if state.fetchCount > 1 && isConverging && r.log.getLastPosition().compare(state.target) >= 0 {
+		state.target, state.previousFetchCount, state.fetchCount = sourcePosition, state.fetchCount, 0
+	}
 }

@@ -19,7 +19,7 @@ const (
 
 	maxMessageBytes = 1 << 20
 	// maxInflightBytes and maxInflightMessages limit the unacknowledged appends to one follower.
-	maxInflightBytes    = 32 << 20
+	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 4096
 	// maxPendingBytes limits the uncommitted and the unsynced entries. Control entries and appends
 	// from a leader may use twice as much.

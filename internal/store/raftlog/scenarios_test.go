@@ -224,3 +224,25 @@ func TestReplicaThatDivergedFromForcedRecoveryStops(t *testing.T) {
 	s.history = current
 	require.ErrorContains(t, catchViolation(func() { s.runFor(time.Second) }), "empty the data directory")
 }
+
+// Raft would send in one burst what the leader has appended during the copy.
+func TestRecoveryCopiesEntriesAppendedDuringTheCopy(t *testing.T) {
+	s, leader, followers := startGroup(1, 3, "")
+	returning := followers[0]
+	appendFetches := func(count int) {
+		for range count {
+			_, err := leader.propose(make([]byte, maxFetchBytes), false)
+			require.NoError(t, err)
+			s.processOutput(leader)
+		}
+	}
+	s.stopNode(returning, false)
+	appendFetches(8)
+	s.runFor(100 * time.Millisecond)
+	s.startNode(returning)
+	s.requireProgress("start of the copy", func() bool { return returning.recovery.stage == stageCopy })
+	appendFetches(3)
+	lastIndex := leader.log.getLastIndex()
+	s.requireProgress("end of the copy", func() bool { return returning.recovery == nil || returning.recovery.stage == stageSync })
+	require.Equal(t, lastIndex, returning.log.getLastIndex())
+}
