@@ -74,6 +74,9 @@ func (d *driver) takeEvents(spare []machine.Event) []machine.Event {
 }
 
 func (d *driver) run(view *pb.View) {
+	// A successful claim makes every node connect, so the host adds its threads first.
+	d.reportSequencing(true)
+	defer d.reportSequencing(false)
 	d.log = d.config.OpenLog()
 	start := time.Now()
 	getTime := func() resolver.Time { return resolver.Time{Monotonic: time.Since(start), Cluster: d.log.Now()} }
@@ -115,8 +118,11 @@ func (d *driver) run(view *pb.View) {
 	d.log.Close()
 	m.Close()
 	d.requests.Wait()
-	if d.hadSlot && d.config.OnSequencing != nil {
-		d.config.OnSequencing(false)
+}
+
+func (d *driver) reportSequencing(isActive bool) {
+	if d.config.OnSequencing != nil {
+		d.config.OnSequencing(isActive)
 	}
 }
 
@@ -158,12 +164,7 @@ func (d *driver) ReportPhase(phase machine.Phase, epoch uint64, cause error) {
 	default:
 		slog.Debug("sequencer phase", attributes...)
 	}
-	if phase == machine.PhaseStandby && !d.hadSlot {
-		d.hadSlot = true
-		if d.config.OnSequencing != nil {
-			d.config.OnSequencing(true)
-		}
-	}
+	d.hadSlot = d.hadSlot || phase == machine.PhaseStandby
 }
 
 func (d *driver) Drain(request *pb.DrainRequest) machine.Stream {

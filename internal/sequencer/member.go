@@ -26,7 +26,7 @@ type Config struct {
 	OpenLog func() Log
 	// Publish pushes durable verdicts. It must not block or retain its argument.
 	Publish func([]store.Verdict)
-	// OnSequencing, if not nil, is called when the node takes and when it loses a lease slot.
+	// OnSequencing, if not nil, is called before the node claims a lease slot, and when it has none.
 	OnSequencing func(active bool)
 }
 

@@ -3,6 +3,7 @@ package verdict
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -20,6 +22,9 @@ const (
 	// minRedialDelay and maxRedialDelay bound the backoff between connection attempts.
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
+	// maxStandbyDialDelay spreads the handshakes of all nodes with a new standby, which would stall
+	// its own transactions. It is shorter than the time that the standby takes to become ready.
+	maxStandbyDialDelay = 150 * time.Millisecond
 	// retireDelay is how long the link to a former holder stays open for its last verdicts.
 	retireDelay = 100 * time.Millisecond
 )
@@ -54,6 +59,8 @@ type Receiver struct {
 // source is a node that publishes verdicts, or soon may.
 type source struct {
 	cancel context.CancelFunc
+	// promoted ends the delay of the first connection, because the source is the holder.
+	promoted chan struct{}
 	// caller is nil while there is no subscription.
 	caller atomic.Pointer[wire.Caller]
 	// pingDeadline is nil unless a ping is unanswered.
@@ -85,14 +92,20 @@ func (r *Receiver) ObserveState(state *pb.State) {
 	hasChanged := r.holder.Swap(holder) != holder || r.epoch != state.GetEpoch()
 	r.sources, r.epoch = sources, state.GetEpoch()
 	if hasChanged {
+		if holder != nil {
+			wakeup.Notify(holder.promoted)
+		}
 		r.handler.HandleGap()
 	}
 }
 
 func (r *Receiver) startSource(candidate *pb.Candidate) *source {
 	ctx, cancel := context.WithCancel(r.ctx)
-	s := &source{cancel: cancel}
+	s := &source{cancel: cancel, promoted: make(chan struct{}, 1)}
 	go func() {
+		if !wakeup.Wait(ctx, s.promoted, rand.N(maxStandbyDialDelay)) {
+			return
+		}
 		for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 			if err := r.subscribe(ctx, s, candidate.Address); err == nil {
 				delay = minRedialDelay
