@@ -45,8 +45,8 @@ type Config struct {
 	// It is off by default because GOMAXPROCS belongs to the application. Set it in a process that
 	// does little besides seqkv calls. See journal/go-api.md.
 	MaxProcs int
-	// OnSequencing, if set, is called with true when the node becomes the sequencer or its
-	// standby, and with false when it stops being either. It must not block.
+	// OnSequencing, if set, is called with true when the node tries to become the sequencer or its
+	// standby, and with false when it is neither any more. It must not block.
 	OnSequencing func(active bool)
 }
 
