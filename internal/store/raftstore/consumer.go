@@ -3,6 +3,7 @@ package raftstore
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -63,11 +64,13 @@ func (c *consumer) applyBatch(batch *pb.Batch) error {
 	}
 	clear(c.entries)
 	c.entries = c.entries[:0]
+	start := time.Now()
 	for _, span := range batch.Spans {
 		if err := c.appendSpan(span); err != nil {
 			return err
 		}
 	}
+	entryWaitDuration.Observe(time.Since(start).Seconds())
 	if err := c.changes.Expand(batch, c.entries); err != nil {
 		return err
 	}

@@ -166,6 +166,7 @@ func (e *partExecution) startCall(call *partCall) {
 			}
 			// Only the link's receiving goroutine gets here without an error.
 			if average := &call.target.readLatency; err == nil {
+				forwardDuration.Observe(time.Since(call.start).Seconds())
 				average.Add((int64(min(time.Since(call.start), busyHedgeDelay)) - average.Load()) / 64)
 			}
 			call.results, call.err = reply.Results, err

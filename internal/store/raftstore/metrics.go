@@ -30,6 +30,9 @@ var (
 	storageLag    = newGauge("seqkv_store_storage_lag_seconds", "Age of the oldest committed batch that this process has not applied.")
 	missingCopies = newGauge("seqkv_store_missing_copies", "Assigned copies of shards that are unreachable or incomplete, in the whole cluster.")
 
-	enqueueDuration = newDurationHistogram("seqkv_store_enqueue_duration_seconds", "Time until the first entry of a record is durable.")
-	barrierDuration = newDurationHistogram("seqkv_store_barrier_duration_seconds", "Time to learn the last acknowledged batch for a fresh read.")
+	enqueueDuration   = newDurationHistogram("seqkv_store_enqueue_duration_seconds", "Time until the first entry of a record is durable.")
+	barrierDuration   = newDurationHistogram("seqkv_store_barrier_duration_seconds", "Time to learn the last acknowledged batch for a fresh read.")
+	forwardDuration   = newDurationHistogram("seqkv_store_forward_duration_seconds", "Time until another store process answers the parts of a read.")
+	batchWaitDuration = newDurationHistogram("seqkv_store_batch_wait_duration_seconds", "Time for which a read waited until storage had applied its snapshot, if it waited.")
+	entryWaitDuration = newDurationHistogram("seqkv_store_entry_wait_duration_seconds", "Time for which storage had a batch and collected its queue entries.")
 )

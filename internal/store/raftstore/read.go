@@ -89,10 +89,12 @@ func isDefinite(result *pb.ReadResult) bool {
 
 // read serves request from the engine, once that has applied sequence.
 func (d *dataStore) read(ctx context.Context, request *pb.ReadRequest, sequence uint64, timeout time.Duration) *pb.ReadResult {
-	if request.Version == nil || d.applied.value.Load() >= sequence || !d.hasPassedVersion(*request.Version) {
+	if d.applied.value.Load() < sequence && (request.Version == nil || !d.hasPassedVersion(*request.Version)) {
+		start := time.Now()
 		if err := d.applied.waitFor(ctx, sequence, timeout); err != nil {
 			return store.NewFailedResult(err)
 		}
+		batchWaitDuration.Observe(time.Since(start).Seconds())
 	}
 	before, appliedSequence := d.holdings.Load(), d.applied.value.Load()
 	if !before.canServe(request) {
