@@ -614,7 +614,9 @@ type View struct {
 	LeaseDuration    int64 `protobuf:"varint,5,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
 	OutcomeRetention int64 `protobuf:"varint,6,opt,name=outcome_retention,json=outcomeRetention,proto3" json:"outcome_retention,omitempty"`
 	// Set by a server that is not ready. Clients use it only if they must.
-	IsAvoided     bool `protobuf:"varint,7,opt,name=is_avoided,json=isAvoided,proto3" json:"is_avoided,omitempty"`
+	IsAvoided bool `protobuf:"varint,7,opt,name=is_avoided,json=isAvoided,proto3" json:"is_avoided,omitempty"`
+	// Store processes read from each other, which is faster if batches have a write_filter.
+	IsSharded     bool `protobuf:"varint,8,opt,name=is_sharded,json=isSharded,proto3" json:"is_sharded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *View) GetOutcomeRetention() int64 {
 func (x *View) GetIsAvoided() bool {
 	if x != nil {
 		return x.IsAvoided
+	}
+	return false
+}
+
+func (x *View) GetIsSharded() bool {
+	if x != nil {
+		return x.IsSharded
 	}
 	return false
 }
@@ -778,7 +787,9 @@ type Batch struct {
 	// Present only in the batches of a restore.
 	Restore *Dump `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The batch is refused unless it follows this record in the log.
-	Guard         *Guard `protobuf:"bytes,11,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard *Guard `protobuf:"bytes,11,opt,name=guard,proto3" json:"guard,omitempty"`
+	// A store.WriteFilter of the keys that the winners write. It is optional, and set if View.is_sharded.
+	WriteFilter   []byte `protobuf:"bytes,12,opt,name=write_filter,json=writeFilter,proto3" json:"write_filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +897,13 @@ func (x *Batch) GetRestore() *Dump {
 func (x *Batch) GetGuard() *Guard {
 	if x != nil {
 		return x.Guard
+	}
+	return nil
+}
+
+func (x *Batch) GetWriteFilter() []byte {
+	if x != nil {
+		return x.WriteFilter
 	}
 	return nil
 }
@@ -2073,7 +2091,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"KIND_RENEW\x10\x03\x12\x0f\n" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
-	"\x12KIND_BEGIN_RESTORE\x10\x06\"\x8d\x02\n" +
+	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xac\x02\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -2082,11 +2100,13 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0elease_duration\x18\x05 \x01(\x03R\rleaseDuration\x12+\n" +
 	"\x11outcome_retention\x18\x06 \x01(\x03R\x10outcomeRetention\x12\x1d\n" +
 	"\n" +
-	"is_avoided\x18\a \x01(\bR\tisAvoided\"P\n" +
+	"is_avoided\x18\a \x01(\bR\tisAvoided\x12\x1d\n" +
+	"\n" +
+	"is_sharded\x18\b \x01(\bR\tisSharded\"P\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xef\x02\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x92\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2099,7 +2119,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\aresults\x18\t \x01(\fR\aresults\x12-\n" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x13.seqkv.wire.v1.DumpR\arestore\x12*\n" +
-	"\x05guard\x18\v \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"1\n" +
+	"\x05guard\x18\v \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x12!\n" +
+	"\fwrite_filter\x18\f \x01(\fR\vwriteFilter\"1\n" +
 	"\x05Guard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"G\n" +

@@ -165,6 +165,7 @@ func (m *View) CloneVT() *View {
 	r.LeaseDuration = m.LeaseDuration
 	r.OutcomeRetention = m.OutcomeRetention
 	r.IsAvoided = m.IsAvoided
+	r.IsSharded = m.IsSharded
 	if rhs := m.StoreAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -230,6 +231,11 @@ func (m *Batch) CloneVT() *Batch {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Results = tmpBytes
+	}
+	if rhs := m.WriteFilter; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.WriteFilter = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -913,6 +919,9 @@ func (this *View) EqualVT(that *View) bool {
 	if this.IsAvoided != that.IsAvoided {
 		return false
 	}
+	if this.IsSharded != that.IsSharded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -999,6 +1008,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Guard.EqualVT(that.Guard) {
+		return false
+	}
+	if string(this.WriteFilter) != string(that.WriteFilter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2036,6 +2048,16 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSharded {
+		i--
+		if m.IsSharded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsAvoided {
 		i--
 		if m.IsAvoided {
@@ -2169,6 +2191,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WriteFilter) > 0 {
+		i -= len(m.WriteFilter)
+		copy(dAtA[i:], m.WriteFilter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WriteFilter)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Guard != nil {
 		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
@@ -3473,6 +3502,9 @@ func (m *View) SizeVT() (n int) {
 	if m.IsAvoided {
 		n += 2
 	}
+	if m.IsSharded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3539,6 +3571,10 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.Guard != nil {
 		l = m.Guard.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.WriteFilter)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5337,6 +5373,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAvoided = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSharded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSharded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5767,6 +5823,40 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Guard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFilter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteFilter = append(m.WriteFilter[:0], dAtA[iNdEx:postIndex]...)
+			if m.WriteFilter == nil {
+				m.WriteFilter = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -9778,6 +9868,26 @@ func (m *View) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAvoided = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSharded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSharded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10206,6 +10316,37 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Guard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFilter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteFilter = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -69,6 +69,7 @@ type Machine struct {
 	leaseDuration    time.Duration
 	outcomeRetention time.Duration
 	partitionCount   int
+	isSharded        bool
 
 	// resolver is nil before the claim, during a restore and after a failed replay.
 	resolver *resolver.Resolver
@@ -179,6 +180,7 @@ func (e ViewEvent) applyTo(m *Machine) {
 	if retention := e.View.GetOutcomeRetention(); retention > 0 {
 		m.outcomeRetention = time.Duration(retention) * time.Microsecond
 	}
+	m.isSharded = e.View.GetIsSharded()
 	m.partitionCount = max(m.partitionCount, len(e.View.GetLeaderAddresses()))
 	if m.resolver != nil {
 		m.queue.openPartitions(m.environment, m.partitionCount)

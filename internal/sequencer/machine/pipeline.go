@@ -154,6 +154,9 @@ func (m *Machine) resolveBatch() {
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
 	write := m.resolver.Resolve(m.now, m.advanceHorizon())
 	write.Epoch, write.Spans = m.epoch, b.spans
+	if m.isSharded {
+		write.WriteFilter = b.BuildWriteFilter()
+	}
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
 	m.environment.Commit(write)

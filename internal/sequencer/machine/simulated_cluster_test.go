@@ -156,7 +156,7 @@ func (s *simulation) startLoad(end time.Duration) {
 
 func (s *simulation) getView() *pb.View {
 	return &pb.View{
-		State: s.store.State.CloneVT(), LeaderAddresses: make([]string, s.partitionCount),
+		State: s.store.State.CloneVT(), LeaderAddresses: make([]string, s.partitionCount), IsSharded: true,
 		LeaseDuration: simulatedLease.Microseconds(), OutcomeRetention: simulatedRetention.Microseconds(),
 	}
 }

@@ -31,6 +31,8 @@ type Batch struct {
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte
+	// winners is set by Resolve.
+	winners []*txn.Transaction
 }
 
 func (b *Batch) reset() {
@@ -39,9 +41,10 @@ func (b *Batch) reset() {
 	}
 	clear(b.finishedSegments)
 	clear(b.items)
+	clear(b.winners)
 	clear(b.earlierOutcomes)
 	b.items, b.finishedSegments, b.operands = b.items[:0], b.finishedSegments[:0], b.operands[:0]
-	b.records, b.Verdicts = b.records[:0], b.Verdicts[:0]
+	b.records, b.Verdicts, b.winners = b.records[:0], b.Verdicts[:0], b.winners[:0]
 	b.size, b.MalformedCount, b.Counts, b.requests = 0, 0, [txn.StatusExpired]int{}, nil
 }
 

@@ -152,7 +152,9 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		}
 		status := r.decide(b, it, write)
 		write.Results = store.AppendResult(write.Results, status, r.detail)
-		b.Counts[status]++
+		if b.Counts[status]++; status == txn.StatusCommitted {
+			b.winners = append(b.winners, &it.transaction)
+		}
 	}
 	write.LastVersion = r.window.version
 	for _, later := range r.prepared {

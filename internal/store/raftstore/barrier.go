@@ -32,11 +32,27 @@ type barrierRound struct {
 	done chan struct{}
 	head head
 	err  error
+	// start is when the first read joined.
+	start time.Time
+}
+
+func newBarrierRound() *barrierRound {
+	return &barrierRound{done: make(chan struct{}), start: time.Now()}
 }
 
 func (r *barrierRound) finish(result head, err error) {
+	barrierDuration.Observe(time.Since(r.start).Seconds())
 	r.head, r.err = result, err
 	close(r.done)
+}
+
+func (r *barrierRound) awaitHead(ctx context.Context) (head, error) {
+	select {
+	case <-r.done:
+		return r.head, r.err
+	case <-ctx.Done():
+		return head{}, txn.AsError(ctx.Err())
+	}
 }
 
 // remoteBarriers coalesces the barriers that are sent to other processes.
@@ -48,25 +64,25 @@ type remoteBarriers struct {
 
 // fetchHead returns a batch at or after every batch that was acknowledged before the call.
 func (b *Backend) fetchHead(ctx context.Context) (head, error) {
+	round, err := b.startBarrier()
+	if err != nil {
+		return head{}, err
+	}
+	return round.awaitHead(ctx)
+}
+
+// startBarrier is the first half of fetchHead.
+func (b *Backend) startBarrier() (*barrierRound, error) {
 	if b.routing.Load().isCutOff {
-		return head{}, errCutOff
+		return nil, errCutOff
 	}
-	start := time.Now()
-	var round *barrierRound
 	local := b.getReplica(0)
-	if local != nil && (local.wasCurrentWithin(electionGrace) || local.log.GetLeader().IsLocal) {
-		round = &barrierRound{done: make(chan struct{})}
-		local.requestHead(round.finish)
-	} else {
-		round = b.joinRemoteBarrier()
+	if local == nil || (!local.wasCurrentWithin(electionGrace) && !local.log.GetLeader().IsLocal) {
+		return b.joinRemoteBarrier(), nil
 	}
-	select {
-	case <-round.done:
-		barrierDuration.Observe(time.Since(start).Seconds())
-		return round.head, round.err
-	case <-ctx.Done():
-		return head{}, txn.AsError(ctx.Err())
-	}
+	round := newBarrierRound()
+	local.requestHead(round.finish)
+	return round, nil
 }
 
 // getKnownHead returns the last batch of which this process knows, without a barrier.
@@ -91,7 +107,7 @@ func (b *Backend) joinRemoteBarrier() *barrierRound {
 	barriers.mutex.Lock()
 	defer barriers.mutex.Unlock()
 	if barriers.next == nil {
-		barriers.next = &barrierRound{done: make(chan struct{})}
+		barriers.next = newBarrierRound()
 		if barriers.inFlightCount < maxBarrierRounds {
 			barriers.inFlightCount++
 			go b.runRemoteBarriers()

@@ -1,8 +1,10 @@
 package raftstore
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -10,6 +12,9 @@ import (
 	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
+
+// maxReadAheadChunks limits the chunks of batches that are read but not applied.
+const maxReadAheadChunks = 16
 
 // entryCursor reads the entries of one partition for the consumer.
 type entryCursor struct {
@@ -36,15 +41,60 @@ func (d *dataStore) consumeBatches() error {
 	defer c.closeCursors()
 	reader := d.backend.newLogReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_BATCHES, Start: d.applied.value.Load()})
 	defer reader.close()
-	for {
+	for !d.backend.routing.Load().isSharded {
 		batches, err := reader.readBatches(d.ctx)
-		for index := 0; index < len(batches) && err == nil; index++ {
-			err = c.applyBatch(&batches[index])
+		if err == nil {
+			err = c.applyBatches(batches)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return c.consumeWithFilters(reader)
+}
+
+// consumeWithFilters reads batches on a second goroutine, so that speculative reads get their
+// filters without waiting for storage.
+func (c *consumer) consumeWithFilters(reader *logReader) error {
+	ctx, cancel := context.WithCancel(c.ctx)
+	chunks := make(chan []pb.Batch, maxReadAheadChunks)
+	var readErr error
+	var task sync.WaitGroup
+	defer task.Wait()
+	defer cancel()
+	task.Go(func() {
+		defer close(chunks)
+		for {
+			var batches []pb.Batch
+			if batches, readErr = reader.readBatches(ctx); readErr != nil {
+				return
+			}
+			for index := range batches {
+				c.filters.add(&batches[index])
+			}
+			select {
+			case chunks <- batches:
+			case <-ctx.Done():
+				readErr = context.Cause(ctx)
+				return
+			}
+		}
+	})
+	for batches := range chunks {
+		if err := c.applyBatches(batches); err != nil {
+			return err
+		}
+	}
+	return readErr
+}
+
+func (c *consumer) applyBatches(batches []pb.Batch) error {
+	for index := range batches {
+		if err := c.applyBatch(&batches[index]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *consumer) closeCursors() {

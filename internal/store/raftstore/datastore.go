@@ -56,6 +56,8 @@ type dataStore struct {
 	holdings atomic.Pointer[holdings]
 	// applied follows the sequence of the engine.
 	applied waitList
+	// filters is fed while the layout is sharded.
+	filters filterHistory
 	// startSequence is the last batch at the time at which the consumer started.
 	startSequence  uint64
 	hasCaughtUp    atomic.Bool
@@ -109,6 +111,7 @@ func (b *Backend) runEngine(mustSkipLog bool) (err error) {
 	defer func() {
 		b.data.Store(nil)
 		d.applied.close()
+		d.filters.published.close()
 		if closeErr := d.engine.Close(); closeErr != nil {
 			slog.Warn("cannot close storage", "error", closeErr)
 		}

@@ -7,9 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -51,6 +49,8 @@ type partCall struct {
 
 	results []*pb.ReadResult
 	err     error
+	// returned gets the call once results or err is set, and has room for it.
+	returned chan<- *partCall
 }
 
 // partExecution reads parts from the first copies that answer.
@@ -132,7 +132,7 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		}
 		index := slices.IndexFunc(e.calls[firstCall:], func(call *partCall) bool { return call.target == target })
 		if index < 0 {
-			index, e.calls = len(e.calls)-firstCall, append(e.calls, &partCall{target: target, start: now})
+			index, e.calls = len(e.calls)-firstCall, append(e.calls, &partCall{target: target, start: now, returned: e.returned})
 		}
 		call := e.calls[firstCall+index]
 		call.parts, call.requests = append(call.parts, part), append(call.requests, part.request)
@@ -144,36 +144,14 @@ func (e *partExecution) sendParts(parts []*readPart) {
 }
 
 func (e *partExecution) startCall(call *partCall) {
-	caller := call.target.getLink(linkRead)
-	switch {
-	case call.target == nil:
-		go func() {
-			call.results = e.backend.readParts(e.ctx, call.requests)
-			e.returned <- call
-		}()
-	case caller == nil:
-		call.err = errNoCopyAnswered
-		e.returned <- call
-	default:
-		forwardedReads.Add(float64(len(call.parts)))
-		caller.Start(wire.Frame{Type: typeRead}, &clusterpb.ShardReads{Requests: call.requests}, func(frame wire.Frame, err error) {
-			var reply clusterpb.ShardResults
-			if err == nil {
-				err = caller.Parse(frame, &reply)
-			}
-			if err == nil && len(reply.Results) != len(call.requests) {
-				err = caller.ReportMalformed(frame, txn.ErrMalformed.Withf("%d results for %d requests", len(reply.Results), len(call.requests)))
-			}
-			// Only the link's receiving goroutine gets here without an error.
-			if average := &call.target.readLatency; err == nil {
-				forwardDuration.Observe(time.Since(call.start).Seconds())
-				average.Add((int64(min(time.Since(call.start), busyHedgeDelay)) - average.Load()) / 64)
-			}
-			call.results, call.err = reply.Results, err
-			e.returned <- call
-		})
-		caller.Flush()
+	if call.target != nil {
+		call.target.forwardCall(call)
+		return
 	}
+	go func() {
+		call.results = e.backend.readParts(e.ctx, call.requests)
+		e.returned <- call
+	}()
 }
 
 func (e *partExecution) finishPart(part *readPart) {

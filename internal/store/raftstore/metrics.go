@@ -19,12 +19,14 @@ func newDurationHistogram(name, help string) prometheus.Histogram {
 }
 
 var (
-	enqueuedEntries = newCounter("seqkv_store_enqueued_entries_total", "Entries that this process made durable in the queue.")
-	refusedEnqueues = newCounter("seqkv_store_refused_enqueues_total", "Enqueues refused because of overload or a full disk.")
-	forwardedReads  = newCounter("seqkv_store_forwarded_reads_total", "Parts of reads sent to another store process.")
-	hedgedReads     = newCounter("seqkv_store_hedged_reads_total", "Parts of reads sent to a further copy because the first was slow or failed.")
-	importedBytes   = newCounter("seqkv_store_imported_bytes_total", "Bytes of shards copied from other store processes.")
-	storageRebuilds = newCounter("seqkv_store_storage_rebuilds_total", "Times that storage was discarded because it was corrupt or behind the log.")
+	enqueuedEntries  = newCounter("seqkv_store_enqueued_entries_total", "Entries that this process made durable in the queue.")
+	refusedEnqueues  = newCounter("seqkv_store_refused_enqueues_total", "Enqueues refused because of overload or a full disk.")
+	forwardedReads   = newCounter("seqkv_store_forwarded_reads_total", "Parts of reads sent to another store process.")
+	hedgedReads      = newCounter("seqkv_store_hedged_reads_total", "Parts of reads sent to a further copy because the first was slow or failed.")
+	speculativeReads = newCounter("seqkv_store_speculative_reads_total", "Fresh reads of shards that ran beside their barrier.")
+	repeatedReads    = newCounter("seqkv_store_repeated_reads_total", "Speculative reads that were repeated after their barrier.")
+	importedBytes    = newCounter("seqkv_store_imported_bytes_total", "Bytes of shards copied from other store processes.")
+	storageRebuilds  = newCounter("seqkv_store_storage_rebuilds_total", "Times that storage was discarded because it was corrupt or behind the log.")
 
 	queueDepth    = newGauge("seqkv_store_queue_depth", "Entries in all partitions that no batch has consumed.")
 	storageLag    = newGauge("seqkv_store_storage_lag_seconds", "Age of the oldest committed batch that this process has not applied.")

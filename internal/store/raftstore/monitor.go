@@ -76,7 +76,7 @@ func (m *monitor) runPass(now time.Time) {
 		wakeup.Notify(m.monitorSignal)
 	}
 	if m.clock.isRunning() {
-		m.views.setAddresses(routing.getAddresses())
+		m.views.setLayout(routing)
 	}
 	for _, p := range []*proposer{&m.control, &m.enqueuer.proposer} {
 		p.dispatch()
@@ -89,6 +89,7 @@ func (m *monitor) runPass(now time.Time) {
 	}
 	if data := m.data.Load(); data != nil {
 		data.applied.expire(now)
+		data.filters.published.expire(now)
 	}
 	previous := m.lastReport
 	if report.Health != previous.Health && (report.Health == HealthReady || previous.Health == HealthReady) {

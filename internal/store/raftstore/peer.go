@@ -52,6 +52,7 @@ type peer struct {
 	roundTrip atomic.Int64
 	// readLatency is the moving average of the time that the peer takes for a read, in nanoseconds.
 	readLatency atomic.Int64
+	forwards    forwardQueue
 	// suspectUntil is the end of the time in which requests avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]
 }

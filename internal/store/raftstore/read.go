@@ -39,7 +39,7 @@ func (b *Backend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 	}
 	snapshot, barrierErr := known, error(nil)
 	if slices.ContainsFunc(requests, needsBarrier) {
-		if snapshot, barrierErr = b.fetchHead(ctx); barrierErr != nil || snapshot.sequence < known.sequence {
+		if snapshot, barrierErr = b.passBarrier(ctx, requests, results); barrierErr != nil || snapshot.sequence < known.sequence {
 			snapshot = known
 		}
 	}
@@ -47,6 +47,7 @@ func (b *Backend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 	isComplete, isLocal := true, routing.isLocal && data != nil
 	for index, request := range requests {
 		switch {
+		case results[index] != nil:
 		case barrierErr != nil && needsBarrier(request):
 			results[index] = store.NewFailedResult(barrierErr)
 		case request.Version != nil && *request.Version > snapshot.version:
@@ -69,6 +70,20 @@ func (b *Backend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 		b.readShards(ctx, requests, results, snapshot)
 	}
 	return results
+}
+
+// passBarrier is fetchHead. It also sets those of results that it can read in the meantime.
+func (b *Backend) passBarrier(ctx context.Context, requests []*pb.ReadRequest, results []*pb.ReadResult) (head, error) {
+	round, err := b.startBarrier()
+	if err != nil {
+		return head{}, err
+	}
+	speculation := b.readSpeculatively(ctx, requests)
+	fresh, err := round.awaitHead(ctx)
+	if err == nil && speculation != nil {
+		speculation.confirm(ctx, fresh, results)
+	}
+	return fresh, err
 }
 
 // getKnownHeadFor is getKnownHead, but takes no lock if all requests are fresh.

@@ -38,6 +38,8 @@ type routing struct {
 	copies [][]*peer
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
+	// isSharded reports that the topology has more processes for shards than copies of a shard.
+	isSharded bool
 }
 
 func (m *monitor) buildRouting(topology *clusterpb.Topology, local *clusterpb.Report) *routing {
@@ -48,7 +50,11 @@ func (m *monitor) buildRouting(topology *clusterpb.Topology, local *clusterpb.Re
 	if topology == nil {
 		return r
 	}
+	shardProcessCount := 0
 	for index, process := range topology.Processes {
+		if !process.IsLogOnly {
+			shardProcessCount++
+		}
 		p := m.peers[process.Address]
 		if process.Name == m.name {
 			r.rank = index
@@ -59,6 +65,7 @@ func (m *monitor) buildRouting(topology *clusterpb.Topology, local *clusterpb.Re
 			}
 		}
 	}
+	r.isSharded = shardProcessCount > int(topology.ReplicaCount)
 	for index := range topology.Partitions {
 		r.leaders = append(r.leaders, r.findLeader(uint32(index), m.getReplica(uint32(index))))
 	}
@@ -142,9 +149,9 @@ func (r *routing) selectQueueLeader() leader {
 	return usable[r.rank*len(usable)/len(r.topology.Processes)]
 }
 
-// findSources returns the live peers with a current replica of partition, rotated by the rank of
-// this process so that readers are spread over them. While there is none, it returns those with any
-// replica, which may still have what a committed batch refers to.
+// findSources returns the live peers with a current replica of partition, starting with the one
+// in the read group of this process, so that readers are spread over them. While there is none, it
+// returns those with any replica, which may still have what a committed batch refers to.
 func (r *routing) findSources(partition uint32) []*peer {
 	if int(partition) >= len(r.leaders) {
 		return nil
@@ -162,8 +169,19 @@ func (r *routing) findSources(partition uint32) []*peer {
 	if len(sources) == 0 {
 		sources = others
 	}
-	first := r.rank % max(len(sources), 1)
+	first := slices.IndexFunc(sources, func(source *peer) bool { return r.isInReadGroup(source.getName()) })
+	if first < 0 {
+		first = r.rank % max(len(sources), 1)
+	}
 	return slices.Concat(sources[first:], sources[:first])
+}
+
+// isInReadGroup reports whether name is one of every ReplicaCount-th process from this one. The
+// initial placements are consecutive processes, so such a group has a copy of everything. Reading
+// from it leaves each process with a third of the peers, and their messages share more packets.
+func (r *routing) isInReadGroup(name string) bool {
+	rank := slices.IndexFunc(r.topology.Processes, func(process *clusterpb.Process) bool { return process.Name == name })
+	return (rank-r.rank)%int(r.topology.ReplicaCount) == 0
 }
 
 // findCopies returns the reports of those of names that are live and have a copy of extent.
@@ -176,8 +194,8 @@ func (r *routing) findCopies(names []string, extent *clusterpb.Extent) (reports 
 	return reports
 }
 
-// orderCopies puts this process first and then keeps the order of the placement, so that each
-// shard's reads meet in one row cache. Copies that are stopping, cold, behind or incomplete go last.
+// orderCopies puts this process first and then the copy in its read group. Copies that are
+// stopping, cold, behind or incomplete go last.
 func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 	names := slices.DeleteFunc(getHolders(shard.Placement), func(name string) bool { return !r.isLive(name) })
 	bestLag := int64(lagReplaying)
@@ -201,6 +219,9 @@ func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 		default:
 			return 1
 		}
+	}
+	if index := slices.IndexFunc(names, r.isInReadGroup); index > 0 {
+		names = slices.Concat(names[index:], names[:index])
 	}
 	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
 	copies := make([]*peer, len(names))

@@ -13,6 +13,7 @@ type viewPublisher struct {
 	mutex                           sync.Mutex
 	state                           *pb.State
 	storeAddresses, leaderAddresses []string
+	isSharded                       bool
 	// changed is closed and replaced when the lease or an address changes.
 	changed chan struct{}
 }
@@ -41,11 +42,12 @@ func (v *viewPublisher) offerState(state *pb.State) {
 	}
 }
 
-func (v *viewPublisher) setAddresses(storeAddresses, leaderAddresses []string) {
+func (v *viewPublisher) setLayout(routing *routing) {
+	storeAddresses, leaderAddresses := routing.getAddresses()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !slices.Equal(v.storeAddresses, storeAddresses) || !slices.Equal(v.leaderAddresses, leaderAddresses) {
-		v.storeAddresses, v.leaderAddresses = storeAddresses, leaderAddresses
+	if !slices.Equal(v.storeAddresses, storeAddresses) || !slices.Equal(v.leaderAddresses, leaderAddresses) || v.isSharded != routing.isSharded {
+		v.storeAddresses, v.leaderAddresses, v.isSharded = storeAddresses, leaderAddresses, routing.isSharded
 		v.notify()
 	}
 }
@@ -60,7 +62,7 @@ func (b *Backend) Watch(ctx context.Context, emit func(*pb.View)) {
 	for {
 		b.views.mutex.Lock()
 		view := &pb.View{
-			State: b.views.state, StoreAddresses: b.views.storeAddresses, LeaderAddresses: b.views.leaderAddresses,
+			State: b.views.state, StoreAddresses: b.views.storeAddresses, LeaderAddresses: b.views.leaderAddresses, IsSharded: b.views.isSharded,
 			LeaseDuration: b.config.LeaseDuration.Microseconds(), OutcomeRetention: b.config.OutcomeRetention.Microseconds(),
 		}
 		changed := b.views.changed

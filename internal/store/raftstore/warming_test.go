@@ -10,7 +10,7 @@ import (
 
 func TestReadsPreferWarmCopies(t *testing.T) {
 	shard := &clusterpb.Shard{Extent: &clusterpb.Extent{}, Placement: &clusterpb.Placement{Members: []string{"cold", "local", "warm"}}}
-	r := &routing{reports: map[string]*clusterpb.Report{}, peers: map[string]*peer{"cold": {address: "cold"}, "warm": {address: "warm"}}}
+	r := &routing{topology: &clusterpb.Topology{ReplicaCount: 3}, reports: map[string]*clusterpb.Report{}, peers: map[string]*peer{"cold": {address: "cold"}, "warm": {address: "warm"}}}
 	for name, health := range map[string]string{"cold": healthWarming, "local": healthWarming, "warm": HealthReady} {
 		r.reports[name] = &clusterpb.Report{Name: name, Health: health, Extents: []*clusterpb.Extent{shard.Extent}}
 	}
