@@ -3,6 +3,7 @@ package seqkv
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -85,6 +86,8 @@ func (e *OutcomeError) Error() string {
 // newUnknownOutcomeError returns cause as an error that matches ErrOutcomeUnknown and carries id.
 func newUnknownOutcomeError(id ID, cause error) error {
 	classified := txn.AsError(cause).WithID(ID{})
+	// A node's answer to a dialed client says so already.
+	classified.Message = strings.Replace(classified.Message, ErrOutcomeUnknown.Error()+": ", "", 1)
 	switch classified.Code {
 	case txn.CodeUnavailable, txn.CodeDeadlineExceeded, txn.CodeCanceled, txn.CodeOutOfRange:
 		return classified.Withf("%w: %w", ErrOutcomeUnknown, classified).WithID(id)

@@ -190,3 +190,9 @@ func TestLibraryLinksNoStorageEngine(t *testing.T) {
 	require.Contains(t, string(dependencies), "internal/sequencer")
 	require.NotRegexp(t, `cockroachdb|go\.etcd\.io|jackc|spf13`, string(dependencies))
 }
+
+func TestUnknownOutcomeIsStatedOnce(t *testing.T) {
+	answer := newUnknownOutcomeError(ID{}, ErrDeadlineExceeded)
+	err := newUnknownOutcomeError(ID{}, ErrDeadlineExceeded.Withf("endpoint node-1: %s", answer.Error()))
+	require.EqualError(t, err, "outcome is unknown: endpoint node-1: deadline exceeded")
+}

@@ -20,6 +20,9 @@ func TestClusterCommands(t *testing.T) {
 	require.Regexp(t, `(?s)apple.*zebra`, r.requireExit(0, "scan", ""))
 	require.Regexp(t, `(?s)PARTITION.*\n1 .*SHARD FROM.*"m\\x1b"`, r.requireExit(0, "cluster", "status"))
 	require.Len(t, parseJSON(t, r.requireExit(0, "cluster", "status", "--json"))["reports"], len(cluster.StoreAddresses))
+	withoutStores := newRunner(t, "SEQKV_ENDPOINT="+cluster.Endpoint)
+	require.Contains(t, withoutStores.requireExit(0, "cluster", "status"), "SHARD FROM")
+	require.Contains(t, withoutStores.requireExit(2, "cluster", "recover"), "--stores is required")
 
 	for expected, arguments := range map[string][]string{
 		`no store named "absent"`:           {"cluster", "remove", "absent"},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/backup"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -31,24 +32,33 @@ type storeClientFlags struct {
 }
 
 func (app *application) addStoreClientFlags(command *cobra.Command) *storeClientFlags {
-	flags := &storeClientFlags{clientFlags: app.addClientFlags(command)}
-	command.Flags().StringSliceVar(&flags.addresses, "stores", nil, "addresses of store processes (default: ask the node at --endpoint)")
+	return addStoreAddressFlag(command.Flags(), app.addClientFlags(command))
+}
+
+func addStoreAddressFlag(flagSet *pflag.FlagSet, connection *clientFlags) *storeClientFlags {
+	flags := &storeClientFlags{clientFlags: connection}
+	flagSet.StringSliceVar(&flags.addresses, "stores", nil, "addresses of store processes (default: ask the node at --endpoint)")
 	return flags
 }
 
-func (f *storeClientFlags) openClient(command *cobra.Command) (*client.Client, error) {
-	addresses := f.addresses
-	if len(addresses) == 0 {
-		err := f.runSession(command, func(ctx context.Context, s *session) error {
-			status, err := s.db.GetStatus(ctx)
-			for _, store := range status.GetStores() {
-				addresses = append(addresses, store.Address)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+func (f *storeClientFlags) findAddresses(command *cobra.Command) (addresses []string, err error) {
+	if len(f.addresses) > 0 {
+		return f.addresses, nil
+	}
+	err = f.runSession(command, func(ctx context.Context, s *session) error {
+		status, err := s.db.GetStatus(ctx)
+		for _, store := range status.GetStores() {
+			addresses = append(addresses, store.Address)
 		}
+		return err
+	})
+	return addresses, err
+}
+
+func (f *storeClientFlags) openClient(command *cobra.Command) (*client.Client, error) {
+	addresses, err := f.findAddresses(command)
+	if err != nil {
+		return nil, err
 	}
 	return f.app.openStoreClient(command.Context(), command.CommandPath(), addresses)
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv"
 )
@@ -31,12 +32,16 @@ type session struct {
 }
 
 func (app *application) addClientFlags(command *cobra.Command) *clientFlags {
+	client := app.addConnectionFlags(command.Flags())
+	command.Flags().BoolVar(&client.isJSON, "json", false, "print JSON")
+	return client
+}
+
+func (app *application) addConnectionFlags(flags *pflag.FlagSet) *clientFlags {
 	client := &clientFlags{app: app}
-	flags := command.Flags()
 	flags.StringSliceVar(&client.endpoints, "endpoint", []string{defaultEndpoint}, "API address of a node, or several for failover")
 	flags.StringVar(&client.token, "token", "", "bearer token; prefer SEQKV_TOKEN or --token-file, which other users cannot see")
 	flags.StringVar(&client.tokenFile, "token-file", "", "file that contains the bearer token")
-	flags.BoolVar(&client.isJSON, "json", false, "print JSON")
 	return client
 }
 

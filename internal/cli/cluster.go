@@ -18,12 +18,18 @@ func init() { registerCommand(newClusterCommand) }
 
 // clusterCommand is the state that the subcommands of 'seqkv cluster' share.
 type clusterCommand struct {
-	app       *application
-	addresses []string
+	*storeClientFlags
+}
+
+func (c *clusterCommand) openOperator(command *cobra.Command) (*raftstore.Operator, error) {
+	addresses, err := c.findAddresses(command)
+	if err != nil {
+		return nil, err
+	}
+	return c.app.newOperator(addresses)
 }
 
 func newClusterCommand(app *application) *cobra.Command {
-	c := &clusterCommand{app: app}
 	command := &cobra.Command{
 		Use:   "cluster",
 		Short: "Show and change the stores, shards and queue partitions",
@@ -31,7 +37,7 @@ func newClusterCommand(app *application) *cobra.Command {
 continue if the command is interrupted.`,
 		GroupID: groupOperate,
 	}
-	command.PersistentFlags().StringSliceVar(&c.addresses, "stores", nil, "addresses of one or more store processes (required)")
+	c := &clusterCommand{addStoreAddressFlag(command.PersistentFlags(), app.addConnectionFlags(command.PersistentFlags()))}
 	command.AddCommand(
 		c.newStatusCommand(),
 		c.newChangeCommand(&cobra.Command{
@@ -97,7 +103,7 @@ func (c *clusterCommand) newChangeCommand(command *cobra.Command, fillRequest fu
 		if err := fillRequest(request, arguments); err != nil {
 			return err
 		}
-		operator, err := c.app.newOperator(c.addresses)
+		operator, err := c.openOperator(command)
 		if err != nil {
 			return err
 		}
@@ -137,6 +143,7 @@ commits that only the missing stores have are lost. With less than a quorum runn
 the lost stores again with their old names and addresses and an empty --data-dir.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// This can lose commits, so the stores must be named.
 			operator, err := c.app.newOperator(c.addresses)
 			if err == nil {
 				err = operator.ForceRecovery(command.Context())

@@ -16,7 +16,7 @@ func (c *clusterCommand) newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the stores, shards, queue partitions and pending copies", Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print the topology and each store's report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		operator, err := c.app.newOperator(c.addresses)
+		operator, err := c.openOperator(command)
 		if err != nil {
 			return err
 		}
