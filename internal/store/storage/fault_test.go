@@ -182,3 +182,39 @@ func TestDamagedFilesNeverGiveWrongAnswers(t *testing.T) {
 	}
 	require.Positive(t, corruptCount)
 }
+
+// TestCorruptEngineReadsNoTable covers the reads and compactions that Close waits for. For each read
+// of a damaged block, Pebble searches for a flipped bit, which takes seconds if the block is large.
+func TestCorruptEngineReadsNoTable(t *testing.T) {
+	disk := vfs.NewMem()
+	e := openEngine(t, Options{FS: disk})
+	applyWrites(t, e, makePuts(0, 1000, 100)...)
+	makeCheckpoint(t, e)
+	require.NoError(t, e.Close())
+	names, err := disk.List("storage")
+	require.NoError(t, err)
+	var largestPath string
+	var largestBytes int64
+	for _, name := range names {
+		if info, err := disk.Stat("storage/" + name); err == nil && strings.HasSuffix(name, tableFileSuffix) && info.Size() > largestBytes {
+			largestPath, largestBytes = "storage/"+name, info.Size()
+		}
+	}
+	rewriteFile(t, disk, largestPath, flipByte(30))
+	var readCount atomic.Int64
+	e = openEngine(t, Options{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))})
+	scan := &pb.ReadRequest{Scan: &pb.ScanRange{Limit: txn.MaxScanRows}}
+	require.ErrorIs(t, wire.DecodeError(e.Read(scan).Error), ErrCorrupt)
+	// Background work may have one read in progress.
+	const maxLateReads, scanCount = 4, 20
+	readCount.Store(0)
+	for range scanCount {
+		require.ErrorIs(t, wire.DecodeError(e.Read(scan).Error), ErrCorrupt)
+	}
+	require.LessOrEqual(t, readCount.Load(), int64(maxLateReads))
+}
