@@ -185,8 +185,14 @@ func (n *Network) serveConnection(dialer net.Conn, name, target string) {
 		return
 	}
 	var directions sync.WaitGroup
-	directions.Go(func() { n.copyFrames(ctx, forward, reader, acceptor) })
-	n.copyFrames(ctx, backward, bufio.NewReader(acceptor), dialer)
+	// As with TCP, a process that writes to a closed peer gets a reset, but not before it has what
+	// that peer sent. Otherwise an abandoned stream would run to its end.
+	forwardEnded, endForward := context.WithCancel(ctx)
+	directions.Go(func() {
+		defer endForward()
+		n.copyFrames(ctx, forward, reader, acceptor, func() {})
+	})
+	n.copyFrames(ctx, backward, bufio.NewReader(acceptor), dialer, sync.OnceFunc(func() { context.AfterFunc(forwardEnded, reset) }))
 	directions.Wait()
 }
 
@@ -198,8 +204,9 @@ type queuedFrame struct {
 }
 
 // copyFrames forwards one direction and then its end. Frames that were read are delivered even if
-// their sender has closed the connection, so a held request can arrive late.
-func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reader, destination net.Conn) {
+// their sender has closed the connection, so a held request can arrive late. It calls
+// reportClosed when the destination has closed.
+func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reader, destination net.Conn, reportClosed func()) {
 	queue := make(chan queuedFrame, maxQueuedFrames)
 	n.group.Go(func() {
 		defer close(queue)
@@ -221,8 +228,9 @@ func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reade
 		if ctx.Err() != nil {
 			continue
 		}
-		// A write fails only if the destination has closed, which the other direction reports.
-		_, _ = writer.Write(frame.encoded)
+		if _, err := writer.Write(frame.encoded); err != nil {
+			reportClosed()
+		}
 		if len(queue) == 0 {
 			_ = writer.Flush()
 		}
