@@ -15,6 +15,8 @@ const (
 	// other members are not running.
 	peerWaitTimeout  = 4 * heartbeatInterval
 	peerPollInterval = 20 * time.Millisecond
+
+	peerTimeQuery = `SELECT coalesce(max(cluster_time), 0) FROM members WHERE name <> $1`
 )
 
 // clock is cluster time. It runs on the local monotonic clock and is advanced to any later time
@@ -37,11 +39,10 @@ func (c *clock) advance(observed int64) {
 // startClock takes the time from a running gateway. Only if there is none does it read the wall
 // clock, and even then cluster time does not fall behind a stored time.
 func (g *Gateway) startClock(ctx context.Context, s *session) error {
-	var first int64
+	var first, latest int64
 	for deadline := time.Now().Add(peerWaitTimeout); time.Now().Before(deadline); wakeup.Sleep(ctx, peerPollInterval) {
-		var latest int64
 		if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
-			batch.Queue(`SELECT coalesce(max(cluster_time), 0) FROM members WHERE name <> $1`, g.config.Name).QueryRow(scanInto(&latest))
+			batch.Queue(peerTimeQuery, g.config.Name).QueryRow(scanInto(&latest))
 		}); err != nil {
 			return err
 		}
@@ -54,6 +55,28 @@ func (g *Gateway) startClock(ctx context.Context, s *session) error {
 		}
 		first = latest
 	}
-	g.clock.advance(g.config.WallClock().UnixMicro())
+	return g.seedClock(ctx, s, latest)
+}
+
+// seedClock stores the wall clock as this gateway's first heartbeat, unless the time of the others
+// is no longer peerTime, and takes the stored time. Of the gateways that start together only one
+// succeeds, so cluster time does not jump after any of them has begun to serve.
+func (g *Gateway) seedClock(ctx context.Context, s *session, peerTime int64) error {
+	proposed := max(g.Now(), g.config.WallClock().UnixMicro())
+	var stored int64
+	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
+		batch.Queue(`SELECT pg_advisory_xact_lock('members'::regclass::oid::integer, 0)`)
+		batch.Queue(`INSERT INTO members SELECT $1, greatest($2, (SELECT max(cluster_time) + 1 FROM members)), $3 WHERE (`+peerTimeQuery+`) = $4
+			ON CONFLICT (name) DO UPDATE SET cluster_time = excluded.cluster_time, member = excluded.member`,
+			g.config.Name, proposed, marshal(g.newMember(healthStarting)), peerTime)
+		batch.Queue(`SELECT coalesce(max(cluster_time), 0) FROM members`).QueryRow(scanInto(&stored))
+	}); err != nil {
+		return err
+	}
+	if stored == 0 {
+		// The only other gateway has left meanwhile.
+		return g.seedClock(ctx, s, 0)
+	}
+	g.clock.advance(stored)
 	return nil
 }

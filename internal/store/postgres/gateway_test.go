@@ -120,6 +120,26 @@ func TestOpen(t *testing.T) {
 		require.InDelta(t, time.Now().UnixMicro(), openGateway(t, config, "alone").Now(), float64(5*time.Minute.Microseconds()))
 	})
 
+	t.Run("ConcurrentStartWithDifferentWallClocks", func(t *testing.T) {
+		config := newConfig(servers)
+		require.NoError(t, openGateway(t, config, "first").Close())
+		// Each gateway has found no running peer before either reads its wall clock.
+		var searches, starts sync.WaitGroup
+		searches.Add(2)
+		var times [2]int64
+		for index := range times {
+			config.WallClock = func() time.Time {
+				searches.Done()
+				searches.Wait()
+				return time.Now().Add(time.Duration(index) * time.Hour)
+			}
+			config := config
+			starts.Go(func() { times[index] = openGateway(t, config, fmt.Sprint("gateway-", index)).Now() })
+		}
+		starts.Wait()
+		require.InDelta(t, times[0], times[1], float64(time.Minute.Microseconds()))
+	})
+
 	t.Run("UnsafeSettings", func(t *testing.T) {
 		for _, setting := range [][2]string{
 			{"fsync", "off"}, {"full_page_writes", "off"}, {"synchronous_commit", "off"}, {"synchronous_commit", "local"},

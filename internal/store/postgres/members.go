@@ -22,6 +22,7 @@ const (
 	// memberRetention is how long status keeps reporting a gateway that is down.
 	memberRetention = 10 * time.Minute
 	healthReady     = "ready"
+	healthStarting  = "starting"
 )
 
 // membership is what the last confirmed heartbeat read. It is immutable.
@@ -42,11 +43,15 @@ func (m *membership) needsOwner(name string) bool {
 		!slices.ContainsFunc(m.members, func(member *pb.Member) bool { return member.Name == m.checkpoint.owner && member.Health == healthReady }))
 }
 
-func (g *Gateway) describeSelf() *pb.Member {
-	member := &pb.Member{
-		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: healthReady,
+func (g *Gateway) newMember(health string) *pb.Member {
+	return &pb.Member{
+		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 	}
+}
+
+func (g *Gateway) describeSelf() *pb.Member {
+	member := g.newMember(healthReady)
 	if err := g.checkActive(); err != nil {
 		member.Health = err.Error()
 	} else if flushError := g.flushError.Load(); flushError != nil && *flushError != nil {
