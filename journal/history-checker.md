@@ -35,7 +35,7 @@ None was a wrong answer or a lost commit. All were found within 70 minutes of th
 | A store used 1,041 MiB with `--memory 1GiB`. | The budget omitted storage's mapped memory. | `TestOverloadIsRefused` | Fixed |
 | Every transaction was aborted, indefinitely, after all stores restarted with clocks that were behind. | The nodes' cluster clocks did not follow the step back, so the outage counted as queue wait. | Rule `justified`: aborts after 1.3 s instead of 4 s | Fixed |
 | No sequencer while the store leader's links had 162 ms of one-way delay. | A lease update took 650 ms and each attempt was abandoned after 600 ms. | `delay` | Fixed |
-| A corrupt store began its rebuild after 52 s, once, on an overloaded VM. | Closing Pebble waited for a compaction, probably in its search for a flipped bit in a 168 kB block. | `corruption` | Open; it recovers by itself |
+| A corrupt store began its rebuild after 52 s, once, on an overloaded VM. | Each reader of a damaged block of 168 kB searched it for a flipped bit, for 2.5 s and in turn, and closing the engine waited for all. With six readers that took 15.4 s. | `corruption` | Fixed: a corrupt engine reads no table, and closes in 1 ms |
 
 An abort is always safe, so the rule that aborts need a cause looks too strict, and its first two
 reports were errors of the test. Its third was the clock bug.
@@ -95,8 +95,8 @@ store exited could not be completed.
 | Symptom | Cause | State |
 |---|---|---|
 | `sharded`: a replica with a rolled-back disk awaited two stores forever. | Both had left its group since, and it probed only the members and seeds on its disk. | Fixed in 970e22f |
-| `postgres`: one valid ID was refused as dated 650 s ahead, just after all gateways restarted with clocks 10 minutes apart. | Probably one node already had the later cluster time and another did not. | Open |
-| `large`: a rebuild took 150 s instead of about 5 s. | One store lost its disk, and the copy found latent corruption in a second. Both then copied from the third at 3.5 MB/s, for an unknown reason. | Open; it recovers by itself |
+| `postgres`: one valid ID was refused as dated 650 s ahead, just after all gateways restarted with clocks 10 minutes apart. | Gateways that started together each took their own wall clock, and all jumped to the latest within a second. A node also kept the earlier time until its next heartbeat. Both were reproduced. | Fixed: one gateway seeds the clock under a lock, and a node refreshes its clock before it refuses |
+| `large`: a rebuild took 150 s instead of about 5 s. | One store lost its disk, and the copy found latent corruption in a second. Both then copied from the third at 3.5 MB/s. A copy abandons its stream every 3 s, and the test proxy kept reading such streams to their end, so they accumulated. On 4 cores it discarded 1,050 MiB in 15 s while a copy fell from 30 to 9 MB/s. | An error of the proxy, which now resets the connection as TCP does. Both copies then held 48 MB/s. |
 | `short-log`: a store exited at its start after Pebble's `OPTIONS` file was truncated. | A damaged comparer name was not classified as corruption. | Fixed after 970e22f |
 | `tls`: no verdict for the 45 s in which a follower could send but not receive. The lease stayed with its holder. | The holder had taken over while the store leader was cut off from the nodes. It drained through that follower, whose keepalives continued. | Commits resumed when the link did. A process that fails its freshness barrier now sends no keepalives (`TestStreamOfCutOffProcessFallsSilent`). `TestNodesLeaveFollowerThatCannotReceive` routes one kind of request through the follower and then cuts it off. With the fix reverted, `drain` had no commit for 45 s, while `lease`, `commit` and `home` passed. With it, all four passed in 3 of 3 runs. |
 

@@ -20,6 +20,7 @@ import (
 	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
 )
 
 // unavailabilityProbe is how long a test waits for an answer that must not come.
@@ -166,6 +167,23 @@ func TestClusterTimeBehindNodes(t *testing.T) {
 	time.Sleep(outage)
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	checkHistory(t, cluster, withFaults)
+}
+
+// TestClusterTimeAheadOfNode restarts the stores with wall clocks that are ahead. A node that has
+// not reconnected yet gets an ID from one that has.
+func TestClusterTimeAheadOfNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	current, stale := cluster.Clients[0], cluster.Clients[3]
+	heal := cluster.Network.AddRule(harness.NewIsolationRule(stale.Name))
+	killAll(cluster.Stores)
+	for _, store := range cluster.Stores {
+		require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = time.Hour }))
+		require.NoError(t, store.Start())
+	}
+	require.NoError(t, harness.WaitForCommits(t.Context(), []*workload.Client{current}))
+	time.AfterFunc(100*time.Millisecond, heal)
+	require.Equal(t, history.Committed, commitWithID(t, stale, cluster.Recorder.NewID(0), newPut("key", "value")).Status)
 }
 
 func TestExpiredIDNeverRuns(t *testing.T) {

@@ -62,7 +62,7 @@ func (n *Node) lookUpResults(ctx context.Context, ids []txn.ID) ([]verdict.Resul
 	for index := range ids {
 		request.OutcomeIds[index] = ids[index][:]
 	}
-	answer, err := n.store.Read(ctx, request)
+	answer, err := n.store.ReadInParts(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -91,10 +91,27 @@ func checkResult(result verdict.Result, hash txn.Hash) (*txn.Outcome, error) {
 	return result.Outcome, nil
 }
 
+func (n *Node) checkIDLead(id txn.ID) error {
+	if lead := id.Time() - n.store.Now(); lead > txn.MaxIDLead.Microseconds() {
+		return txn.ErrInvalidArgument.Withf("transaction_id %s is dated %d s ahead of cluster time, limit is %s", id, lead/1e6, txn.MaxIDLead)
+	}
+	return nil
+}
+
 func (n *Node) decideEntry(ctx context.Context, entry txn.Entry) (*txn.Outcome, error) {
 	id := entry.ID()
-	if lead := id.Time() - n.store.Now(); lead > txn.MaxIDLead.Microseconds() {
-		return nil, txn.ErrInvalidArgument.Withf("transaction_id %s is dated %d s ahead of cluster time, limit is %s", id, lead/1e6, txn.MaxIDLead)
+	if n.checkIDLead(id) != nil {
+		// Cluster time can step forward when all stores restart, and another node may have seen that first.
+		start := time.Now()
+		if err := n.store.RefreshClock(ctx); err != nil {
+			return nil, err.WithID(id)
+		}
+		if err := n.checkIDLead(id); err != nil {
+			return nil, err
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, start.Add(client.CallTimeout))
+		defer cancel()
 	}
 	if ctx.Err() != nil {
 		return nil, txn.AsError(ctx.Err()).WithID(id)

@@ -18,6 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const leaseDuration = 2 * time.Second
@@ -33,8 +34,9 @@ type cluster struct {
 	arbiter lease.Arbiter
 	nodes   []*node
 	// commitLatency is the time that the store spends on each batch, one batch after another.
-	commitLatency time.Duration
-	fencedCount   int
+	commitLatency     time.Duration
+	readLatencyPerKey time.Duration
+	fencedCount       int
 	// clockOffset is added to cluster time.
 	clockOffset atomic.Int64
 }
@@ -253,6 +255,9 @@ func (c *connection) Commit(batch *pb.Batch, done func(error)) {
 
 func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {
+		var latency time.Duration
+		c.change(func() { latency = c.readLatencyPerKey * time.Duration(len(request.Keys)) })
+		wakeup.Sleep(ctx, latency)
 		if err := c.waitFor(ctx, c.isRunning, func() { results = append(results, c.store.Read(request, *request.MinSequence)) }); err != nil {
 			results = append(results, store.NewFailedResult(err))
 		}

@@ -86,6 +86,21 @@ func TestHolderWhoseBatchesDoNotCommitStopsRenewing(t *testing.T) {
 	})
 }
 
+func TestBatchWhosePrefetchOutlastsTheLeaseIsSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 100
+		c := startCluster(t, 1)
+		holder := c.startNode(1)
+		c.startNode(1)
+		c.change(func() { c.readLatencyPerKey, holder.isPaused = leaseDuration/20, true })
+		for index := range entryCount {
+			c.enqueue(0, txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: fmt.Append(nil, index), Delta: 1}}})
+		}
+		c.change(func() { holder.isPaused = false })
+		c.waitUntil(time.Minute, func() bool { return c.store.GetQueueDepth() == 0 })
+	})
+}
+
 func TestHandoffKeepsTheConflictWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)

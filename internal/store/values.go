@@ -25,7 +25,7 @@ func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
 	return version, value
 }
 
-// ErrReadTooLarge is the error of a read whose values exceed txn.MaxReadBytes.
+// ErrReadTooLarge is the error of a read whose values and outcomes exceed txn.MaxReadBytes.
 var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes)
 
 // NewFailedResult returns a result that carries err.

@@ -48,6 +48,8 @@ type pipeline struct {
 	lastCut      time.Duration
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
+	// maxEntries limits the next batch.
+	maxEntries int
 	// horizon was the retention horizon at the monotonic time horizonTime.
 	horizon     int64
 	horizonTime time.Duration
@@ -57,6 +59,12 @@ func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
 	m.horizon, m.horizonTime = m.acquiredState.Horizon, m.now.Monotonic
 	m.lastCut = m.now.Monotonic
+	m.maxEntries = m.config.Limits.BatchEntries
+	if m.acquiredState.Sequence == m.claimedSequence && m.now.Monotonic-m.claimTime > idleBatchInterval {
+		// The previous holder committed nothing. Its first batch may have needed a prefetch that
+		// outlasts a lease, and a batch of the same size would fail again.
+		m.maxEntries = 1
+	}
 	m.setPhase(PhaseHolding, cause)
 }
 
@@ -107,7 +115,7 @@ func (m *Machine) cutBatch() {
 	}
 	m.lastCut = m.now.Monotonic
 	b := m.resolver.NewBatch()
-	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
+	spans, oldestTime := m.queue.fill(b, m.maxEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
 	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans})
 	m.startPrefetch(len(m.batches)-1, m.resolver.Prepare(b))
@@ -196,5 +204,6 @@ func (e CommitEvent) applyTo(m *Machine) {
 		m.resolvedCount--
 		m.acknowledgedSequence++
 	}
+	m.maxEntries = min(2*m.maxEntries, m.config.Limits.BatchEntries)
 	m.lastProgress = m.now.Monotonic
 }

@@ -134,7 +134,9 @@ func (r *Resolver) listMissingIDs(b *Batch) [][]byte {
 			ids = append(ids, bytes.Clone(id[:]))
 		}
 	}
-	return ids
+	// An ID that was resent needs its outcome, which may be large, only once.
+	slices.SortFunc(ids, bytes.Compare)
+	return slices.CompactFunc(ids, bytes.Equal)
 }
 
 // copyOutcomes copies the outcomes that b needs from the resolved batch earlier.

@@ -47,6 +47,7 @@ type Client struct {
 	lastError atomic.Pointer[error]
 	// readLatency covers reads and heartbeats.
 	readLatency Estimator
+	backoff     timeoutBackoff
 	// lastSend is the time since start of the last request.
 	lastSend atomic.Int64
 	// preference selects this client's store process, which spreads the clients evenly.
@@ -105,6 +106,20 @@ func (c *Client) Close() {
 
 // Now returns cluster time in Unix microseconds.
 func (c *Client) Now() int64 { return c.clockOffset.Load() + time.Since(c.start).Microseconds() }
+
+// RefreshClock waits, for at most CallTimeout, until another heartbeat has set the clock.
+func (c *Client) RefreshClock(ctx context.Context) *txn.Error {
+	verified := *c.verified.Load()
+	c.requestCheck()
+	select {
+	case <-verified:
+		return nil
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	case <-time.After(CallTimeout):
+	}
+	return c.NewTimeoutError(ctx, nil)
+}
 
 // GetEndpoint returns the identity with which the client connects.
 func (c *Client) GetEndpoint() *wire.Endpoint { return c.config.Endpoint }

@@ -117,6 +117,7 @@ func (c *Client) maintainHome() {
 				current = c.home.Load()
 			}
 		}
+		c.backoff.expire()
 		start := time.Now()
 		home, view, err := c.findHome(c.ctx, current)
 		if err != nil {
@@ -134,6 +135,9 @@ func (c *Client) maintainHome() {
 		} else if current.isLeaving.Load() {
 			time.AfterFunc(retireDelay, current.Close)
 		} else {
+			if current.Context().Err() == nil {
+				c.backoff.recordMove()
+			}
 			// Closing makes every pending request start again on the new link.
 			current.Close()
 		}

@@ -74,9 +74,9 @@ func (l *Log) bindContext(ctx context.Context) (context.Context, context.CancelF
 func (l *Log) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
 	results := make([]*pb.ReadResult, len(requests))
 	for index, request := range requests {
-		result, err := l.client.Read(ctx, request)
+		result, err := l.client.ReadInParts(ctx, request)
 		for isRetryable(err) && ctx.Err() == nil && l.ctx.Err() == nil {
-			result, err = l.client.Read(ctx, request)
+			result, err = l.client.ReadInParts(ctx, request)
 		}
 		if err != nil {
 			result = store.NewFailedResult(err)

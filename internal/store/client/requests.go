@@ -40,7 +40,9 @@ func (r Request) ReportLate() {
 }
 
 // GetLinkTimeout returns the time after which a healthy store process would have answered a read.
-func (c *Client) GetLinkTimeout() time.Duration { return c.readLatency.GetTimeout(probeTimeout) }
+func (c *Client) GetLinkTimeout() time.Duration {
+	return min(c.readLatency.GetTimeout(probeTimeout)<<c.backoff.doublingCount.Load(), probeTimeout)
+}
 
 func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Frame, error)) Request {
 	home := c.home.Load()

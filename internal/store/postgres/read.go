@@ -177,7 +177,11 @@ func (r *read) buildResult() *pb.ReadResult {
 	for _, content := range r.cells {
 		valueBytes += len(content.value)
 	}
-	if max(valueBytes, r.lookup.valueBytes) > txn.MaxReadBytes {
+	outcomeBytes := 0
+	for _, outcome := range r.outcomes {
+		outcomeBytes += len(outcome)
+	}
+	if max(valueBytes, r.lookup.valueBytes)+outcomeBytes > txn.MaxReadBytes {
 		return store.NewFailedResult(store.ErrReadTooLarge)
 	}
 	state := r.snapshot.state

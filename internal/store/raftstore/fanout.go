@@ -212,6 +212,9 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 		partResult := r.parts[index].result
 		outcome := txn.Record(partResult.Outcomes[0])
 		partResult.Outcomes = partResult.Outcomes[1:]
+		if valueBytes += len(outcome); valueBytes > txn.MaxReadBytes {
+			return store.ErrReadTooLarge
+		}
 		// The copy may be ahead of the snapshot. A commit must not appear without its writes.
 		if len(outcome) > txn.RecordHeaderBytes && outcome.Status() == txn.StatusCommitted {
 			if version, _ := binary.Uvarint(outcome[txn.RecordHeaderBytes:]); version > result.Version {

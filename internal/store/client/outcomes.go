@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// ReadInParts is Read, but halves a request for outcomes alone while the store refuses its size.
+// One outcome can be as large as its transaction, and the sender of a request cannot know that. The
+// result has the version and the sequence of the oldest part.
+func (c *Client) ReadInParts(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+	result, err := c.Read(ctx, request)
+	ids := request.OutcomeIds
+	// store.ErrReadTooLarge has no reason of its own. Any other invalid request fails in its first part.
+	if !errors.Is(err, txn.ErrInvalidArgument) || len(ids) < 2 || len(request.Keys) > 0 || request.Scan != nil {
+		return result, err
+	}
+	var merged *pb.ReadResult
+	for part := range slices.Chunk(ids, (len(ids)+1)/2) {
+		if result, err = c.ReadInParts(ctx, &pb.ReadRequest{OutcomeIds: part, Version: request.Version, MinSequence: request.MinSequence}); err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = result
+		} else {
+			merged.Version, merged.Sequence = min(merged.Version, result.Version), min(merged.Sequence, result.Sequence)
+			merged.Outcomes = append(merged.Outcomes, result.Outcomes...)
+		}
+	}
+	return merged, nil
+}

@@ -1,0 +1,60 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/proxy"
+)
+
+// TestLargeOutcomesInOneBatch sends small entries whose IDs have outcomes that together exceed a
+// frame. The sequencer prefetches them for one batch, and a node without a verdict link looks them
+// up together.
+func TestLargeOutcomesInOneBatch(t *testing.T) {
+	const conditionCount, keyBytes = 1000, 1000
+	skipWithRaceDetector(t)
+	failing := &history.Transaction{}
+	for index := range conditionCount {
+		failing.Conditions = append(failing.Conditions, history.Condition{Kind: history.RequireExists, Key: fmt.Sprintf("%0*d", keyBytes, index)})
+	}
+	for _, layout := range []string{"three", "sharded", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			cluster, _ := layouts[layout](t)
+			client := cluster.Clients[3]
+			var ids []string
+			for range wire.MaxFrameBytes/(conditionCount*keyBytes) + 1 {
+				outcome := commit(t, client, failing)
+				require.Equal(t, history.ConditionFailed, outcome.Status)
+				ids = append(ids, outcome.ID)
+			}
+
+			isVerdictLink := func(link proxy.Link) bool { return link.Service == verdict.Service && link.From == client.Name }
+			cluster.Network.AddRule(proxy.Rule{Matches: isVerdictLink})
+			cluster.Network.Reset(isVerdictLink)
+			// The entries accumulate while there is no sequencer.
+			killAll(cluster.Nodes)
+			var group sync.WaitGroup
+			for _, id := range ids {
+				group.Go(func() {
+					operation := callUntilAnswered(t, func(ctx context.Context) history.Operation { return client.Commit(ctx, id, newPut("key", "")) })
+					assert.Contains(t, operation.ErrorText, txn.ErrIDReused.Message)
+				})
+			}
+			time.Sleep(300 * time.Millisecond)
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			group.Wait()
+		})
+	}
+}
