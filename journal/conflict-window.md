@@ -61,3 +61,24 @@ A set with one floor has a flaw: evicting one ID that is dated five minutes ahea
 for five minutes. Each cache-line bucket instead keeps its eight highest (timestamp, hash) tags, which gives
 each bucket its own floor and needs no expiry. It takes 16 MiB. In two runs of 1.1 million entries at
 overload, 0 and 5 batches needed a lookup.
+
+## A successor without a window
+
+After holder and standby fail together, the successor's window starts at the last version, and the
+transactions that read before the last batch conflict as too old.
+
+| Option | Result |
+|---|---|
+| Extend the window backward while deciding entries | Not built. The window is an append-only log, so it needs a second window and a merge, and the queued entries would be decided before it helped. |
+| Derive the state before the last batches, and replay them with the standby's code before deciding | Kept. The existing 200 ms limit on catching up bounds it. |
+
+Five kills of both processes under 400 closed-loop clients at about 48,000 single-key transactions per
+second, until 400 further verdicts had arrived:
+
+| | Conflicts as too old | Time |
+|---|---|---|
+| Empty window | 7 to 349 | 31 to 34 ms |
+| Replay of up to 16,384 entries | 0 | 43 to 57 ms |
+
+So it trades about 15 ms of a rare failover for the retries. It matters most to clients of `Commit`,
+which get the conflict themselves.

@@ -102,7 +102,7 @@ store exited could not be completed.
 
 Documented behaviour without a test: the stall and latency targets (benchmark only), the second signal
 that ends a process at once, the three steps that replace a certificate authority, the limits of 256
-stores and 1,024 shards, the loss of all copies of a shard, the systemd units, and random faults in a
+stores and 1,024 shards, the loss of all copies of a shard, the systemd units (they pass `systemd-analyze verify` of systemd 252), and random faults in a
 cluster of mixed releases.
 
 After the keepalive change, one more long run on a 32-core VM (layouts `three`, `five`, `short-log`,

@@ -128,6 +128,27 @@ func TestHandoffKeepsTheConflictWindow(t *testing.T) {
 	})
 }
 
+func TestColdSuccessorRebuildsTheConflictWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 2)
+		first := c.startNode(1)
+		for partition := range 2 {
+			c.enqueue(partition, increment)
+			first.waitForVerdicts(time.Second, partition+1)
+		}
+		first.member.Shutdown(t.Context())
+		c.enqueue(0, newRead([]byte("other"), 0))
+		c.enqueue(0, newRead(counterKey, 1))
+
+		second := c.startNode(1)
+		second.waitForVerdicts(time.Second, 2)
+		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
+		outcome, err := second.verdicts[1].Decode()
+		require.NoError(t, err)
+		require.Equal(t, &txn.Conflict{Reason: txn.ConflictKey, Key: counterKey, Version: 2}, outcome.Conflict)
+	})
+}
+
 func TestHigherPriorityTakesOverOnceReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)

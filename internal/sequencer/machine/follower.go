@@ -38,18 +38,22 @@ func (m *Machine) ensureFollowing(state *pb.State) {
 		if state.Restoring {
 			return
 		}
-		m.startFrom(state)
-		m.followStream = m.environment.Follow(&pb.FollowRequest{AfterSequence: state.Sequence})
-		m.followStart, m.renewedSequence = m.now.Monotonic, 0
+		m.startFollowing(state)
 	}
 	m.isLagging, m.renewedSequence = m.resolver.GetSequence() < m.renewedSequence, state.Sequence
+}
+
+func (m *Machine) startFollowing(state *pb.State) {
+	m.startFrom(state)
+	m.followStream = m.environment.Follow(&pb.FollowRequest{AfterSequence: state.Sequence})
+	m.followStart, m.renewedSequence = m.now.Monotonic, 0
 }
 
 func (m *Machine) stopFollowing() {
 	if m.followStream != nil {
 		m.followStream.Stop()
 	}
-	m.followStream, m.followed = nil, nil
+	m.followStream, m.followed, m.rewind = nil, nil, rewind{}
 }
 
 func (m *Machine) isWarm() bool {
@@ -57,7 +61,11 @@ func (m *Machine) isWarm() bool {
 }
 
 func (e batchEvent) applyTo(m *Machine) {
-	if e.stream == m.followStream {
+	switch {
+	case e.stream != m.followStream:
+	case m.rewindCount > 0:
+		m.addRewoundBatch(e.batch)
+	default:
 		m.followed = append(m.followed, e.batch)
 	}
 }
@@ -84,7 +92,7 @@ func (m *Machine) advanceFollower() {
 	case m.resolver != nil && m.resolver.GetSequence() == state.Sequence:
 		m.stopFollowing()
 		m.startPipeline(nil)
-	case m.resolver == nil || m.hasReached(m.phaseDeadline):
+	case (m.resolver == nil && m.rewindCount == 0) || m.hasReached(m.phaseDeadline):
 		m.startFrom(state)
 		m.startPipeline(txn.ErrUnavailable.Withf("batches up to %d were not replayed; the conflict window starts at version %d", state.Sequence, state.Version))
 	}

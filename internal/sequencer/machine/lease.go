@@ -126,6 +126,9 @@ func (m *Machine) handleAcquisition(e UpdateEvent) {
 	m.epoch, m.acquiredState = e.State.Epoch, e.State
 	m.phaseDeadline = m.now.Monotonic + catchUpTimeout
 	m.setPhase(PhaseCatchingUp, nil)
+	if e.State.Sequence == m.claimedSequence && e.State.Sequence > 0 {
+		m.startRewind(maxRewoundBatches)
+	}
 }
 
 func (m *Machine) advanceLease() {

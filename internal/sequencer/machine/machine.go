@@ -77,6 +77,7 @@ type Machine struct {
 
 	lease
 	follower
+	rewind
 	takeover
 	pipeline
 }
@@ -206,6 +207,10 @@ func (e StreamErrorEvent) applyTo(m *Machine) {
 func (m *Machine) handleStreamError(err error) {
 	if m.phase >= PhaseHolding {
 		m.vacate(err)
+		return
+	}
+	if m.rewindCount > 0 {
+		m.startRewind(m.rewindCount / rewindDivisor)
 		return
 	}
 	m.discardState()
