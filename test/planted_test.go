@@ -67,9 +67,10 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stale read", path: "internal/store/raftstore/barrier.go",
-		original: "var round *barrierRound", replacement: "if known := b.getKnownHead(); known.sequence > 0 { return known, nil }; var round *barrierRound",
-		faults: []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
-		rules:  []history.Rule{history.RuleFreshRead},
+		original:    "	round := newBarrierRound()\n	local.requestHead(round.finish)",
+		replacement: "	round := newBarrierRound()\n	round.finish(b.getKnownHead(), nil)",
+		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
+		rules:       []history.Rule{history.RuleFreshRead},
 	},
 }
 

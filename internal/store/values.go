@@ -25,8 +25,12 @@ func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
 	return version, value
 }
 
-// ErrReadTooLarge is the error of a read whose values and outcomes exceed txn.MaxReadBytes.
+// ErrReadTooLarge is the error of a read whose values exceed txn.MaxReadBytes, or whose outcomes are too large.
 var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes)
+
+// MaxOutcomeBytes limits the outcomes that one copy returns for one read. It exceeds the largest
+// outcome. Above it the read fails with ErrReadTooLarge, early enough to waste little work.
+const MaxOutcomeBytes = 2 * txn.MaxTransactionBytes
 
 // NewFailedResult returns a result that carries err.
 func NewFailedResult(err error) *pb.ReadResult { return &pb.ReadResult{Error: wire.EncodeError(err)} }

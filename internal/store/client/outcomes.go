@@ -9,7 +9,10 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// ReadInParts is Read, but halves a request for outcomes alone while the store refuses its size.
+// partCount is the number of parts of a refused request. Each refusal wastes a read.
+const partCount = 8
+
+// ReadInParts is Read, but splits a request for outcomes alone while the store refuses its size.
 // One outcome can be as large as its transaction, and the sender of a request cannot know that. The
 // result has the version and the sequence of the oldest part.
 func (c *Client) ReadInParts(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
@@ -20,7 +23,7 @@ func (c *Client) ReadInParts(ctx context.Context, request *pb.ReadRequest) (*pb.
 		return result, err
 	}
 	var merged *pb.ReadResult
-	for part := range slices.Chunk(ids, (len(ids)+1)/2) {
+	for part := range slices.Chunk(ids, (len(ids)+partCount-1)/partCount) {
 		if result, err = c.ReadInParts(ctx, &pb.ReadRequest{OutcomeIds: part, Version: request.Version, MinSequence: request.MinSequence}); err != nil {
 			return nil, err
 		}

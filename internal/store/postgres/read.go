@@ -181,7 +181,7 @@ func (r *read) buildResult() *pb.ReadResult {
 	for _, outcome := range r.outcomes {
 		outcomeBytes += len(outcome)
 	}
-	if max(valueBytes, r.lookup.valueBytes)+outcomeBytes > txn.MaxReadBytes {
+	if max(valueBytes, r.lookup.valueBytes) > txn.MaxReadBytes || outcomeBytes > store.MaxOutcomeBytes {
 		return store.NewFailedResult(store.ErrReadTooLarge)
 	}
 	state := r.snapshot.state

@@ -42,7 +42,7 @@ type reader struct {
 	values, loadedValues, largeValue []byte
 	misses                           []miss
 	sortedMisses                     []*miss
-	valueBytes                       int
+	valueBytes, maxValueBytes        int
 	summarize                        bool
 }
 
@@ -141,6 +141,9 @@ func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
 // readValues returns one store.AppendValue record per key, in new memory.
 func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, error) {
 	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
+	if r.maxValueBytes = txn.MaxReadBytes; t.keyspace == outcomeKeyspace {
+		r.maxValueBytes = store.MaxOutcomeBytes
+	}
 	for remaining := keys; len(remaining) > 0 && !r.isTooLarge(); {
 		count := 0
 		for count < len(remaining) && r.prefetcher.add(remaining[count]) {
@@ -172,7 +175,7 @@ func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, er
 	return append(values, r.values[offset:]...), nil
 }
 
-func (r *reader) isTooLarge() bool { return r.valueBytes > txn.MaxReadBytes }
+func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
 
 func (r *reader) readCachedValues(t *table, keys [][]byte) {
 	c := cursor{table: t, stamp: r.snapshot.stamp}
