@@ -69,7 +69,7 @@ var layouts = map[string]layout{
 // runFaults runs the workload during injectFaults, and checks the history even if that fails.
 func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
 	injector := harness.NewInjector(cluster, seed)
-	stop := startTenantWorkload(t, cluster.Clients, seed, cluster.TenantCount)
+	stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: seed, TenantCount: cluster.TenantCount})
 	err := injectFaults(injector)
 	stop()
 	t.Logf("seed %d, faults %v", seed, injector.Counts)
@@ -84,6 +84,7 @@ func TestEachFault(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string][]harness.Fault{
 		"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults, "replacement": harness.ReplacementFaults,
+		"log": harness.LogFaults,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -122,11 +122,13 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 
 // startWorkload runs the random workload until the returned function is called or the test ends.
 func startWorkload(t *testing.T, clients []*workload.Client, seed uint64) (stop func()) {
-	return startTenantWorkload(t, clients, seed, 0)
+	return startCustomWorkload(t, clients, workload.Options{Seed: seed})
 }
 
-func startTenantWorkload(t *testing.T, clients []*workload.Client, seed uint64, tenantCount int) (stop func()) {
-	stop = workload.Start(clients, workload.Options{Seed: seed, WorkersPerClient: 6, MeanPause: 10 * time.Millisecond, TenantCount: tenantCount})
+// startCustomWorkload is startWorkload with options, of which it sets the intensity.
+func startCustomWorkload(t *testing.T, clients []*workload.Client, options workload.Options) (stop func()) {
+	options.WorkersPerClient, options.MeanPause = 6, 10*time.Millisecond
+	stop = workload.Start(clients, options)
 	t.Cleanup(stop)
 	return stop
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
 )
 
 var runsPlantedBugs = flag.Bool("planted-bugs", false, "run TestPlantedBugs")
@@ -27,10 +28,12 @@ const maxDetectionRounds = 40
 // plantedBug replaces the only occurrence of original in the file at path.
 type plantedBug struct {
 	name, path, original, replacement string
+	options                           devcluster.Options
 	// faults expose the bug. Without any, the workload alone must.
 	faults []harness.Fault
 	// rules are the guarantees of which the bug must break at least one.
-	rules []history.Rule
+	rules       []history.Rule
+	hasOnlyPuts bool
 }
 
 // lostCommitRules are broken when a reported outcome is lost and its version is used again.
@@ -42,6 +45,14 @@ var plantedBugs = []plantedBug{
 		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
 		faults: []harness.Fault{harness.DeposeUnnoticed},
 		rules:  lostCommitRules,
+	},
+	{
+		name: "no guard", path: "internal/store/raftlog/log.go",
+		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
+		faults: []harness.Fault{harness.LoseDrainedEntries},
+		rules:  lostCommitRules,
+		// Every store exits at a batch whose add results do not fit its entries, which leaves no answer to check.
+		hasOnlyPuts: true,
 	},
 	{
 		name: "no fold overlay", path: "internal/sequencer/resolver/prefetch.go",
@@ -67,10 +78,17 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stale read", path: "internal/store/raftstore/barrier.go",
-		original:    "	round := newBarrierRound()\n	local.requestHead(round.finish)",
-		replacement: "	round := newBarrierRound()\n	round.finish(b.getKnownHead(), nil)",
+		original:    "local := b.getReplica(0)",
+		replacement: "if known := b.getKnownHead(); known.sequence > 0 { round := newBarrierRound(); round.finish(known, nil); return round, nil }; local := b.getReplica(0)",
 		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
 		rules:       []history.Rule{history.RuleFreshRead},
+	},
+	{
+		name: "unconfirmed speculative read", path: "internal/store/raftstore/speculation.go",
+		original: "slices.ContainsFunc(hashes, filter.keys.MayContain)", replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
+		options: shardedOptions,
+		faults:  []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},
+		rules:   []history.Rule{history.RuleSnapshot},
 	},
 }
 
@@ -95,6 +113,16 @@ func (b plantedBug) buildBinary(t *testing.T) string {
 	return binary
 }
 
+// TestPlantedBugsMatchSource fails when a change removes the code that a planted bug replaces.
+func TestPlantedBugsMatchSource(t *testing.T) {
+	if *prebuiltBinary != "" {
+		t.Skip("-binary is set, so the source may be absent")
+	}
+	for _, bug := range plantedBugs {
+		bug.getSource(t)
+	}
+}
+
 // TestPlantedBugs builds the product with one bug at a time and requires the checker to find it.
 func TestPlantedBugs(t *testing.T) {
 	if !*runsPlantedBugs {
@@ -103,10 +131,11 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: bug.buildBinary(t)}})
+			bug.options.Binary = bug.buildBinary(t)
+			cluster := startCluster(t, harness.Options{Options: bug.options})
 			injector := harness.NewInjector(cluster, 1)
 			for round := range maxDetectionRounds {
-				stop := startWorkload(t, cluster.Clients, uint64(round))
+				stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: uint64(round), HasOnlyPuts: bug.hasOnlyPuts})
 				time.Sleep(300 * time.Millisecond)
 				var roundError error
 				if len(bug.faults) > 0 {

@@ -20,6 +20,8 @@ const (
 	MaxLinkDelay = 200 * time.Millisecond
 	// takeoverDelay is enough for a standby to take over a vacated lease.
 	takeoverDelay = 400 * time.Millisecond
+	// electionDelay is enough for the stores to replace a silent leader.
+	electionDelay = 600 * time.Millisecond
 )
 
 // Faults of the network.
@@ -87,6 +89,18 @@ var (
 			time.Sleep(takeoverDelay)
 			releaseBatches()
 			time.Sleep(takeoverDelay / 4)
+			return heal, nil
+		}}
+
+	// LoseDrainedEntries holds what the store leader sends to its peers until they have replaced it.
+	// It still receives entries and passes them to the sequencer, and the next leader gives their
+	// positions to others. Only the guard stops the batches that were resolved from them.
+	LoseDrainedEntries = Fault{Name: "lose-drained-entries", Target: StoreLeader,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			heal := i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+				return link.From == target.Name && isStore(getPeer(link, target.Name))
+			}})
+			time.Sleep(electionDelay)
 			return heal, nil
 		}}
 

@@ -32,6 +32,8 @@ type Options struct {
 	MeanPause time.Duration
 	// TenantCount, if not zero, moves most scenarios to the tenants that LoadTenants wrote.
 	TenantCount int
+	// HasOnlyPuts replaces every scenario with the commit of one put.
+	HasOnlyPuts bool
 }
 
 // Start runs workers on each of clients. The returned function stops them and waits for their calls.
@@ -49,7 +51,11 @@ func Start(clients []*Client, options Options) (stop func()) {
 				if options.TenantCount > 0 {
 					w.switchTenant(options.TenantCount)
 				}
-				w.runScenario()
+				if options.HasOnlyPuts {
+					w.commitPut()
+				} else {
+					w.runScenario()
+				}
 				time.Sleep(time.Duration(w.Float64() * 2 * float64(options.MeanPause)))
 			}
 		})
@@ -87,6 +93,11 @@ func callWithTimeout(client *Client, call func(context.Context, *Client)) {
 	ctx, cancel := context.WithTimeout(context.Background(), followUpTimeout)
 	defer cancel()
 	call(ctx, client)
+}
+
+func (w *worker) commitPut() {
+	put := history.Mutation{Kind: history.Put, Key: w.pickItemKey(), Value: w.pickValue()}
+	w.home.Commit(context.Background(), w.home.DB.NewID().String(), &history.Transaction{Mutations: []history.Mutation{put}})
 }
 
 func (w *worker) runScenario() {
