@@ -28,7 +28,8 @@ const (
 	// A node with one thread is one of many and allocates little, so it keeps Go's default, which
 	// saves 4 MB.
 	singleThreadGCPercent = 100
-	busyGCPercent         = 200
+	busyGCPercent         = 400
+	sequencerGCPercent    = 200
 	// maxSequencerProcs avoids the idle spinning of more threads than the pipeline can use.
 	maxSequencerProcs = 8
 )
@@ -94,7 +95,7 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 		if isSequencing {
 			devcluster.SetAffinity(config.SequencerCPUs)
 			runtime.GOMAXPROCS(max(nodeProcs, min(max(runtime.NumCPU(), len(config.SequencerCPUs)), maxSequencerProcs)))
-			debug.SetGCPercent(busyGCPercent)
+			debug.SetGCPercent(sequencerGCPercent)
 		} else {
 			runtime.GOMAXPROCS(nodeProcs)
 			debug.SetGCPercent(nodeGCPercent)

@@ -89,6 +89,7 @@ func (c *consumer) consumeWithFilters(reader *logReader) error {
 }
 
 func (c *consumer) applyBatches(batches []pb.Batch) error {
+	c.engine.SetCaughtUp(len(batches) == 1)
 	for index := range batches {
 		if err := c.applyBatch(&batches[index]); err != nil {
 			return err

@@ -13,7 +13,9 @@ const (
 	// maxWriters is the number of goroutines that may apply one batch.
 	maxWriters = 6
 	// minWritesPerWriter makes the work of a goroutine several times the cost of waking it.
-	minWritesPerWriter = 128
+	// Without a backlog nothing needs the throughput, and waking threads only delays other work.
+	minWritesPerWriter               = 128
+	minWritesPerWriterWithoutBacklog = 512
 	// minPartitionBlocks is the directory size from which blocks spread writes evenly enough.
 	minPartitionBlocks = 16
 )
@@ -22,8 +24,12 @@ const (
 type writerGroup struct {
 	writers [maxWriters]writer
 	// parts has the writes of each writer.
-	parts [maxWriters][]*store.Write
+	parts      [maxWriters][]*store.Write
+	isCaughtUp atomic.Bool
 }
+
+// SetCaughtUp tells the engine whether the next batch is the last one that is waiting.
+func (e *Engine) SetCaughtUp(isCaughtUp bool) { e.writers.isCaughtUp.Store(isCaughtUp) }
 
 // begin prepares the writers for a new snapshot.
 func (g *writerGroup) begin(context writeContext) {
@@ -44,7 +50,11 @@ func (g *writerGroup) finish(s *snapshot) {
 // partition divides writes by key range, so that writes to one key stay in order and writers rarely
 // share a segment. It returns the number of parts.
 func (g *writerGroup) partition(writes []store.Write) int {
-	partCount := min(max(len(writes)/minWritesPerWriter, 1), maxWriters)
+	partSize := minWritesPerWriter
+	if g.isCaughtUp.Load() {
+		partSize = minWritesPerWriterWithoutBacklog
+	}
+	partCount := min(max(len(writes)/partSize, 1), maxWriters)
 	for index := 0; index < len(writes) && partCount > 1; index++ {
 		if writes[index].Kind == txn.MutationDeleteRange {
 			partCount = 1
