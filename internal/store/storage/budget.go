@@ -68,7 +68,6 @@ func (e *Engine) scheduleMaintenance(latest *snapshot) {
 }
 
 func (e *Engine) requestEarlyCheckpoint() {
-	e.checkpointDeadline.Store(nil)
 	e.isCheckpointDue.Store(true)
 	wakeup.Notify(e.checkpointSignal)
 }

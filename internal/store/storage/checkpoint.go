@@ -102,8 +102,7 @@ func (e *Engine) takeCheckpointRequest(isDue bool) (request *checkpointRequest, 
 			})
 		}
 		e.queueCheckpoint(h.snapshots[index], false)
-	} else {
-		e.checkpointDeadline.Store(nil)
+		e.checkpointDeadline.Store(new(time.Now().Add(e.options.CheckpointInterval)))
 	}
 	request, e.checkpointRequests = e.checkpointRequests[0], e.checkpointRequests[1:]
 	h.checkpointStamp = request.snapshot.stamp
@@ -142,7 +141,6 @@ func (e *Engine) runCheckpoints() {
 		select {
 		case <-timeout:
 			timeout = nil
-			e.checkpointDeadline.Store(new(time.Now().Add(e.options.CheckpointInterval)))
 			e.isCheckpointDue.Store(true)
 		case <-e.checkpointSignal:
 		case <-e.lifetime.Done():

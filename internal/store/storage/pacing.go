@@ -79,12 +79,16 @@ func (w *pacedWriter) getPauseShare() float64 {
 	if !w.isCheckpoint {
 		return float64(urgentSublevels-max(e.sublevelCount.Load(), compactionSublevels)) / (urgentSublevels - compactionSublevels)
 	}
-	// A running checkpoint keeps the previous value of every row that is written meanwhile.
-	isMemoryShort := e.isUsageAbove(dirtyUsagePercent) && e.isAbove(e.dirtyBytes.Load(), dirtyPercent/2)
-	if deadline := e.checkpointDeadline.Load(); deadline != nil && !isMemoryShort {
-		return max(0, float64(time.Until(*deadline))/float64(e.options.CheckpointInterval))
+	deadline := e.checkpointDeadline.Load()
+	if deadline == nil {
+		return 0
 	}
-	return 0
+	share := float64(time.Until(*deadline)) / float64(e.options.CheckpointInterval)
+	if e.isUsageAbove(dirtyUsagePercent) {
+		// The next checkpoint is then due once dirtyPercent of the pool is dirty.
+		share = min(share, 1-float64(e.dirtyBytes.Load()*100)/float64(e.poolBytes*dirtyPercent))
+	}
+	return share
 }
 
 func (w *pacedWriter) Write(data []byte) (int, error) {
