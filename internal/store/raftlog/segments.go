@@ -17,6 +17,11 @@ const (
 	maxSegmentBytes = 32 << 20
 	// maxRetainedBufferBytes is the largest write buffer that is kept for reuse.
 	maxRetainedBufferBytes = 16 << 20
+	// cachedSegmentCount is the number of newest segments that stay in the page cache, for a replica
+	// that catches up and for a restart. See journal/checkpoint-pacing.md.
+	cachedSegmentCount = 48
+	// pageBytes is the unit of the page cache.
+	pageBytes = 4096
 )
 
 // segment is one use of a file. Recycling the file creates a new segment.
@@ -130,10 +135,13 @@ func (d *diskLog) writeBatch(next *batch) error {
 		current.maxIndex = max(current.maxIndex, change.entry.GetIndex())
 	}
 	buffer = appendStateRecord(buffer, current.salt, next.state)
-	if cap(buffer) <= maxRetainedBufferBytes {
-		d.buffer = buffer
+	// A write that ends within an uncached page of a recycled file would read that page first.
+	end := current.length + int64(len(buffer))
+	padded := append(buffer, make([]byte, max(0, min(-end&(pageBytes-1), current.file.size-end)))...)
+	if cap(padded) <= maxRetainedBufferBytes {
+		d.buffer = padded
 	}
-	if err := current.file.writeAndSync(buffer, current.length); err != nil {
+	if err := current.file.writeAndSync(padded, current.length); err != nil {
 		return err
 	}
 	current.length += int64(len(buffer))
@@ -172,6 +180,10 @@ func (d *diskLog) selectSegment(batchBytes int64) (*segment, error) {
 	header.salt = rand.Uint64() | 1
 	d.segments = append(d.segments, &segment{segmentHeader: header, file: file})
 	d.lastSequence, d.isAppendable = header.sequence, true
+	if index := len(d.segments) - 1 - cachedSegmentCount; index >= 0 {
+		// This takes milliseconds, and nothing depends on it.
+		go d.segments[index].file.dropCachedPages()
+	}
 	return d.segments[len(d.segments)-1], nil
 }
 
