@@ -205,7 +205,7 @@ func TestRollingUpgrade(t *testing.T) {
 	c.checkOutcomesUnchanged()
 	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores", strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Regexp(t, `"late" speaks protocol versions 1 to 1, but "store-\d" speaks 2 to 2`, output)
+	require.Regexp(t, `"late" speaks protocol versions 1 to 1, but "store-\d" speaks 3 to 3`, output)
 	stop()
 	checkHistory(t, c.Cluster, withFaults)
 }

@@ -43,7 +43,7 @@ func DecodeRecord(record txn.Record) (Result, error) {
 //
 // In version 1 a frame has one verdict, and its body is the txn.Record without the ID.
 //
-// In version 2 a frame has all verdicts of a batch. Each is its hash and a store.AppendResult
+// From version 2 on a frame has all verdicts of a batch. Each is its hash and a store.AppendResult
 // record. A commit adds its version and commit time as varint differences from the previous commit
 // of the frame.
 type frameBuilder struct {
@@ -93,7 +93,7 @@ func decodeFrame(frame wire.Frame, results []Result) ([]Result, error) {
 	switch {
 	case frame.Type == TypeVerdict && frame.Version == 1 && len(frame.IDs) == 1:
 		return appendResult(results, append(frame.IDs[0][:], frame.Body...))
-	case frame.Type == TypeVerdict && frame.Version == 2:
+	case frame.Type == TypeVerdict && frame.Version >= 2 && frame.Version <= wire.MaxVersion:
 		return decodeVersion2(frame, results)
 	default:
 		return nil, errors.New("not a verdict of a known version")

@@ -14,7 +14,7 @@ import (
 // The range of protocol versions that this release speaks.
 const (
 	MinVersion = 1
-	MaxVersion = 2
+	MaxVersion = 3
 )
 
 // Type identifies the body of a frame.

@@ -13,7 +13,7 @@ import (
 // it. So a batch commits only if its entries do. See journal/early-drain.md.
 
 // earlyDrainVersion is the cluster version from which every possible leader checks guards.
-const earlyDrainVersion = 2
+const earlyDrainVersion = 3
 
 // getEarlyRecords returns the proposed records that directly follow the applied ones, all of one
 // term. It requires r.mutex.
