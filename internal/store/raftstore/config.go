@@ -15,7 +15,7 @@ import (
 const (
 	DefaultLeaseDuration     = 2 * time.Second
 	DefaultOutcomeRetention  = 72 * time.Hour
-	DefaultLogRetentionBytes = 4 << 30
+	DefaultLogRetentionBytes = 8 << 30
 	DefaultCopyRate          = 32 << 20
 	DefaultRebuildDelay      = time.Minute
 

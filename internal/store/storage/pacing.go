@@ -28,9 +28,9 @@ const (
 	// Work that nothing waits for also pauses before each write, so that it takes neither whole cores
 	// nor the disk in bursts. A full pause lasts pauseFactor times as long as the work since the last
 	// one, up to maxPause, and at least pausePerMiB. See journal/checkpoint-pacing.md.
-	pauseFactor = 4
+	pauseFactor = 2
 	maxPause    = 200 * time.Millisecond
-	pausePerMiB = 35 * time.Millisecond
+	pausePerMiB = 16 * time.Millisecond
 	// compactionSublevels starts a compaction of level 0. Its pauses end at urgentSublevels.
 	compactionSublevels = 8
 
