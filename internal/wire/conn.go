@@ -87,6 +87,13 @@ func (c *Conn) Receive() (Frame, error) {
 // HasBufferedInput reports whether bytes of a further frame have been read from the socket.
 func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
 
+// HasLargeInputSince reports whether a part of a large frame has arrived after instant. Other frames
+// then wait behind it, although the peer is alive.
+func (c *Conn) HasLargeInputSince(instant time.Time) bool {
+	progress := c.reader.largeProgress.Load()
+	return progress != nil && progress.After(instant)
+}
+
 // Write copies frame, and message if it is not nil, to the write buffer. Flush sends it.
 func (c *Conn) Write(frame Frame, message Message) {
 	frame.Version = c.Version

@@ -6,6 +6,8 @@ import (
 	"bufio"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -95,6 +97,8 @@ type frameReader struct {
 	isPartial       bool
 	frame           Frame
 	length, idCount int
+	// largeProgress is when a part of a frame of more than allocationStep last arrived, or nil.
+	largeProgress atomic.Pointer[time.Time]
 }
 
 // ReadFrame reads one frame of at most maxBytes. The caller owns its IDs and Body.
@@ -129,6 +133,9 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 			*payload = append(make([]byte, 0, min(r.length, start+max(allocationStep, 3*start))), *payload...)
 		}
 		count, err := r.Read((*payload)[start:cap(*payload)])
+		if count > 0 && r.length > allocationStep {
+			r.largeProgress.Store(new(time.Now()))
+		}
 		if *payload = (*payload)[:start+count]; err != nil && len(*payload) < r.length {
 			return r.frame, err
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -48,6 +49,10 @@ func startStore(t *testing.T, latency time.Duration, isAvoided bool) string {
 func serveEndpoint(t *testing.T, endpoint *wire.Endpoint) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	return serveListener(t, endpoint, listener)
+}
+
+func serveListener(t *testing.T, endpoint *wire.Endpoint, listener net.Listener) string {
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { endpoint.Serve(ctx, listener) })
@@ -79,4 +84,51 @@ func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, congested, client.home.Load().address)
+}
+
+// slowListener accepts connections that send about 4 MiB/s.
+type slowListener struct{ net.Listener }
+
+type slowConn struct{ net.Conn }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowConn{conn}, err
+}
+
+func (c slowConn) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, 16<<10) {
+		time.Sleep(3 * time.Millisecond)
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
+	const replyBytes = 6 << 20
+	var addresses []string
+	for range 2 {
+		endpoint := &wire.Endpoint{Name: "store"}
+		endpoint.SetClusterID("cluster")
+		endpoint.Handle(store.Service, func(conn *wire.Conn) {
+			for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
+				if frame.Type == store.TypeRead {
+					conn.Reply(frame, &pb.ReadResult{Values: make([]byte, replyBytes)}, nil)
+				} else if frame.RequestID != 0 {
+					conn.Reply(frame, &pb.View{State: &pb.State{}}, nil)
+				}
+			}
+		})
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		addresses = append(addresses, serveListener(t, endpoint, slowListener{listener}))
+	}
+	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
+	require.NoError(t, err)
+	defer client.Close()
+	result, err := client.Read(t.Context(), &pb.ReadRequest{})
+	require.NoError(t, err)
+	require.Len(t, result.Values, replyBytes)
 }

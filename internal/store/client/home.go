@@ -124,7 +124,9 @@ func (c *Client) maintainHome() {
 			return
 		}
 		// After an election every process passes at about the same time. Staying avoids resends.
-		if home != current && current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil {
+		// So does staying on a link whose heartbeat waits behind a large reply.
+		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
+		if home != current && (isBusy || (current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil)) {
 			home.Close()
 			home = current
 		}
