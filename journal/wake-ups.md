@@ -49,8 +49,4 @@ host's own page tables are probably the cost, and a guest cannot change those.
 Pinning is a property of the benchmark, not of the product: it stands in for the separate machines
 of a deployment. `--node-cores 0` turns it off.
 
-## Not tried
-
-A poll loop in the store that reads all ready connections once, without goroutines. By the profile it
-would save the second `recvfrom` and the scheduling, about 20 µs of 350, and it would need its own TLS
-path.
+The poll loop in the stores came later: see [poll-loop.md](poll-loop.md).
