@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// maxFetchBytes limits one fetch, and the next waits until less than that is unsynced. Larger
-	// bursts hold the source's mutex and fill its network link while it commits.
-	maxFetchBytes = 512 << 10
+	// maxFetchBytes limits one fetch, and the next waits while maxUnsyncedCopyBytes are unsynced.
+	// Larger bursts hold the source's mutex and fill its network link while it commits.
+	maxFetchBytes        = 512 << 10
+	maxUnsyncedCopyBytes = 3 * maxFetchBytes
 	// fetchTimeoutTicks is the silence of the source after which recovery starts over. What has
 	// been copied is kept.
 	fetchTimeoutTicks = 200
@@ -60,7 +61,7 @@ func (r *replica) advanceCopy() {
 		state.stage, r.open.isDirty = stageSync, true
 	case state.isFetching && r.now-state.fetchTick >= fetchTimeoutTicks:
 		r.abandonSource(state.source)
-	case !state.isFetching && r.getUnsyncedBytes() < maxFetchBytes:
+	case !state.isFetching && r.getUnsyncedBytes() < maxUnsyncedCopyBytes:
 		state.previousIndex = max(state.previousIndex, r.commit)
 		state.isFetching, state.fetchTick, state.sequence = true, r.now, r.random.Uint64()
 		r.send(state.source, &logpb.Message{
