@@ -94,11 +94,13 @@ func (b *Backend) executeParts(ctx context.Context, routing *routing, parts []*r
 func (e *partExecution) selectCopy(part *readPart, now time.Time) (target *peer, isFound bool) {
 	selected := -1
 	copies := e.routing.copies[part.shard]
-	for index, candidate := range copies {
+	first := e.routing.drawFirstCopy(part.shard)
+	for offset := range copies {
+		index := (first + offset) % len(copies)
 		if part.triedCopies&(1<<index) != 0 {
 			continue
 		}
-		if !candidate.isSuspect(now) {
+		if !copies[index].isSuspect(now) {
 			selected = index
 			break
 		}

@@ -29,8 +29,6 @@ const (
 	segmentDuration = 3 * time.Second
 	// maxImportRows limits the rows that are imported between two batches.
 	maxImportRows = 1024
-	// importMemoryDivisor gives the share of storage's memory that unwritten imports may take.
-	importMemoryDivisor = 10
 )
 
 var errNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
@@ -154,8 +152,6 @@ type importer struct {
 	// sequence is the latest snapshot that contributed.
 	sequence    uint64
 	copiedBytes uint64
-	// unwrittenBytes were imported since the last checkpoint that the importer made.
-	unwrittenBytes int64
 }
 
 // importCopy returns an error only if the engine has failed. It gives up if the topology no longer
@@ -263,10 +259,5 @@ func (j *importer) importDump(dump *pb.Dump) error {
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
 	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
 	importedBytes.Add(float64(size))
-	// Without this wait, a slow disk lets imported rows fill the memory that batches need.
-	if j.unwrittenBytes += int64(size); j.unwrittenBytes >= j.backend.config.getStorageBytes()/importMemoryDivisor {
-		j.unwrittenBytes = 0
-		return j.makeCheckpoint()
-	}
-	return nil
+	return j.engine.WaitForImportRoom(j.ctx)
 }

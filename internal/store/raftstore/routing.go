@@ -36,6 +36,8 @@ type routing struct {
 	shards extentSet
 	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
 	copies [][]*peer
+	// firstCopyShares has, per shard, the share of reads that start with the first copy.
+	firstCopyShares []float64
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
 	// isSharded reports that the topology has more processes for shards than copies of a shard.
@@ -77,6 +79,7 @@ func (m *monitor) buildRouting(topology *clusterpb.Topology, local *clusterpb.Re
 	for _, shard := range topology.Shards {
 		copies := r.orderCopies(shard)
 		r.shards, r.copies = append(r.shards, shard.Extent), append(r.copies, copies)
+		r.firstCopyShares = append(r.firstCopyShares, r.getFirstCopyShare(shard, copies))
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
 		missingCount += len(shard.Placement.Members) - len(r.findCopies(shard.Placement.Members, shard.Extent))
 	}
@@ -195,7 +198,7 @@ func (r *routing) findCopies(names []string, extent *clusterpb.Extent) (reports 
 }
 
 // orderCopies puts this process first and then the copy in its read group. Copies that are
-// stopping, cold, behind or incomplete go last.
+// cold, behind or incomplete, or whose process is importing or stopping, go last.
 func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 	names := slices.DeleteFunc(getHolders(shard.Placement), func(name string) bool { return !r.isLive(name) })
 	bestLag := int64(lagReplaying)
@@ -212,6 +215,8 @@ func (r *routing) orderCopies(shard *clusterpb.Shard) []*peer {
 			return 4
 		case report.Health == healthWarming:
 			return 3
+		case report.Import != nil:
+			return 2
 		case name == r.local.Name:
 			return 0
 		case report.IsStopping:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -64,15 +63,6 @@ func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
 		e.writers.applyChanges(changes)
 		return nil
 	})
-}
-
-// Import backfills one chunk of an export. Call DropRange first if the range may have rows.
-func (e *Engine) Import(ctx context.Context, dump *pb.Dump) error {
-	var changes store.Changes
-	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
-		return err
-	}
-	return e.Backfill(ctx, &changes)
 }
 
 // DropRange deletes the rows in keyRange without moving the position. It is not atomic: it works

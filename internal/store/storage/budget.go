@@ -106,6 +106,7 @@ func (e *Engine) runEviction() {
 		}
 		e.expireSnapshots(time.Now(), math.MaxInt)
 		base := e.base.Load()
+		e.evictImports(base)
 		if base != purgedBase {
 			outcomes.purge(evictAll, 0)
 			if !e.isUsageAbove(evictionStartPercent) {

@@ -72,6 +72,7 @@ type Engine struct {
 	poolBytes      int64
 	rows, outcomes *table
 	history        history
+	imports        importLog
 	base           atomic.Pointer[baseSnapshot]
 	// baseMutex keeps the base open while an iterator is created from it.
 	baseMutex sync.RWMutex
