@@ -11,6 +11,10 @@ const AutomaticNodeCores = -1
 // minPartitionedCPUs is the smallest machine that is partitioned automatically.
 const minPartitionedCPUs = 16
 
+// denseNodesPerCPU is the density from which the nodes need more than half of the CPUs: each then
+// runs so rarely that its caches are cold.
+const denseNodesPerCPU = 24
+
 const minStoreProcs = 2
 
 // placement divides the CPUs of the machine. The nodes run on nodeCPUs. The stores, the
@@ -29,6 +33,9 @@ func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
 		// A few busy nodes coalesce their messages, and need less CPU than many that sleep.
 		if nodeCores = min(nodeCount, len(cpus)*3/8); hasManyNodes {
 			nodeCores = len(cpus) / 2
+		}
+		if nodeCount >= denseNodesPerCPU*len(cpus) {
+			nodeCores = len(cpus) * 9 / 16
 		}
 	}
 	if nodeCores = min(nodeCores, len(cpus)-1); nodeCores <= 0 {
