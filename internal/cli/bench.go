@@ -74,7 +74,7 @@ check fails.`,
 	memoryMebibytes := flags.Int64("store-memory-mib", 0, "memory budget of each store (default: a share of 60% of memory)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates and use mutual TLS on every link")
 	flags.IntVar(&options.NodeCores, "node-cores", bench.AutomaticNodeCores,
-		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes up to half of 16 or more cores")
+		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about half of 16 or more cores")
 	flags.IntVar(&options.NodeProcs, "node-procs", 0, "GOMAXPROCS of a node that is not sequencing (default 1, or 2 if cores allow)")
 	addMachineFlags(flags, &options.Connection, &options.Part)
 	startSeconds := flags.Int64("start-at", 0, "Unix time in seconds at which every part begins its warm-up")
