@@ -1,0 +1,103 @@
+# Restarts and failovers
+
+## Problem
+
+At 60,000 tx/s a pause of the sequencer stalled commits for 2.3 s, and 4.1 s with conflict retries. A
+rolling restart stalled them for 147 ms and 2.0 s, and an upgrade for up to 3.3 s. None was traced.
+
+The benchmark now writes `logs/timeline.log`, one line per 50 ms, which sorts together with the process
+logs. `slow_nodes` tells the causes apart: 400 is the commit path, about 25 is one core of the nodes.
+Temporary builds logged slow syncs, slow stages and holds of the Raft mutex.
+
+All figures are from 400 nodes at 60,000 tx/s on one noisy 32-core VM. "A; B" is the longest single
+attempt and the longest transaction with retries.
+
+## Take over from a silent holder
+
+The standby sees the queue and the batches, so it knows when work waits. It then renews every 50 ms, and
+acquires once five renewals over 300 ms have returned the same sequence and the same holder renewal.
+Counting its own commits makes an outage of the store, a frozen machine and a slow network count against
+nobody. A holder whose batches wait renews every 50 ms too, so a backlog keeps its epoch. A timer in the
+stores' arbiters was not built: they do not know whether entries wait, and their clocks run through an
+election.
+
+The first run had only this change and a leader timeout of 300 ms. It took a pause of the sequencer to
+413 ms; 1.4 s. A kill of both went from 2.4 s to 606 ms: the holder's connection had been to the dead
+leader, so nobody had vacated its slot.
+
+## Leader timeout: 700 to 400 ms
+
+300 ms gave 510 ms; 1.3 s for a pause of the leader. It was dropped: a fenced recovery takes about as long,
+so followers gave up the leader during the scenario of `TestFenceStopsCommitWithForgottenAcknowledgement`
+and its planted bug no longer showed. 400 ms also leaves room for one TCP retransmission. After SIGKILL the
+followers noticed the closed connections 140 to 230 ms later; that was one trial each, and a kill of the
+leader alone gave 441 ms; 1.1 s.
+
+Three alternating runs, fault phase. The later commit also has other work on steady-state latency.
+
+| Event | 5de4032 | Failed | 79eb11d | Failed |
+|---|---|---|---|---|
+| Pause sequencer | 2.1 to 2.6 s; 3.9 to 4.5 s | 4,594 to 43,572 | 384 to 462 ms; 632 to 833 ms | 0 |
+| Kill sequencer | 154 to 171 ms; 237 to 501 ms | 0 | 106 to 139 ms; 114 to 228 ms | 0 |
+| Pause leader | 1.1 to 1.3 s; 2.0 to 3.2 s | 0 to 94 | 663 to 679 ms; 840 to 946 ms | 0 |
+| Pause both | 2.2 to 2.6 s; 3.9 to 4.2 s | 2,825 to 5,094 | 1.0 to 1.1 s; 1.5 to 1.7 s | 0 |
+| Kill both (two runs before; one timed out) | 2.3 to 2.5 s; 4.1 s | 7,911 to 15,021 | 489 to 645 ms; 0.8 to 1.3 s | 0 |
+
+## Conflict backoff
+
+The figure with retries belongs to the most popular player, who gets 60 transactions per second and can
+commit one per round trip. A loser slept for up to 128 ms while new arrivals took the key. A model of that
+one player (30 s, median of 7 seeds) gave these longest latencies in ms:
+
+| Bound of the delay | Round trip 7 ms | 11 ms | 16 ms | Attempts per transaction at 400 per second |
+|---|---|---|---|---|
+| Doubles each attempt (before) | 138 | 533 | 1,367 | 17 |
+| Doubles every 4 | 75 | 204 | 800 | 25 |
+| Doubles every 8 (chosen) | 76 | 202 | 651 | 34 |
+| At most 4 ms | 89 | 256 | 527 | 56 |
+| None | 75 | 188 | 576 | 64 |
+
+It was not measured alone on a cluster. No policy reaches 100 ms at a round trip of 11 ms, even with no fault.
+
+## Store restarts
+
+| Finding | Change | Effect |
+|---|---|---|
+| `pebble.DB.Close` waited for a compaction, once for 6 s, with the store out of its group. A restart took longer whenever one was running. | Table writes fail once the engine closes. | Exit to listening again: 6.7 s in that trace, then 0.6 to 0.8 s. |
+| One goroutine loaded the cache. | Up to four, split at table files. | Recovered to ready: 7.6 to 12.3 s, then 4.7 to 8.1 s (alternating runs; one noisy run before had 18 to 21 s). |
+| The returning replica copied the log at about 1 GB/s, and every node slowed down. | Fetches of 512 KiB, 8 MiB of appends in flight, and the copy follows the head while it converges. | Mean latency during the copy: 23 to 51 ms, then 7 to 18 ms. The later commit also had other latency work. |
+| A profile showed a cold store serving nodes. It waited only 20 ms for a congested one to answer first, and all stores counted as avoided while a peer recovered. | 200 ms; avoidance depends on the process alone; a cold copy is read last. | Not measured alone. |
+| A new standby took 400 handshakes on one thread, and its own transactions waited up to 164 ms. | Threads are added before the claim, and nodes dial within 150 ms. | No clear gain: restarts of the sequencer had 30 to 146 ms before and 39 to 144 ms after. |
+
+Tried and dropped:
+
+- Waiting for each sync before the next fetch. The copy was barely faster than the log grew, and took 3 to 5 s.
+- A longer scheduler slice, or nice 10, for a store until it is ready: 103 and 147 ms, 66 and 70 ms, against
+  80 and 103 ms. That is within the noise, and an unprivileged process cannot undo nice.
+
+Wrong guess: that the node waves were the worst part. The return of a store was. Handoffs of the lease took
+3 to 10 ms, and of Raft leadership 2 ms.
+
+Left:
+
+- A killed store still takes 23 to 24 s to be ready. It replays all batches since its last checkpoint, at
+  about twice the rate at which new ones arrive, and a sixth of its CPU is first-touch page faults.
+- A returning store takes three cores of a machine that has few to spare. Single stalls of 100 to 185 ms remain. One
+  was a 50 ms hold of a follower's Raft mutex while it wrote to its links; another, at the end of a recovery,
+  did not recur with tracing on.
+
+## Upgrade
+
+`scripts/build-protocol-1.sh` separates the change of protocol from the defects of the previous release. At
+a8d5dfe, with 700,000 players:
+
+| From | Upgrade | Failed | Rollback | Failed |
+|---|---|---|---|---|
+| 6b0aee4, two runs; a third timed out | 166 to 205 ms; 2.0 s | 1 to 10 | 2.4 to 5.2 s; 3.4 to 8.3 s | 8,367 to 75,626 |
+| Same code, protocol 1, three runs | 97 to 341 ms; 0.2 to 1.8 s | 0 | 77 to 120 ms; 0.8 to 1.0 s | 0 |
+
+The guess about cold caches fits. Every stall of seconds began after an old store had returned, and the same
+steps without the old code have none. 6b0aee4 reports ready after 2 s with a cold cache, its nodes return
+to it, and the next store is then stopped. A new store protects old nodes: it delays the first heartbeat of a
+version 1 client while it is avoided, and forwards reads while it is cold. It cannot protect old nodes from
+an old store. 6b0aee4 with only the readiness fix was not measured.
