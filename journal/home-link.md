@@ -40,3 +40,11 @@ link and repeated its heartbeat until the store could serve. So a node that star
 never learned the ID, and a node of an old cluster could enter the new one that a restore creates at the
 same addresses. The client now closes a link to a store without an ID and dials again, which can delay a
 node's start by one backoff of 200 ms.
+
+## A commit link that never tried the third store
+
+`TestNodesLeaveFollowerThatCannotReceive/commit` once had no commit for 45 s, while two nodes took the
+lease from each other every 2.3 s. Batches could reach only one of the three stores. An attempt times out
+after 1 s, and a failed address was avoided for 1 s, so a holder alternated between the two others, and
+its successor started afresh. It had passed before because a node's order of addresses is random. A
+failed commit address is now avoided for 10 s, across tenures.

@@ -48,6 +48,9 @@ type Client struct {
 	// readLatency covers reads and heartbeats.
 	readLatency Estimator
 	backoff     timeoutBackoff
+	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after
+	// two attempts.
+	commitFailures *failureTimes
 	// lastSend is the time since start of the last request.
 	lastSend atomic.Int64
 	// preference selects this client's store process, which spreads the clients evenly.
@@ -75,7 +78,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 
 // New returns a client that is not connected yet.
 func New(config Config) *Client {
-	c := &Client{config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
+	c := &Client{commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.verified.Store(new(make(chan struct{})))
 	c.view.Store(&viewState{View: &pb.View{}, changed: make(chan struct{})})

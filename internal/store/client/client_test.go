@@ -132,3 +132,17 @@ func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, result.Values, replyBytes)
 }
+
+func TestCommitRouteTriesEveryAddress(t *testing.T) {
+	addresses := []string{startStore(t, 0, false), startStore(t, 0, false), startStore(t, 0, false)}
+	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
+	require.NoError(t, err)
+	defer client.Close()
+	var tried []string
+	for attempt := range addresses {
+		// Each attempt belongs to another tenure, and takes a commit timeout.
+		tried = append(tried, (&route{client: client, failures: client.commitFailures}).selectAddress())
+		client.commitFailures.byAddress.Store(tried[attempt], time.Now().Add(-time.Duration(len(addresses)-attempt)*commitTimeout))
+	}
+	require.ElementsMatch(t, addresses, tried)
+}

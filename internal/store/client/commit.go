@@ -111,7 +111,7 @@ func (q *commitQueue) isStalled() bool {
 
 func (l *Log) maintainCommitLink() {
 	q := &l.commits
-	r := route{client: l.client}
+	r := route{client: l.client, failures: l.client.commitFailures}
 	r.run(l.ctx, func(ctx context.Context, address string) bool {
 		dialContext, cancel := context.WithTimeout(ctx, r.scaleTimeout(streamTimeout))
 		commitLink, err := l.client.dial(dialContext, address)

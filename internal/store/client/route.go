@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -11,16 +12,34 @@ import (
 
 const (
 	// avoidDuration is how long a route prefers other addresses after one has failed.
-	avoidDuration    = time.Second
-	maxTimeoutFactor = 4
+	avoidDuration = time.Second
+	// commitAvoidDuration spans several commit timeouts, so that every address gets its turn.
+	commitAvoidDuration = 10 * commitTimeout
+	maxTimeoutFactor    = 4
 )
+
+// failureTimes has the time of the last failure of each address. It is safe for concurrent use.
+type failureTimes struct {
+	avoidDuration time.Duration
+	byAddress     sync.Map
+}
+
+func newFailureTimes(avoidDuration time.Duration) *failureTimes {
+	return &failureTimes{avoidDuration: avoidDuration}
+}
+
+func (f *failureTimes) getTime(address string) time.Time {
+	stored, _ := f.byAddress.Load(address)
+	failureTime, _ := stored.(time.Time)
+	return failureTime
+}
 
 // route chooses the store process for a dedicated connection: the leader of a partition, or else
 // the home store, or else any other. It is not safe for concurrent use.
 type route struct {
 	client    *Client
 	partition uint32
-	failures  map[string]time.Time
+	failures  *failureTimes
 	// failureCount counts the attempts that have failed since the last success.
 	failureCount int
 }
@@ -36,19 +55,16 @@ func (r *route) selectAddress() string {
 	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.home.Load().address}, r.client.listAddresses()...)
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 	for _, address := range addresses {
-		if time.Since(r.failures[address]) > avoidDuration {
+		if time.Since(r.failures.getTime(address)) > r.failures.avoidDuration {
 			return address
 		}
 	}
-	return slices.MinFunc(addresses, func(left, right string) int { return r.failures[left].Compare(r.failures[right]) })
+	return slices.MinFunc(addresses, func(left, right string) int { return r.failures.getTime(left).Compare(r.failures.getTime(right)) })
 }
 
 // recordFailure avoids address for a while, and backs off if failures repeat.
 func (r *route) recordFailure(ctx context.Context, address string) {
-	if r.failures == nil {
-		r.failures = make(map[string]time.Time)
-	}
-	r.failures[address] = time.Now()
+	r.failures.byAddress.Store(address, time.Now())
 	r.client.requestCheck()
 	wakeup.Sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, CheckInterval))
 	r.failureCount++
@@ -96,7 +112,7 @@ func (r *route) run(ctx context.Context, attempt func(ctx context.Context, addre
 		case isFinished:
 			return
 		case hasNewLeader:
-			delete(r.failures, r.getLeader(r.client.GetView()))
+			r.failures.byAddress.Delete(r.getLeader(r.client.GetView()))
 		default:
 			r.recordFailure(ctx, address)
 		}

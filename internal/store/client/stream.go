@@ -63,7 +63,7 @@ func followStream[T any, M interface {
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()
 	var finalErr error
-	r := route{client: l.client, partition: partition}
+	r := route{client: l.client, partition: partition, failures: newFailureTimes(avoidDuration)}
 	r.run(ctx, func(ctx context.Context, address string) bool {
 		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
 			message := M(new(T))
