@@ -62,3 +62,10 @@ func startTLSLayout(t *testing.T) (*harness.Cluster, []harness.Fault) {
 	require.NoError(t, err)
 	return newBundledLayout(devcluster.Options{TLSDirectory: directory, StoreFlags: slowCopyFlags}, slices.Repeat([]harness.Fault{harness.RenewCertificate}, 2)...)(t)
 }
+
+// TestStoreWithMoreDataThanMemoryIsRebuilt is not parallel, because it copies over 500 MiB.
+func TestStoreWithMoreDataThanMemoryIsRebuilt(t *testing.T) {
+	skipWithRaceDetector(t)
+	cluster, _ := startLargeLayout(t)
+	runEachFault(t, cluster, []harness.Fault{harness.DiskLoss})
+}

@@ -29,6 +29,8 @@ const (
 	segmentDuration = 3 * time.Second
 	// maxImportRows limits the rows that are imported between two batches.
 	maxImportRows = 1024
+	// importMemoryDivisor gives the share of storage's memory that unwritten imports may take.
+	importMemoryDivisor = 10
 )
 
 var errNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
@@ -152,6 +154,8 @@ type importer struct {
 	// sequence is the latest snapshot that contributed.
 	sequence    uint64
 	copiedBytes uint64
+	// unwrittenBytes were imported since the last checkpoint that the importer made.
+	unwrittenBytes int64
 }
 
 // importCopy returns an error only if the engine has failed. It gives up if the topology no longer
@@ -259,5 +263,19 @@ func (j *importer) importDump(dump *pb.Dump) error {
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
 	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
 	importedBytes.Add(float64(size))
-	return j.engine.WaitForImportRoom(j.ctx)
+	return j.waitForRoom(size)
+}
+
+// waitForRoom follows the import of byteCount bytes. The engine's limit protects the cached rows of
+// other shards, but admits only one share of memory per txn.SnapshotAge. A process without another
+// shard only keeps a slow disk from letting imported rows fill the memory that batches need.
+func (j *importer) waitForRoom(byteCount int) error {
+	if len(j.holdings.Load().served) > 0 {
+		return j.engine.WaitForImportRoom(j.ctx)
+	}
+	if j.unwrittenBytes += int64(byteCount); j.unwrittenBytes < j.backend.config.getStorageBytes()/importMemoryDivisor {
+		return nil
+	}
+	j.unwrittenBytes = 0
+	return j.makeCheckpoint()
 }
