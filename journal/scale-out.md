@@ -6,6 +6,8 @@ On networked VMs (2 ms idle round trip, 4 to 18 ms under load) the first sharded
 57 ms at 30,000 tx/s and collapsed at 40,000, with stores under 50% CPU. All figures are single runs
 of 8 to 12 s with 400 nodes. The VMs differ by up to 3x, so only large differences mean anything.
 
+[sharded-reads.md](sharded-reads.md) has the later redesign of reads.
+
 ## Changes
 
 | Change | Before | After | Note |
@@ -34,8 +36,10 @@ p50 / p99 in ms.
 The run on different VMs almost made three partitions the default. Repeating it on the same VMs showed
 that the difference at 20,000 was the VMs. Three partitions win only once the leader's links are
 full (129 against 93 MB/s sent at 40,000), and cost 3 to 9% more CPU on one machine. Three stores keep
-one partition. With more stores than replicas, one partition was not measured; its leader would send
-every value twice and a share of it again to each shard.
+one partition. On six stores, one partition was measured later, on the same VMs as six in turn. It won at
+10,000 tx/s (p99 46 against 56 ms), probably because only partition 0 is drained before it is durable,
+and lost at 20,000 (89 against 77) and 40,000 (164 against 130), where its leader sent 130 MB/s. Nobody
+needs six stores for 10,000 tx/s, so the default stayed one partition per store.
 
 ## What failed
 
@@ -46,6 +50,6 @@ every value twice and a share of it again to each shard.
 - **A rebuild stalled commits for a few seconds** in the 100 GB run. A script error had taken down a
   second store. One importer's checkpoints took 13 s each, its storage stalled for memory, and it had
   one of only two live copies of a shard, so admission refused transactions everywhere. An importer now
-  waits for a checkpoint after each tenth of storage's memory. That was not measured again.
+  waits for a checkpoint after each tenth of storage's memory. [shard-copies.md](shard-copies.md) has the next measurement.
 - **Two rebuilds took 280 s, not the 140 s of the throttle.** One's source sent nothing for 30 s. An
   importer picks its source at random and does not leave a slow one until its 3 s segment ends.

@@ -41,3 +41,35 @@ a store with a stale map gives no wrong answer.
   overload test peaked at 1,041 MiB of 1,024; with the cache subtracted it peaks at 533 MiB.
 - A fixed 2 s limit on a read from other stores made 32 MiB reads fail forever under the race
   detector. Each wait inside such a read is bounded already, so the limit is now only a last resort.
+
+## A rebuild evicted the working set
+
+On six networked stores with 2 GiB each, 10 GB and 10,000 tx/s, the loss of one store took the
+per-second p99 from 50 ms to 100 to 900 ms during the imports, and to 5 s when the first one finished.
+No write waited for memory, so the earlier stall was gone. Six stores on one machine with 600 MiB each
+reproduced it. Imported rows pass through the row cache, and while they are dirty the only rows that
+eviction can take are those in use. Misses of an importer rose from 5,000 to 20,000 keys per second,
+its checkpoints took level 0 to 15 sublevels, and misses took 41% of its CPU, which was saturated.
+
+Three changes were made and measured only together:
+
+- Imported rows are evicted as soon as the base has them, and may take 15% of storage's memory. An
+  import also waits while level 0 has 12 sublevels.
+- Reads avoid a store that is importing.
+- A new copy, which has nothing cached, gets its reads over 25,000 batches.
+
+| One machine, busy with other work | Before | After |
+|---|---|---|
+| Misses of an importer, keys/s | Up to 20,000 | 1,000 to 8,000 |
+| Sublevels | 15 | 8 |
+| Per-second p99 late in the import | Over 1% failed | 10 to 26 ms |
+| Import rate | Up to 29 MB/s | 7 MB/s |
+
+The price is the import rate of a store with little memory: rows stay for the 5 s that snapshots last.
+Writing imports straight to Pebble would avoid that, but the cache's record of empty gaps and the older
+base snapshots would both have to learn of rows that no write made. It was not built.
+
+On twelve networked stores, a different layout from the first run, p99 then stayed near its level
+before the kill during the imports, and doubled for the rest of the run once they had finished. That
+was not traced. The importers then take reads again, with caches that stopped warming at the kill and a
+deeper level 0, and the gradual share covers only the new copy.
