@@ -107,3 +107,36 @@ cluster of mixed releases.
 
 After the keepalive change, one more long run on a 32-core VM (layouts `three`, `five`, `short-log`,
 `sharded`, `postgres` and `tls`, 60 s each) passed 437 faults and 620,153 operations.
+
+## The check of the early drain, the poll loop and speculative reads
+
+A tester who wrote none of the product read every product change from 5365ace to a9685ef, except the last
+fix below, which is the tester's own.
+
+| Symptom | Cause | State |
+|---|---|---|
+| With followers at 5365ace and a newer leader, acknowledged commits were lost and versions repeated, in 3 of 3 runs of one fault. | The early drain began at cluster version 2, but earlier builds already ran that version and ignored the guard. Found by reading; `TestRollingUpgrade` starts from version 1. | Fixed in 63a46c1: it needs version 3. A mixed cluster then passed that fault in 4 of 4 runs, before and after the finalization. |
+| `large`: a store without its disk had copied 149 MiB after 45 s. | The limit that protects cached rows during an import admitted 4.7 MB/s ([shard copies](shard-copies.md)). | Fixed in a9685ef |
+| The planted stale read no longer matched the source. | It was built only with `-planted-bugs`. | `TestPlantedBugsMatchSource` now runs always. |
+
+Two bugs were planted for the new code. All eight were found in their first round.
+
+- No guard. Cutting the leader off from the stores in both directions reached the bug only in the third
+  round, probably because the followers cannot forward entries to it then. `lose-drained-entries` holds
+  only what the leader sends, and found it in the first round of 4 of 4 runs. With the full workload
+  every store exited at the batch, whose add results did not fit its entries, so no history could be
+  completed. That test therefore commits only puts.
+- A speculative read that ignores the write filters, in the layout `sharded`.
+
+| Commit | Layouts | Faults | Calls | Clusters that failed |
+|---|---|---|---|---|
+| 3558311 | `three`, `five`, `short-log` and `sharded`, with 11 kinds of fault | 294 | 309,724 | 0 of 8 |
+| 15b1db9 | All seven | 415 | 440,816 | 1 of 8: the slow rebuild. Its 96,227 calls, which are not counted here, had no violation. |
+| a9685ef | All seven, two runs at once | 704 | 458,634 | 0 of 16 |
+
+The runs used a 32-core VM. The plan was 1,000 faults on the last commit, but the failed cluster used up
+the machine time: it spent 3.5 minutes compressing a history of 3.5 GB.
+
+`TestBacklogOutlastsLease` and its 20 ms retries are as in their first version, except that race builds skip
+it. Two benchmark tests now expect a stall of over 300 ms instead of 1,000 ms from a paused or cut-off
+sequencer. That bound only shows that the fault had an effect, and 300 ms is the shortest takeover.

@@ -69,6 +69,11 @@ The price is the import rate of a store with little memory: rows stay for the 5 
 Writing imports straight to Pebble would avoid that, but the cache's record of empty gaps and the older
 base snapshots would both have to learn of rows that no write made. It was not built.
 
+At first the limit also applied to a store that had lost its disk and served nothing. In the test layout
+`large` that store copied 149 MiB in 45 s and missed the recovery timeout. Such a store has no rows to
+protect, so it again only makes a checkpoint per 10% of its memory
+(`TestStoreWithMoreDataThanMemoryIsRebuilt`).
+
 On twelve networked stores, a different layout from the first run, p99 then stayed near its level
 before the kill during the imports, and doubled for the rest of the run once they had finished. That
 was not traced. The importers then take reads again, with caches that stopped warming at the kill and a
