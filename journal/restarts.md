@@ -101,3 +101,11 @@ steps without the old code have none. 6b0aee4 reports ready after 2 s with a col
 to it, and the next store is then stopped. A new store protects old nodes: it delays the first heartbeat of a
 version 1 client while it is avoided, and forwards reads while it is cold. It cannot protect old nodes from
 an old store. 6b0aee4 with only the readiness fix was not measured.
+
+## Ten trials
+
+The three trials above understate the worst case. At bfe2be6, ten trials of each fault gave the table in
+[performance.md](../docs/performance.md#stalls). The kills of the sequencer ran first, right after the host
+had withheld 20% of the CPU, and were not repeated. Their longest single attempts, in ms, were 175, 123, 177,
+140, 152, 152, 227, 353, 166 and 174; with retries, six of the ten exceeded 2 s. The six rolling restarts
+began on an equally busy host: 262, 203, 113, 162, 133 and 87 ms, and 2.2, 2.1, 1.1, 2.0, 1.2 and 0.35 s.
