@@ -51,3 +51,10 @@ not built.
 - With 4,000,000 players at 150,000 tx/s the disk is the limit during checkpoints: 415 MB/s of log and
   350 MB/s of tables. Compressing log records would save about 45% of the first, and needs a new format.
 - Tables stay in the page cache, because a restarted store warms its row cache from them.
+
+## Result
+
+The 10-minute run at 60,000 tx/s went from a p99 of 53 ms, with 73 seconds over 50 ms, to 28 ms, with 7.
+That includes the [poll loop](poll-loop.md) and the [early drain](early-drain.md). The 100,000 tx/s of
+the table above did not hold up: the final 60 s run, with 1.6% of the CPU withheld by the host, had a
+p99 of 327 ms and the nodes' cores at 93%.
