@@ -42,5 +42,8 @@ Switched once per second within a run, as in [poll-loop.md](poll-loop.md#method)
 | 60,000 tx/s, 400 nodes, two runs | 7.8 and 8.5 | 7.7 and 7.5 to 10.1 |
 | 80,000 tx/s, 400 nodes | 15.0 | 12.6 and 12.9 |
 
+Whole runs of `44c38b0` and its parent in turn, at 2,000 tx/s on a noisy host, could not resolve it:
+p50 3.1, 6.0 and 9.0 ms without, and 5.8, 2.3 and 3.5 ms with.
+
 The estimate under load had been 2 ms. The wait from append to cut did fall from 3.7 to 1.6 ms, but
 entries then arrive in more and smaller chunks, and a batch more often waits for the sync of its own entries.

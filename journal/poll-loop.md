@@ -35,7 +35,7 @@ median of their seconds. That resolves about 10% of latency and 0.3 cores.
 
 | Change | Result | Kept |
 |---|---|---|
-| The loop, with shared reads | Wake-ups per store 14,000 to 26,000, then 12,000 to 20,000; stores 162 to 177 µs, then 154 to 160 (single runs) | Yes |
+| The loop, with shared reads | `097b4c8` and its parent, three runs each in turn on a separate VM: stores 171 (170 to 175) to 156 (150 to 156) µs per transaction; p99 78, 40 and 21 to 29, 21 and 19 ms, which mostly followed the host | Yes |
 | Rounds every 1 µs, 250 µs, 500 µs | Stores and sequencer 11.7, 10.4, 10.6 cores; p50 10.9, 11.3, 11.3 ms | 250 µs |
 | One thread applies a batch of up to 1,023 writes, unless storage has a backlog | 80,000 tx/s: p50 13.6 to 12.9 ms, 12.1 to 11.9 cores. Within the noise, but the same sign in three runs. | Yes |
 | GOMAXPROCS 4, 6, 10 per store | p50 10.5, 11.3, 9.7 ms | No change |
