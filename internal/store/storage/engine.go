@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // ErrCorrupt means that stored data is damaged. The caller closes the engine, removes its
@@ -145,12 +146,7 @@ func (e *Engine) open() error {
 }
 
 // sleep returns after duration or when the engine closes.
-func (e *Engine) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-e.lifetime.Done():
-	}
-}
+func (e *Engine) sleep(duration time.Duration) { wakeup.Sleep(e.lifetime, duration) }
 
 // Close waits for running calls and open exports, and releases the engine. It makes no checkpoint,
 // and abandons a checkpoint or compaction that is in progress.
