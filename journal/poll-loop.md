@@ -54,7 +54,7 @@ CPU gets scarce these grow larger and rarer. A wider window only buys more of th
 
 ## Where the time goes
 
-Timestamps of 1 in 256 transactions across all processes, at 60,000 tx/s, with this change and the
+Timestamps of 1 in 256 commits and 1 in 100 reads across all processes, at 60,000 tx/s, with this change and the
 [early drain](early-drain.md). Means in µs:
 
 | Read | | Commit | |
