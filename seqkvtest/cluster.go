@@ -12,8 +12,8 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/api"
 	"github.com/seqkv/seqkv/internal/security"
-	"github.com/seqkv/seqkv/internal/store/raftstore"
-	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -52,7 +52,7 @@ func StartCluster(t testing.TB) *Cluster {
 	for index, listener := range listeners {
 		readyChecks = append(readyChecks, startStore(t, fmt.Sprint("store-", index+1), listener, cluster.StoreAddresses).CheckReady)
 	}
-	_, err := raftstore.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx, &clusterpb.InitRequest{ReplicaCount: storeCount})
+	_, err := bundled.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx, &clusterpb.InitRequest{ReplicaCount: storeCount})
 	requireSuccess(t, "initialize the stores", err)
 	for _, checkReady := range readyChecks {
 		waitUntilReady(ctx, t, checkReady)
@@ -84,10 +84,10 @@ func (c *Cluster) Dial(t testing.TB) *seqkv.DB {
 	return db
 }
 
-func startStore(t testing.TB, name string, listener net.Listener, peers []string) *raftstore.Backend {
+func startStore(t testing.TB, name string, listener net.Listener, peers []string) *bundled.Backend {
 	t.Helper()
 	endpoint := &wire.Endpoint{Name: name}
-	backend, err := raftstore.Open(raftstore.Config{
+	backend, err := bundled.Open(bundled.Config{
 		Endpoint: endpoint, Address: listener.Addr().String(), Peers: peers, Dir: t.TempDir(), MemoryBytes: storeMemoryBytes,
 	})
 	requireSuccess(t, "open "+name, err)

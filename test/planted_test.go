@@ -47,7 +47,7 @@ var plantedBugs = []plantedBug{
 		rules:  lostCommitRules,
 	},
 	{
-		name: "no guard", path: "internal/store/raftlog/log.go",
+		name: "no guard", path: "internal/store/bundled/consensus/log.go",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
 		faults: []harness.Fault{harness.LoseDrainedEntries},
 		rules:  lostCommitRules,
@@ -66,7 +66,7 @@ var plantedBugs = []plantedBug{
 		rules:  lostCommitRules,
 	},
 	{
-		name: "verdict before fsync", path: "internal/store/raftlog/segments.go",
+		name: "verdict before fsync", path: "internal/store/bundled/consensus/segments.go",
 		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); len(data) > 1<<19 && f.handle.SyncData() != nil {",
 		faults: []harness.Fault{harness.PowerLossAll},
 		rules:  lostCommitRules,
@@ -77,14 +77,14 @@ var plantedBugs = []plantedBug{
 		rules: []history.Rule{history.RuleFinalOutcome},
 	},
 	{
-		name: "stale read", path: "internal/store/raftstore/barrier.go",
+		name: "stale read", path: "internal/store/bundled/barrier.go",
 		original:    "local := b.getReplica(0)",
 		replacement: "if known := b.getKnownHead(); known.sequence > 0 { round := newBarrierRound(); round.finish(known, nil); return round, nil }; local := b.getReplica(0)",
 		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
 		rules:       []history.Rule{history.RuleFreshRead},
 	},
 	{
-		name: "unconfirmed speculative read", path: "internal/store/raftstore/speculation.go",
+		name: "unconfirmed speculative read", path: "internal/store/bundled/speculation.go",
 		original: "slices.ContainsFunc(hashes, filter.keys.MayContain)", replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
 		options: shardedOptions,
 		faults:  []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},

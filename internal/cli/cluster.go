@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seqkv/seqkv/internal/store/raftstore"
-	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
 
 // progressPrintInterval is the time between progress lines while the pending work is the same.
@@ -21,7 +21,7 @@ type clusterCommand struct {
 	*storeClientFlags
 }
 
-func (c *clusterCommand) openOperator(command *cobra.Command) (*raftstore.Operator, error) {
+func (c *clusterCommand) openOperator(command *cobra.Command) (*bundled.Operator, error) {
 	addresses, err := c.findAddresses(command)
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func (c *clusterCommand) newChangeCommand(command *cobra.Command, fillRequest fu
 		}
 		var lastPrinted time.Time
 		lastCount := 0
-		err = operator.WaitUntilSettled(command.Context(), version, func(progress raftstore.Progress) {
+		err = operator.WaitUntilSettled(command.Context(), version, func(progress bundled.Progress) {
 			if count := len(progress.Pending); count > 0 && (count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
 				lastPrinted, lastCount = time.Now(), count
 				fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %d pending, %d MiB in running copies  %s\n",

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/seqkv/seqkv/internal/store/raftstore"
-	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
 
 func (c *clusterCommand) newStatusCommand() *cobra.Command {
@@ -70,7 +70,7 @@ func formatCluster(description *clusterpb.Description) string {
 	for _, shard := range topology.Shards {
 		fmt.Fprintf(table, "%q\t%s\n", shard.Extent.Start, formatPlacement(shard.Placement))
 	}
-	if pending := raftstore.ComputeProgress(description).Pending; len(pending) > 0 {
+	if pending := bundled.ComputeProgress(description).Pending; len(pending) > 0 {
 		fmt.Fprintf(table, "\nPENDING\n%s\n", strings.Join(pending, "\n"))
 	}
 	_ = table.Flush()

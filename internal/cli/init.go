@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/seqkv/seqkv/internal/store/raftstore"
-	"github.com/seqkv/seqkv/internal/store/raftstore/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
 
 const defaultInitTimeout = time.Minute
@@ -48,7 +48,7 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 		}
 		message := "the stores have a cluster already; nothing was changed"
 		if isNew {
-			message, err = "initialized the cluster", operator.WaitUntilSettled(ctx, 1, func(raftstore.Progress) {})
+			message, err = "initialized the cluster", operator.WaitUntilSettled(ctx, 1, func(bundled.Progress) {})
 		}
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), message)
@@ -58,7 +58,7 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 	return command
 }
 
-func (app *application) newOperator(addresses []string) (*raftstore.Operator, error) {
+func (app *application) newOperator(addresses []string) (*bundled.Operator, error) {
 	if len(addresses) == 0 {
 		return nil, newUsageError("--stores is required")
 	}
@@ -66,7 +66,7 @@ func (app *application) newOperator(addresses []string) (*raftstore.Operator, er
 		return nil, err
 	}
 	endpoint, err := app.newEndpoint("seqkv operator")
-	return raftstore.NewOperator(endpoint, addresses), err
+	return bundled.NewOperator(endpoint, addresses), err
 }
 
 func convertKeys(texts []string) (keys [][]byte) {

@@ -19,7 +19,7 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -54,8 +54,8 @@ type storeSettings struct {
 // applyMemoryBudget gives memoryBytes its default and configures the garbage collector for it.
 func (s *storeSettings) applyMemoryBudget() error {
 	s.memoryBytes = cmp.Or(s.memoryBytes, devcluster.GetPhysicalMemoryBytes()/4, fallbackMemoryBytes)
-	if s.memoryBytes < raftstore.MinMemoryBytes {
-		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(raftstore.MinMemoryBytes)))
+	if s.memoryBytes < bundled.MinMemoryBytes {
+		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(bundled.MinMemoryBytes)))
 	}
 	s.limitHeap(0)
 	if os.Getenv("GOGC") == "" {
@@ -96,8 +96,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	listenAddress := flags.String("listen", defaultStoreAddress, "address for nodes and other stores")
 	flags.StringVar(&settings.address, "advertise", "", "--listen as other processes dial it, if it differs")
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
-	flags.DurationVar(&settings.leaseDuration, "lease-duration", raftstore.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
-	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", raftstore.DefaultOutcomeRetention, "time for which outcomes can be queried")
+	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
+	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention, "time for which outcomes can be queried")
 	flags.Var((*byteSize)(&settings.memoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {

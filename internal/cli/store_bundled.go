@@ -11,18 +11,18 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/raftstore"
+	"github.com/seqkv/seqkv/internal/store/bundled"
 )
 
 func init() { storeBackends["bundled"] = addBundledFlags }
 
 func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
-	config := raftstore.Config{LogRetentionBytes: raftstore.DefaultLogRetentionBytes, CopyRate: raftstore.DefaultCopyRate}
+	config := bundled.Config{LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a store that is down; one that needs more is rebuilt from its peers")
 	flags.Var((*byteSize)(&config.CopyRate), "copy-rate", "bytes per second that this store reads for rebuilds, moves and backups")
-	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", raftstore.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
+	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:
@@ -36,7 +36,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address, app.FS, app.WallClock
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
 		settings.limitHeap(config.GetOffHeapBytes())
-		return raftstore.Open(config)
+		return bundled.Open(config)
 	}
 }
 

@@ -1,0 +1,36 @@
+package bundled
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// clock is cluster time: the local monotonic clock plus an offset that only grows. Every process
+// observes the time in its peers' reports, so all follow the clock that is furthest ahead, to
+// within the network delay. The wall clock sets the offset only when no process has one.
+type clock struct {
+	start  time.Time
+	offset atomic.Int64 // Microseconds. Zero while the clock is not running.
+}
+
+func (c *clock) isRunning() bool { return c.offset.Load() != 0 }
+
+// now returns zero while the clock is not running.
+func (c *clock) now() int64 {
+	offset := c.offset.Load()
+	if offset == 0 {
+		return 0
+	}
+	return offset + time.Since(c.start).Microseconds()
+}
+
+// observe starts the clock at clusterTime or advances it to there. It ignores zero.
+func (c *clock) observe(clusterTime int64) {
+	observed := clusterTime - time.Since(c.start).Microseconds()
+	for {
+		offset := c.offset.Load()
+		if observed <= offset || c.offset.CompareAndSwap(offset, observed) {
+			return
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package bundled
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const testPollInterval = 10 * time.Millisecond
+
+// layout is the shape of a test cluster.
+type layout struct {
+	processCount                 int
+	replicaCount, partitionCount uint32
+	splitKeys                    []string
+	hasDedicatedLog              bool
+	configure                    func(*Config)
+}
+
+var (
+	defaultLayout = layout{processCount: 3}
+	shardedLayout = layout{processCount: 5, partitionCount: 2, splitKeys: []string{"c", "g", "k", "p"}}
+)
+
+// testProcess is a store process inside the test, with real sockets.
+type testProcess struct {
+	*Backend
+	config Config
+	// stopServing is nil while the process is stopped.
+	stopServing func()
+}
+
+type testCluster struct {
+	t         *testing.T
+	layout    layout
+	processes []*testProcess
+	addresses []string
+	operator  *Operator
+}
+
+// startEmptyCluster starts processes that are not initialized.
+func startEmptyCluster(t *testing.T, shape layout) *testCluster {
+	c := &testCluster{t: t, layout: shape}
+	for range shape.processCount {
+		c.addresses = append(c.addresses, c.addProcess().config.Address)
+	}
+	for _, process := range c.processes {
+		c.start(process)
+	}
+	c.operator = NewOperator(&wire.Endpoint{Name: "operator"}, c.addresses)
+	return c
+}
+
+func startCluster(t *testing.T, shape layout) *testCluster {
+	c := startEmptyCluster(t, shape)
+	var splitKeys [][]byte
+	for _, key := range shape.splitKeys {
+		splitKeys = append(splitKeys, []byte(key))
+	}
+	isNew, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{
+		ReplicaCount: shape.replicaCount, PartitionCount: shape.partitionCount, SplitKeys: splitKeys, HasDedicatedLog: shape.hasDedicatedLog,
+	})
+	require.NoError(t, err)
+	require.True(t, isNew)
+	c.waitUntilSettled(1)
+	return c
+}
+
+func (c *testCluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), storetest.Timeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// addProcess adds a process that is not started.
+func (c *testCluster) addProcess() *testProcess {
+	port, err := devcluster.ReservePort(0)
+	require.NoError(c.t, err)
+	c.t.Cleanup(port.Release)
+	name := fmt.Sprintf("store-%d", len(c.processes)+1)
+	process := &testProcess{config: Config{Address: port.Address, Dir: filepath.Join("data", name), FS: vfs.NewCrashableMem(), MemoryBytes: MinMemoryBytes}}
+	process.config.Endpoint = &wire.Endpoint{Name: name}
+	if c.layout.configure != nil {
+		c.layout.configure(&process.config)
+	}
+	c.processes = append(c.processes, process)
+	c.t.Cleanup(func() { c.stop(process) })
+	return process
+}
+
+func (c *testCluster) start(process *testProcess) {
+	listener, err := net.Listen("tcp", process.config.Address)
+	require.NoError(c.t, err)
+	endpoint := &wire.Endpoint{Name: process.config.Endpoint.Name}
+	process.config.Endpoint, process.config.Peers = endpoint, c.addresses
+	process.Backend, err = Open(process.config)
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { endpoint.Serve(ctx, listener) })
+	process.stopServing = func() {
+		cancel()
+		serving.Wait()
+	}
+}
+
+// stop ends process without a handoff or a checkpoint.
+func (c *testCluster) stop(process *testProcess) {
+	if process.stopServing != nil {
+		require.NoError(c.t, context.Cause(process.Context()))
+		process.stopServing()
+		process.stopServing = nil
+		require.NoError(c.t, process.Close())
+	}
+}
+
+func (c *testCluster) getRunning() []*testProcess {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(process *testProcess) bool { return process.stopServing == nil })
+}
+
+func (c *testCluster) getBackends() (backends []store.Backend) {
+	for _, process := range c.getRunning() {
+		backends = append(backends, process.Backend)
+	}
+	return backends
+}
+
+// waitUntil polls check until it returns nil.
+func (c *testCluster) waitUntil(check func() error) {
+	c.t.Helper()
+	for deadline := time.Now().Add(storetest.Timeout); ; time.Sleep(testPollInterval) {
+		err := check()
+		if err == nil {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "timeout: %v", err)
+	}
+}
+
+// waitUntilSettled waits until no move is pending and every running member is ready.
+func (c *testCluster) waitUntilSettled(version uint64) {
+	c.t.Helper()
+	require.NoError(c.t, c.operator.WaitUntilSettled(c.newContext(), version, func(Progress) {}))
+	description, err := c.operator.Describe(c.newContext())
+	require.NoError(c.t, err)
+	for _, process := range c.getRunning() {
+		if findProcess(description.Topology, process.name) != nil {
+			c.waitUntil(process.CheckReady)
+		}
+	}
+}

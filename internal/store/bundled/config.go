@@ -1,0 +1,92 @@
+package bundled
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// Defaults of the Config fields that are zero.
+const (
+	DefaultLeaseDuration     = 2 * time.Second
+	DefaultOutcomeRetention  = 72 * time.Hour
+	DefaultLogRetentionBytes = 8 << 30
+	DefaultCopyRate          = 32 << 20
+	DefaultRebuildDelay      = time.Minute
+
+	defaultMemoryBytes = 1 << 30
+	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
+	defaultMinLogAge       = txn.SnapshotAge + time.Second
+	defaultCheckpointBytes = 4 << 20
+)
+
+// MinMemoryBytes is the lowest Config.MemoryBytes.
+const MinMemoryBytes = 256 << 20
+
+// Config configures one store process.
+type Config struct {
+	// Endpoint carries all links, and its Name identifies the process. The caller runs Serve.
+	Endpoint *wire.Endpoint
+	// Address is where other processes and nodes reach Endpoint.
+	Address string
+	// Peers are addresses of store processes from which an empty directory learns the cluster.
+	Peers []string
+	Dir   string
+	// FS and WallClock default to the operating system's.
+	FS        vfs.FS
+	WallClock func() time.Time
+	// MemoryBytes is the budget of the whole process.
+	MemoryBytes int64
+
+	LeaseDuration, OutcomeRetention time.Duration
+	// LogRetentionBytes limits the log that this process keeps for copies that are absent or
+	// behind. A copy that needs more is rebuilt from its peers.
+	LogRetentionBytes int64
+	// CopyRate limits the bytes per second that this process imports or reads for a backup.
+	CopyRate int64
+	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.
+	RebuildDelay time.Duration
+
+	// minLogAge is the age below which records are never truncated, and checkpointBytes the
+	// distance between possible truncation points.
+	minLogAge       time.Duration
+	checkpointBytes uint64
+}
+
+func (c *Config) applyDefaults() {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, defaultMemoryBytes)
+	c.LeaseDuration = cmp.Or(c.LeaseDuration, DefaultLeaseDuration)
+	c.OutcomeRetention = cmp.Or(c.OutcomeRetention, DefaultOutcomeRetention)
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, DefaultLogRetentionBytes)
+	c.CopyRate = cmp.Or(c.CopyRate, DefaultCopyRate)
+	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
+	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)
+	c.checkpointBytes = cmp.Or(c.checkpointBytes, defaultCheckpointBytes)
+}
+
+// The memory budget: what the shares below leave is headroom for the garbage collector and for
+// connection buffers.
+
+func (c *Config) getStorageBytes() int64 { return c.MemoryBytes * 5 / 8 }
+
+// GetOffHeapBytes returns the part of MemoryBytes that the Go runtime does not count.
+func (c *Config) GetOffHeapBytes() int64 { return storage.GetOffHeapBytes(c.getStorageBytes()) }
+
+// getLogCacheBytes is the share of each of replicaCount replicas.
+func (c *Config) getLogCacheBytes(replicaCount int) int {
+	return int(min(c.MemoryBytes/24/int64(replicaCount), 128<<20))
+}
+
+// getPendingBytes limits the entries that are accepted but not yet durable.
+func (c *Config) getPendingBytes() int { return int(min(max(c.MemoryBytes/16, 16<<20), 256<<20)) }

@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+)
+
+const (
+	// maxFetchBytes limits one fetch, and the next waits while maxUnsyncedCopyBytes are unsynced.
+	// Larger bursts hold the source's mutex and fill its network link while it commits.
+	maxFetchBytes        = 512 << 10
+	maxUnsyncedCopyBytes = 3 * maxFetchBytes
+	// fetchTimeoutTicks is the silence of the source after which recovery starts over. What has
+	// been copied is kept.
+	fetchTimeoutTicks = 200
+)
+
+// copyState is the progress of stageCopy.
+type copyState struct {
+	source string
+	// target is the position of source when it answered the probe. The copy is complete when the
+	// local log is at least as up to date.
+	target position
+	// previousIndex is the entry after which the next fetch starts.
+	previousIndex uint64
+	isFetching    bool
+	fetchTick     int64
+	// fetchCount counts the fetches for target, and previousFetchCount those for the one before.
+	fetchCount, previousFetchCount int
+}
+
+func getReportedPosition(reply *logpb.Message) position {
+	return position{term: reply.LastTerm, index: reply.LastIndex}
+}
+
+func (r *replica) startCopy() {
+	state := r.recovery
+	state.stage, state.copyState = stageCopy, copyState{previousIndex: r.log.getLastIndex()}
+	for _, address := range r.getGroupReplies() {
+		if reported := getReportedPosition(state.replies[address]); reported.compare(state.target) > 0 {
+			state.source, state.target = address, reported
+		}
+	}
+	r.advanceCopy()
+}
+
+// advanceCopy sends the next fetch, or ends recovery once the copy is complete and synced.
+func (r *replica) advanceCopy() {
+	state := r.recovery
+	switch {
+	case state.stage == stageSync && r.isSynced():
+		r.finishRecovery()
+	case state.stage != stageCopy:
+	case r.log.snapshot.Index == 0 && state.target.index == 0:
+		// The replicas that listed this one have lost their logs since.
+		r.startStage(stageDiscover, 0)
+	case r.log.getLastPosition().compare(state.target) >= 0:
+		state.stage, r.open.isDirty = stageSync, true
+	case state.isFetching && r.now-state.fetchTick >= fetchTimeoutTicks:
+		r.abandonSource(state.source)
+	case !state.isFetching && r.getUnsyncedBytes() < maxUnsyncedCopyBytes:
+		state.previousIndex = max(state.previousIndex, r.commit)
+		state.isFetching, state.fetchTick, state.sequence = true, r.now, r.random.Uint64()
+		r.send(state.source, &logpb.Message{
+			Kind: logpb.Kind_KIND_FETCH, Sequence: state.sequence, Index: state.previousIndex, LogTerm: r.log.getTerm(state.previousIndex),
+		})
+	}
+}
+
+func (r *replica) finishRecovery() {
+	state := r.recovery
+	r.logger.Info("recovered", "term", r.term, "last_index", r.log.getLastIndex(), "is_fenced", state.floorTerm != 0)
+	r.startRaft(state.local.Id)
+	// A leader treats this as a response to a heartbeat and resumes its appends at once.
+	for _, member := range state.memberships[0].Members {
+		if member.Id != r.id {
+			r.send(member.Address, &logpb.Message{
+				Kind: logpb.Kind_KIND_RAFT, RaftType: int32(raftpb.MsgHeartbeatResp), From: r.id, To: member.Id, Term: r.term,
+			})
+		}
+	}
+}
+
+// abandonSource starts recovery over if it is copying from address.
+func (r *replica) abandonSource(address string) {
+	if state := r.recovery; state.stage == stageCopy && state.source == address {
+		r.startStage(stageDiscover, 0)
+	}
+}
+
+func (r *replica) handleFetch(address string, fetch *logpb.Message) {
+	last := r.log.getLastPosition()
+	reply := &logpb.Message{
+		Kind: logpb.Kind_KIND_FETCH_REPLY, Sequence: fetch.Sequence, Index: fetch.Index,
+		Term: r.term, Commit: r.commit, LastTerm: last.term, LastIndex: last.index,
+	}
+	switch {
+	case fetch.Index < r.log.snapshot.Index:
+		reply.Snapshot = r.log.snapshot
+	case fetch.Index > last.index || r.log.getTerm(fetch.Index) != fetch.LogTerm:
+		reply.Reject = true
+	default:
+		// The cases above exclude both errors.
+		entries, _ := r.log.Entries(fetch.Index+1, last.index+1, maxFetchBytes)
+		reply.Entries = encodeEntries(entries)
+	}
+	r.send(address, reply)
+}
+
+func (r *replica) handleFetchReply(reply *logpb.Message) {
+	state := r.recovery
+	state.isFetching = false
+	r.raiseTerm(reply.Term)
+	switch {
+	case getReportedPosition(reply).compare(state.target) < 0:
+		// The source has lost entries, or a new leader has replaced them.
+		r.abandonSource(state.source)
+		return
+	case reply.Reject && state.previousIndex <= r.commit:
+		r.err = fmt.Errorf("committed entry %d is missing from the newer log at %s, as happens after a forced recovery: "+
+			"empty the data directory of replica %q and start it again", state.previousIndex, state.source, r.name)
+		return
+	case reply.Reject:
+		state.previousIndex = r.commit
+	case reply.Snapshot != nil:
+		if r.log.getTerm(reply.Snapshot.Index) != reply.Snapshot.Term {
+			r.installSnapshot(reply.Snapshot)
+		}
+		state.previousIndex, r.commit = reply.Snapshot.Index, reply.Snapshot.Index
+	default:
+		entries := decodeEntries(reply)
+		state.previousIndex += uint64(len(entries))
+		for len(entries) > 0 && r.log.getTerm(entries[0].GetIndex()) == entries[0].GetTerm() {
+			entries = entries[1:]
+		}
+		if r.appendEntries(entries); r.err != nil {
+			return
+		}
+		r.commit = max(r.commit, min(reply.Commit, state.previousIndex))
+		r.extendCopy(getReportedPosition(reply))
+	}
+	r.advanceCopy()
+}
+
+// extendCopy counts a fetch. If that has completed the copy, it adds what the source has appended
+// meanwhile, which Raft would send in one burst. Each extension requires that the last one took fewer
+// fetches than its predecessor, so the copy ends even if the source appends faster.
+func (r *replica) extendCopy(sourcePosition position) {
+	state := r.recovery
+	state.fetchCount++
+	isConverging := state.previousFetchCount == 0 || state.fetchCount < state.previousFetchCount
+	if state.fetchCount > 1 && isConverging && r.log.getLastPosition().compare(state.target) >= 0 {
+		state.target, state.previousFetchCount, state.fetchCount = sourcePosition, state.fetchCount, 0
+	}
+}

@@ -1,0 +1,242 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Timeouts, in ticks.
+const (
+	heartbeatTicks = 5
+	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it
+	// ignores candidates. It covers a heartbeat interval and one TCP retransmission timeout of 200 ms.
+	leaderTimeoutTicks = 40
+	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down.
+	quorumTimeoutTicks = 80
+	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
+	staggerTicks = 3
+	// preVoteRetryTicks is the least interval between pre-votes. They disturb no leader.
+	preVoteRetryTicks = 5
+	// electionTimeoutTicks is the time for one election. It doubles with each consecutive failure,
+	// at most maxElectionDoublings times, so that slow disks and networks still elect a leader.
+	electionTimeoutTicks = 15
+	maxElectionDoublings = 4
+	// transferTimeoutTicks limits how long a leadership transfer blocks proposals.
+	transferTimeoutTicks = 30
+	// transferRetryTicks is the least interval between the transfers that a faulty disk triggers.
+	transferRetryTicks = 100
+)
+
+// leadership holds the election timers. They replace those of the Raft library.
+type leadership struct {
+	leaderID uint64
+	// formerLeaderID is the last leader that this replica knew.
+	formerLeaderID uint64
+	role           raft.StateType
+	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
+	resignedTerm uint64
+	// leaderTick is when the leader was last heard from.
+	leaderTick   int64
+	campaignTick int64
+	// electionTerm is the last term whose election has been given time, and electionCount the
+	// number of elections since a leader was known.
+	electionTerm  uint64
+	electionCount int
+
+	isTransferring bool
+	transferTick   int64
+	// leaderVersion changes whenever StateMachine.ObserveLeader is due.
+	leaderVersion uint64
+}
+
+func (r *replica) isLeader() bool { return r.raft != nil && r.role == raft.StateLeader }
+
+func (r *replica) isAcceptingProposals() bool { return r.isLeader() && !r.isTransferring }
+
+func (r *replica) hasCommittedInTerm() bool { return r.log.getTerm(r.commit) == r.term }
+
+func (r *replica) getLeader() Leader {
+	leader := Leader{Term: r.term, IsLocal: r.isLeader()}
+	if r.leaderID != raft.None {
+		leader.Member = exportMember(findMemberByID(r.getMembership(), r.leaderID))
+		leader.ID, leader.Address = r.leaderID, r.addresses[r.leaderID]
+	}
+	return leader
+}
+
+func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
+	hadLeader := r.leaderID != raft.None
+	if leaderID != r.leaderID {
+		r.leaderVersion++
+	}
+	r.leaderID, r.role, r.isTransferring = leaderID, role, false
+	switch {
+	case leaderID != raft.None:
+		r.formerLeaderID, r.leaderTick, r.electionCount = leaderID, r.now, 0
+		for _, known := range r.peers {
+			known.responseTick = r.now
+		}
+	case role == raft.StateCandidate:
+		r.awaitElection()
+	case hadLeader:
+		r.scheduleCampaign()
+	}
+}
+
+func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
+	if message.Term != r.term {
+		return
+	}
+	switch getRaftType(message) {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		r.leaderTick = r.now
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if known := r.peers[address]; known != nil {
+			known.responseTick = r.now
+		}
+	case raftpb.MsgVote:
+		if r.vote == message.From {
+			r.awaitElection()
+		} else if r.role == raft.StateCandidate && r.electionCount == 1 && r.id < message.From {
+			// The vote is probably split. The candidate with the lower ID retries early.
+			r.campaignTick = min(r.campaignTick, r.now+staggerTicks)
+		}
+	}
+}
+
+// awaitElection gives the election in the current term time to finish.
+func (r *replica) awaitElection() {
+	if r.electionTerm == r.term {
+		return
+	}
+	timeout := int64(electionTimeoutTicks) << min(r.electionCount, maxElectionDoublings)
+	r.electionTerm, r.campaignTick = r.term, r.now+timeout+r.random.Int64N(timeout)
+	r.electionCount++
+}
+
+// scheduleCampaign sets the time of the first campaign after the loss of a leader. The voters take
+// turns in the order of the membership; a former leader that is still running goes first.
+func (r *replica) scheduleCampaign() {
+	r.campaignTick = r.now
+	if r.formerLeaderID != r.id {
+		rank := countVoters(r.getMembership(), func(member *logpb.Member) bool {
+			return member.Id < r.id && member.Id != r.formerLeaderID
+		})
+		r.campaignTick += int64(rank) * staggerTicks
+	}
+	if r.getLocalHealth()&^healthCatchingUp != 0 {
+		r.campaignTick += maxMembers * staggerTicks
+	}
+}
+
+func (r *replica) campaignIfDue() {
+	if r.leaderID != raft.None || r.now < r.campaignTick {
+		return
+	}
+	r.campaignTick = r.now + preVoteRetryTicks + r.random.Int64N(preVoteRetryTicks)
+	if local := findMemberByID(r.getMembership(), r.id); local != nil && !local.IsLearner && r.getLocalHealth()&healthDiskStalled == 0 {
+		_ = r.raft.Campaign()
+		r.processReady(nil)
+	}
+}
+
+// forgetLeader starts an election if the leader is at address.
+func (r *replica) forgetLeader(address string) {
+	if r.leaderID == raft.None || r.isLeader() || r.addresses[r.leaderID] != address {
+		return
+	}
+	_ = r.raft.ForgetLeader()
+	r.processReady(nil)
+	r.campaignIfDue()
+}
+
+func (r *replica) tickLeadership() {
+	if r.isLeader() {
+		r.tickLeader()
+		return
+	}
+	if r.now-r.leaderTick >= leaderTimeoutTicks {
+		r.forgetLeader(r.addresses[r.leaderID])
+	}
+	r.campaignIfDue()
+}
+
+func (r *replica) tickLeader() {
+	membership := r.getMembership()
+	if !hasQuorum(membership, func(member *logpb.Member) bool { return r.hasResponded(member, quorumTimeoutTicks) }) {
+		r.logger.Warn("stepping down: no quorum responds", "term", r.term)
+		// The first check marks every follower inactive, so the second one fails.
+		r.stepLocal(raftpb.MsgCheckQuorum, 0)
+		r.stepLocal(raftpb.MsgCheckQuorum, 0)
+		r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_RESIGN, Term: r.term})
+		return
+	}
+	if r.now%heartbeatTicks == 0 {
+		r.stepLocal(raftpb.MsgBeat, 0)
+	}
+	if r.isTransferring && r.now-r.transferTick >= transferTimeoutTicks {
+		// A transfer to itself cancels the pending one.
+		r.raft.TransferLeader(r.id)
+		r.isTransferring = false
+		r.leaderVersion++
+	}
+	// If the other disks are no better, a new leader would not help.
+	trailsFollowers := r.getUnsyncedBytes()-r.log.getWeightAfter(r.commit) > maxPendingBytes*3/4
+	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks || trailsFollowers
+	if hasFaultyDisk && r.now-r.transferTick >= transferRetryTicks && hasQuorum(membership, r.canSucceed) {
+		r.logger.Warn("transferring leadership: the disk is full, stalled or slow", "is_disk_full", r.isDiskFull)
+		_ = r.transferLeadership("")
+	}
+}
+
+// canSucceed reports whether member is a healthy voter other than this leader.
+func (r *replica) canSucceed(member *logpb.Member) bool {
+	return member.Id != r.id && !member.IsLearner && r.isActive(member) && r.getHealth(member) == 0 &&
+		r.hasResponded(member, transferTimeoutTicks)
+}
+
+func (r *replica) getMatchIndex(id uint64) (index uint64) {
+	if r.isLeader() {
+		r.raft.WithProgress(func(visited uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if visited == id {
+				index = progress.Match
+			}
+		})
+	}
+	return index
+}
+
+// transferLeadership starts a transfer to the named voter, or for "" to the most current one.
+func (r *replica) transferLeadership(name string) error {
+	if !r.isLeader() {
+		return ErrNotLeader
+	}
+	if r.isTransferring {
+		return nil
+	}
+	var successor *logpb.Member
+	for _, member := range r.getMembership().Members {
+		if (name == "" || name == member.Name) && r.canSucceed(member) &&
+			(successor == nil || r.getMatchIndex(member.Id) > r.getMatchIndex(successor.Id)) {
+			successor = member
+		}
+	}
+	if successor == nil {
+		return txn.ErrUnavailable.Withf("no healthy voter matches the successor name %q", name)
+	}
+	r.isTransferring, r.transferTick = true, r.now
+	r.raft.TransferLeader(successor.Id)
+	r.advance()
+	return nil
+}
+
+// pauseAppends stops streaming to a replica that would discard the entries.
+func (r *replica) pauseAppends(address string) {
+	if member := findMemberByAddress(r.getMembership(), address); member != nil && r.isLeader() && member.Id != r.id {
+		r.raft.ReportUnreachable(member.Id)
+	}
+}

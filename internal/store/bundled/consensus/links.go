@@ -1,0 +1,261 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	typeLinkHello = wire.FirstServiceType + iota
+	typeMessage
+)
+
+const (
+	dialTimeout    = 2 * time.Second
+	minRedialDelay = 5 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	pingInterval   = 250 * time.Millisecond
+	// A link whose pings stay unanswered is replaced, because after a partition TCP would back off
+	// for much longer. The pings of a bulk link queue behind entries.
+	controlSilenceTimeout = 2 * time.Second
+	bulkSilenceTimeout    = 15 * time.Second
+	// idlePeerTimeout is the time without messages after which the links to a peer are closed.
+	idlePeerTimeout = 30 * time.Second
+	// maxDirectBacklogBytes is the send backlog above which messages are queued by reference
+	// instead of being copied.
+	maxDirectBacklogBytes = 1 << 20
+	// maxQueuedMessages limits the queue of a link. The protocol repeats what is dropped.
+	maxQueuedMessages = 2 * maxInflightMessages
+)
+
+func getServiceName(group uint32) string { return fmt.Sprintf("raftlog/%d", group) }
+
+// link sends messages to one peer in order, and may drop them.
+type link struct {
+	hello   *logpb.LinkHello
+	address string
+	// queued signals a non-empty queue, and redial that the peer has just been seen.
+	queued, redial chan struct{}
+
+	mutex sync.Mutex
+	conn  *wire.Conn // Nil while disconnected.
+	// queue has the messages that wait for the connection, its backlog or the disk. A message
+	// stays in it until it is written.
+	queue []*logpb.Message
+}
+
+// peerLinks are the two links to one address.
+type peerLinks struct {
+	control, bulk *link
+	cancel        context.CancelFunc
+	sendTick      int64
+}
+
+// write buffers or queues message without blocking. It returns the connection to flush, or nil.
+func (k *link) write(message *logpb.Message) *wire.Conn {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.conn != nil && len(k.queue) == 0 && !hasPlaceholders(message) && k.conn.GetBacklogBytes() <= maxDirectBacklogBytes {
+		k.conn.Write(wire.Frame{Type: typeMessage}, message)
+		return k.conn
+	}
+	if len(k.queue) < maxQueuedMessages {
+		k.queue = append(k.queue, message)
+		wakeup.Notify(k.queued)
+	}
+	return nil
+}
+
+// setConn installs a connection, or for nil closes the current one and drops the queue.
+func (k *link) setConn(conn *wire.Conn) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.conn = conn; conn == nil {
+		k.queue = nil
+	}
+}
+
+func (k *link) closeConn() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.conn != nil {
+		k.conn.Close()
+	}
+}
+
+// advanceQueue removes sentCount messages and returns the next one, or nil.
+func (k *link) advanceQueue(sentCount int) *logpb.Message {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	clear(k.queue[:sentCount])
+	if k.queue = k.queue[sentCount:]; len(k.queue) == 0 {
+		return nil
+	}
+	return k.queue[0]
+}
+
+// getLinks returns the links to address and starts them if necessary. The caller holds l.mutex.
+func (l *Log) getLinks(address string) *peerLinks {
+	links := l.links[address]
+	if links == nil {
+		ctx, cancel := context.WithCancel(l.ctx)
+		newLink := func(isBulk bool) *link {
+			hello := &logpb.LinkHello{Address: l.config.Address, IsBulk: isBulk}
+			return &link{hello: hello, address: address, queued: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
+		}
+		links = &peerLinks{control: newLink(false), bulk: newLink(true), cancel: cancel}
+		l.links[address] = links
+		l.workers.Go(func() { l.runLink(ctx, links, links.control) })
+		l.workers.Go(func() { l.runLink(ctx, links, links.bulk) })
+	}
+	links.sendTick = l.replica.now
+	return links
+}
+
+// closeIdleLinks is called with l.mutex held.
+func (l *Log) closeIdleLinks() {
+	for address, links := range l.links {
+		if l.replica.now-links.sendTick > int64(idlePeerTimeout/tickInterval) {
+			links.cancel()
+			delete(l.links, address)
+		}
+	}
+}
+
+func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
+	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := l.config.Endpoint.Dial(dialContext, k.address, getServiceName(l.config.Group))
+		cancel()
+		if err == nil {
+			conn.Send(wire.Frame{Type: typeLinkHello}, k.hello)
+			k.setConn(conn)
+			var watcher sync.WaitGroup
+			watcher.Go(func() { watchConn(ctx, conn, k.hello.IsBulk) })
+			l.sendQueuedMessages(conn, k)
+			watcher.Wait()
+			// Whatever broke the control link has probably broken the bulk link too.
+			links.bulk.closeConn()
+			delay = minRedialDelay
+		} else {
+			l.logger.Debug("cannot connect to replica", "address", k.address, "error", err)
+		}
+		k.setConn(nil)
+		select {
+		case <-ctx.Done():
+		case <-k.redial:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// watchConn closes conn when ctx ends or the peer stops answering pings.
+func watchConn(ctx context.Context, conn *wire.Conn, isBulk bool) {
+	defer conn.Close()
+	timeout := controlSilenceTimeout
+	if isBulk {
+		timeout = bulkSilenceTimeout
+	}
+	caller := wire.NewCaller(conn, nil)
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for caller.GetSilence() < timeout {
+		select {
+		case <-ctx.Done():
+			return
+		case <-conn.Context().Done():
+			return
+		case <-ticker.C:
+			caller.Start(wire.Frame{Type: wire.TypePing}, nil, func(wire.Frame, error) {})
+			caller.Flush()
+		}
+	}
+}
+
+// sendQueuedMessages returns when conn closes.
+func (l *Log) sendQueuedMessages(conn *wire.Conn, k *link) {
+	for {
+		for message := k.advanceQueue(0); message != nil; message = k.advanceQueue(1) {
+			if conn.WaitWritable(conn.Context()) != nil {
+				return
+			}
+			if l.loadMessageEntries(message) {
+				conn.Send(wire.Frame{Type: typeMessage}, message)
+			}
+		}
+		select {
+		case <-k.queued:
+		case <-conn.Context().Done():
+			return
+		}
+	}
+}
+
+// loadMessageEntries replaces placeholder data. It returns false if an entry has left the log.
+func (l *Log) loadMessageEntries(message *logpb.Message) bool {
+	for offset, entry := range message.Entries {
+		if isPlaceholder(entry.Data) {
+			var err error
+			if entry.Data, err = l.loadEntry(position{term: entry.Term, index: message.Index + 1 + uint64(offset)}); err != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// inboundKey identifies an accepted link.
+type inboundKey struct {
+	address string
+	isBulk  bool
+}
+
+// serveLink passes the messages of an accepted link to the replica.
+func (l *Log) serveLink(conn *wire.Conn) {
+	defer context.AfterFunc(l.ctx, conn.Close)()
+	frame, err := conn.Receive()
+	var hello logpb.LinkHello
+	if err != nil || frame.Type != typeLinkHello || conn.Parse(frame, &hello) != nil {
+		return
+	}
+	key := inboundKey{address: hello.Address, isBulk: hello.IsBulk}
+	l.update(func(*replica) {
+		// No message of a peer's earlier process may follow one of its current process.
+		if previous := l.inbound[key]; previous != nil {
+			previous.Close()
+		}
+		l.inbound[key] = conn
+		if links := l.links[key.address]; links != nil {
+			wakeup.Notify(links.control.redial)
+			wakeup.Notify(links.bulk.redial)
+		}
+	})
+	defer l.update(func(r *replica) {
+		if l.inbound[key] == conn {
+			delete(l.inbound, key)
+			// Each link reports its end: a last append may arrive after the control link has closed.
+			r.observeDisconnect(key.address)
+		}
+	})
+	for {
+		if frame, err = conn.Receive(); err != nil {
+			return
+		}
+		message, err := decodeMessage(frame.Body)
+		if err != nil {
+			conn.Reply(frame, nil, conn.ReportMalformed(frame, err))
+			continue
+		}
+		l.update(func(r *replica) {
+			if l.inbound[key] == conn {
+				r.receive(key.address, message)
+			}
+		})
+	}
+}

@@ -1,0 +1,251 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+)
+
+// scanConcurrency is the number of segments that are read and verified at once.
+const scanConcurrency = 4
+
+// scannedSegment is a segment with the records of its complete batches.
+type scannedSegment struct {
+	*segment
+	// records keep their data only for membership entries.
+	records   []record
+	isScanned bool
+	// tailOffset is the start of the last batch.
+	tailOffset int64
+}
+
+// loadDiskLog opens a directory and returns the newest intact log in it, which may be old or
+// empty. Recovery does not depend on which.
+func loadDiskLog(fs vfs.FS, path string, logger *slog.Logger) (*diskLog, *entryLog, hardState, error) {
+	pool, err := openFilePool(fs, path)
+	if err != nil {
+		return nil, nil, hardState{}, err
+	}
+	disk := &diskLog{pool: pool}
+	log, state, err := disk.loadSegments(logger)
+	if err != nil {
+		return nil, nil, hardState{}, errors.Join(err, disk.close())
+	}
+	return disk, log, state, nil
+}
+
+func (d *diskLog) loadSegments(logger *slog.Logger) (*entryLog, hardState, error) {
+	candidates, err := readSegmentHeaders(d.pool.spares)
+	if err != nil {
+		return nil, hardState{}, err
+	}
+	if len(candidates) > 0 {
+		d.lastSequence = candidates[len(candidates)-1].sequence
+	}
+	for len(candidates) > 0 {
+		chain, err := scanChain(candidates)
+		if err != nil {
+			return nil, hardState{}, err
+		}
+		var replay logReplay
+		for _, scanned := range chain {
+			replay.applySegment(scanned)
+		}
+		if replay.isComplete() {
+			if err := d.adoptSegments(replay.segments, chain[len(chain)-1].tailOffset); err != nil {
+				return nil, hardState{}, err
+			}
+			return replay.buildLog()
+		}
+		logger.Warn("ignoring segments that are not a complete log; the replica recovers from its peers",
+			"first_file", chain[0].file.path, "segment_count", len(chain))
+		candidates = slices.DeleteFunc(candidates, func(candidate *scannedSegment) bool { return slices.Contains(chain, candidate) })
+	}
+	return newEntryLog(), hardState{}, nil
+}
+
+func (d *diskLog) adoptSegments(segments []*segment, tailOffset int64) error {
+	d.segments = segments
+	isLive := map[*segmentFile]bool{}
+	for _, live := range segments {
+		isLive[live.file] = true
+		d.liveBytes.Add(live.length)
+	}
+	d.pool.spares = slices.DeleteFunc(d.pool.spares, func(spare spareFile) bool { return isLive[spare.segmentFile] })
+	last := segments[len(segments)-1]
+	d.unconfirmedTail = make([]byte, last.length-tailOffset)
+	return last.file.readAt(d.unconfirmedTail, tailOffset)
+}
+
+// readSegmentHeaders returns the files that have a valid header, by ascending sequence.
+func readSegmentHeaders(files []spareFile) ([]*scannedSegment, error) {
+	var segments []*scannedSegment
+	for _, file := range files {
+		data := make([]byte, min(file.size, segmentHeaderBytes))
+		err := file.readAt(data, 0)
+		var header segmentHeader
+		if err == nil {
+			header, err = decodeSegmentHeader(data)
+		}
+		if err == nil {
+			segments = append(segments, &scannedSegment{segment: &segment{segmentHeader: header, file: file.segmentFile}})
+		} else if !errors.Is(err, errChecksum) {
+			return nil, fmt.Errorf("%s: %w", file.path, err)
+		}
+	}
+	slices.SortFunc(segments, func(a, b *scannedSegment) int { return cmp.Compare(a.sequence, b.sequence) })
+	return segments, nil
+}
+
+// scanChain returns the longest unbroken chain that ends in the last candidate, oldest first.
+func scanChain(candidates []*scannedSegment) ([]*scannedSegment, error) {
+	head := candidates[len(candidates)-1]
+	chain := []*scannedSegment{head}
+	for _, candidate := range slices.Backward(candidates[:len(candidates)-1]) {
+		if candidate.salt == chain[len(chain)-1].previousSalt && candidate.sequence >= head.firstSequence {
+			chain = append(chain, candidate)
+		}
+	}
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
+	var group errgroup.Group
+	group.SetLimit(scanConcurrency)
+	for _, scanned := range chain {
+		group.Go(func() error {
+			buffer := buffers.Get().(*[]byte)
+			defer buffers.Put(buffer)
+			return scanned.scanFile(buffer)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	count := 1
+	for count < len(chain) && uint64(chain[count].length) == chain[count-1].previousLength {
+		count++
+	}
+	slices.Reverse(chain[:count])
+	return chain[:count], nil
+}
+
+func (s *scannedSegment) scanFile(buffer *[]byte) error {
+	if s.isScanned {
+		return nil
+	}
+	s.isScanned = true
+	*buffer = slices.Grow((*buffer)[:0], int(s.file.size))[:s.file.size]
+	err := s.file.readAt(*buffer, 0)
+	if err == nil {
+		err = s.scanRecords(*buffer)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.file.path, err)
+	}
+	return nil
+}
+
+// scanRecords collects the complete batches that precede the first invalid record.
+func (s *scannedSegment) scanRecords(data []byte) error {
+	s.length = segmentHeaderBytes
+	completeCount := 0
+	for offset := segmentHeaderBytes; ; {
+		decoded, err := decodeRecord(data[offset:], s.salt)
+		if errors.Is(err, errChecksum) {
+			s.records = s.records[:completeCount]
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("offset %d: %w", offset, err)
+		}
+		if decoded.kind == recordMembershipEntry {
+			decoded.data = bytes.Clone(decoded.data)
+		} else {
+			decoded.data = nil
+		}
+		s.records = append(s.records, decoded)
+		offset += decoded.length
+		if decoded.kind == recordState {
+			// The header is written together with the first batch.
+			if completeCount > 0 {
+				s.tailOffset = s.length
+			}
+			completeCount, s.length = len(s.records), int64(offset)
+		}
+	}
+}
+
+// logReplay rebuilds a log from records. Its first entries may precede the last snapshot, and the
+// entries that followed an earlier snapshot may be gone.
+type logReplay struct {
+	segments []*segment
+	snapshot *logpb.Snapshot
+	// slots are the entries that follow baseIndex.
+	baseIndex uint64
+	slots     []slot
+	state     storedState
+}
+
+func (p *logReplay) applySegment(scanned *scannedSegment) {
+	p.segments = append(p.segments, scanned.segment)
+	offset := int64(segmentHeaderBytes)
+	for _, next := range scanned.records {
+		switch next.kind {
+		case recordState:
+			p.state = next.state
+		case recordCompaction, recordReset:
+			p.applySnapshot(next.snapshot, next.kind == recordReset)
+		default:
+			scanned.maxIndex = max(scanned.maxIndex, next.index)
+			p.applyEntry(next, location{segment: scanned.segment, offset: offset})
+		}
+		offset += int64(next.length)
+	}
+}
+
+func (p *logReplay) applyEntry(next record, stored location) {
+	if next.index <= p.baseIndex || next.index-p.baseIndex > uint64(len(p.slots))+1 {
+		p.baseIndex = next.index - 1
+	}
+	added := slot{term: next.term, size: next.length - recordHeaderBytes - entryHeaderBytes, location: stored}
+	if next.kind == recordMembershipEntry {
+		added.entry = newRaftEntry(next.index, next.term, true, next.data)
+	}
+	p.slots = append(p.slots[:next.index-p.baseIndex-1], added)
+}
+
+func (p *logReplay) applySnapshot(snapshot *logpb.Snapshot, isReset bool) {
+	p.snapshot = snapshot
+	p.segments = p.segments[countObsoleteSegments(p.segments, snapshot.Index, isReset):]
+	if isReset {
+		p.baseIndex, p.slots = snapshot.Index, nil
+	} else if snapshot.Index >= p.baseIndex {
+		p.baseIndex, p.slots = snapshot.Index, p.slots[min(snapshot.Index-p.baseIndex, uint64(len(p.slots))):]
+	}
+}
+
+// isComplete reports whether the replay has a snapshot and every entry that followed it.
+func (p *logReplay) isComplete() bool {
+	return p.snapshot != nil && p.baseIndex == p.snapshot.Index && p.baseIndex+uint64(len(p.slots)) == p.state.lastIndex
+}
+
+func (p *logReplay) buildLog() (*entryLog, hardState, error) {
+	log := &entryLog{snapshot: p.snapshot}
+	for _, next := range p.slots {
+		if err := log.appendSlot(next); err != nil {
+			return nil, hardState{}, err
+		}
+	}
+	log.evictedIndex = log.getLastIndex()
+	if p.state.commit < p.snapshot.Index || p.state.commit > log.getLastIndex() {
+		return nil, hardState{}, fmt.Errorf("commit index %d is outside the log [%d, %d]", p.state.commit, p.snapshot.Index, log.getLastIndex())
+	}
+	return log, p.state.hardState, nil
+}

@@ -1,0 +1,222 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// ErrClosed is the cause of Log.Context after Close.
+var ErrClosed = errors.New("log is closed")
+
+// Log is one replica. Its methods are safe for concurrent use.
+type Log struct {
+	config  Config
+	logger  *slog.Logger
+	metrics *groupMetrics
+	disk    *diskLog
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+	// closeOnce waits for the workers and closes the files.
+	closeOnce func() error
+
+	// writable wakes the writer, and applicable the applier.
+	writable, applicable       chan struct{}
+	leader                     atomic.Pointer[Leader]
+	isSpaceLow, isWriteRefused atomic.Bool
+
+	// mutex is never held during disk I/O, a send or a callback.
+	mutex                                   sync.Mutex
+	replica                                 *replica
+	isStopped                               bool
+	links                                   map[string]*peerLinks
+	inbound                                 map[inboundKey]*wire.Conn
+	publishedCommit, publishedLeaderVersion uint64
+}
+
+// Open loads the log files and starts recovery. It does not wait for peers.
+func Open(config Config) (*Log, error) {
+	if config.Name == "" || config.Address == "" || config.Dir == "" || config.CacheBytes < 0 {
+		return nil, txn.ErrInvalidArgument.Withf("log needs a name, an address, a directory and a cache size of at least 0; got %q, %q, %q and %d",
+			config.Name, config.Address, config.Dir, config.CacheBytes)
+	}
+	logger := slog.With("group", config.Group, "replica", config.Name)
+	disk, entries, state, err := loadDiskLog(config.FS, config.Dir, logger)
+	if err != nil {
+		return nil, fmt.Errorf("open log in %s: %w", config.Dir, err)
+	}
+	l := &Log{
+		config: config, logger: logger, metrics: newGroupMetrics(config.Group), disk: disk,
+		writable: make(chan struct{}, 1), applicable: make(chan struct{}, 1),
+		replica: newReplica(&config, entries, state, logger, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		links:   map[string]*peerLinks{}, inbound: map[inboundKey]*wire.Conn{},
+	}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.leader.Store(&Leader{Term: state.term})
+	l.closeOnce = sync.OnceValue(func() error {
+		l.workers.Wait()
+		return disk.close()
+	})
+	config.Endpoint.Handle(getServiceName(config.Group), l.serveLink)
+	for _, worker := range []func(){l.runTicker, l.runWriter, l.runApplier, l.runMaintenance} {
+		l.workers.Go(worker)
+	}
+	return l, nil
+}
+
+// call runs input unless the replica has stopped.
+func (l *Log) call(input func(*replica) error) (err error) {
+	if !l.update(func(r *replica) { err = input(r) }) {
+		return l.newStoppedError(context.Cause(l.ctx))
+	}
+	return err
+}
+
+// Propose appends data, which must not be empty or be modified afterwards, and does not block.
+// The entry is committed if and only if Apply delivers the returned index with the returned term.
+// After an error (ErrNotLeader, txn.ErrOverloaded, txn.ErrDiskFull) nothing was appended.
+func (l *Log) Propose(data []byte) (index, term uint64, err error) {
+	return l.propose(data, false, position{})
+}
+
+// ProposeControl is Propose for entries that let the log drain, such as batches and lease updates.
+// They may use the memory and the disk space that are held in reserve.
+func (l *Log) ProposeControl(data []byte) (index, term uint64, err error) {
+	return l.propose(data, true, position{})
+}
+
+// ProposeAfter is ProposeControl, but returns txn.ErrFenced if the leader does not have the entry
+// with requiredIndex and requiredTerm. So data commits only if that entry does.
+func (l *Log) ProposeAfter(data []byte, requiredIndex, requiredTerm uint64) (index, term uint64, err error) {
+	return l.propose(data, true, position{index: requiredIndex, term: requiredTerm})
+}
+
+// HasEntry reports whether the log is known to have, or to have compacted, the given entry.
+func (l *Log) HasEntry(index, term uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.replica.log.hasEntry(position{index: index, term: term})
+}
+
+func (l *Log) propose(data []byte, isControl bool, required position) (index, term uint64, err error) {
+	if len(data) == 0 || len(data) > MaxEntryBytes {
+		return 0, 0, txn.ErrInvalidArgument.Withf("entry has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
+	}
+	var appended position
+	err = l.call(func(r *replica) (err error) {
+		if required.term > r.term {
+			return ErrNotLeader
+		}
+		if required.index != 0 && r.isAcceptingProposals() && !r.log.hasEntry(required) {
+			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader", required.index, required.term)
+		}
+		appended, err = r.propose(data, isControl)
+		return err
+	})
+	return appended.index, appended.term, err
+}
+
+// RequestReadIndex calls done once, with an index at or above every entry that any replica had
+// applied before the call, or with txn.ErrUnavailable after 3 s without a leader. The caller then
+// waits until it has applied that index. Concurrent calls share rounds. done must not block. It
+// may run on any goroutine that is inside a method of Log, including this call.
+func (l *Log) RequestReadIndex(done func(index uint64, err error)) {
+	if !l.update(func(r *replica) { r.requestRead(reader{done: done}) }) {
+		done(0, l.newStoppedError(context.Cause(l.ctx)))
+	}
+}
+
+// ReadIndex is the blocking form of RequestReadIndex.
+func (l *Log) ReadIndex(ctx context.Context) (uint64, error) {
+	result := make(chan finishedRead, 1)
+	l.RequestReadIndex(func(index uint64, err error) { result <- finishedRead{index: index, err: err} })
+	select {
+	case read := <-result:
+		return read.index, read.err
+	case <-ctx.Done():
+		return 0, txn.AsError(ctx.Err())
+	}
+}
+
+// ReadEntries returns committed entries in [from, to): at least one, and more while their data is
+// within maxBytes. It returns txn.ErrTruncated if from is not above the snapshot index.
+func (l *Log) ReadEntries(from, to uint64, maxBytes int) (entries []Entry, err error) {
+	err = l.call(func(r *replica) error {
+		if from <= r.log.snapshot.Index {
+			return txn.ErrTruncated.Withf("entry %d is not above snapshot index %d", from, r.log.snapshot.Index)
+		}
+		if from >= to || from > r.commit {
+			return txn.ErrInvalidArgument.Withf("range [%d, %d) has no committed entry; commit index is %d", from, to, r.commit)
+		}
+		entries = r.log.collectEntries(nil, from, min(to, r.commit+1), maxBytes)
+		return nil
+	})
+	if err == nil {
+		err = l.loadEntries(entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// Compact discards the entries through index, in the background. snapshot is the state after
+// applying index, which may be any index that Apply has delivered. A replica that is further
+// behind gets this snapshot. An index at or below the current snapshot is ignored.
+func (l *Log) Compact(index uint64, snapshot []byte) error {
+	if err := checkSnapshotSize(snapshot); err != nil {
+		return err
+	}
+	return l.call(func(r *replica) error { return r.compact(index, snapshot) })
+}
+
+func checkSnapshotSize(snapshot []byte) error {
+	if len(snapshot) > MaxSnapshotBytes {
+		return txn.ErrInvalidArgument.Withf("snapshot has %d bytes, limit is %d", len(snapshot), MaxSnapshotBytes)
+	}
+	return nil
+}
+
+// GetLeader returns the current leader without locking.
+func (l *Log) GetLeader() Leader { return *l.leader.Load() }
+
+// GetStatus describes the replica.
+func (l *Log) GetStatus() Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getStatus()
+}
+
+func (l *Log) getStatus() Status {
+	status := l.replica.getStatus()
+	status.DiskBytes = l.disk.liveBytes.Load()
+	if l.isStopped {
+		status.Role = RoleStopped
+	}
+	return status
+}
+
+// CheckReady returns nil if the replica has recovered, has a leader and has caught up with it.
+func (l *Log) CheckReady() error { return l.call((*replica).checkReady) }
+
+// CheckPeers returns an error while another voter recovers or catches up. Stopping this replica
+// would then stall the group.
+func (l *Log) CheckPeers() error { return l.call((*replica).checkPeers) }
+
+// Context ends when the replica stops. Its cause is the error that stopped it, such as a failed
+// fsync, after which the process must exit.
+func (l *Log) Context() context.Context { return l.ctx }
+
+// Close stops the replica and waits for a running StateMachine call.
+func (l *Log) Close() error {
+	l.stop(ErrClosed)
+	return l.closeOnce()
+}

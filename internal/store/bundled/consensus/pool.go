@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentFileSuffix = ".segment"
+	lockFileName      = "LOCK"
+	// minSpareBytes is the size of the first zero-filled file. Later ones grow with the bytes
+	// written, up to maxSegmentBytes, so that an idle log stays small.
+	minSpareBytes = 1 << 20
+	// zeroFillStepBytes is synced at a time, and zeroFillPause follows each step. That keeps the
+	// log's own syncs short and caps the extra writes at 25 MiB/s. A busier log recycles its files.
+	zeroFillStepBytes = 256 << 10
+	zeroFillPause     = 10 * time.Millisecond
+	// spareRetention is how long unused files beyond the first are kept for recycling.
+	spareRetention = 2 * time.Minute
+	// maxReserveBytes, or 1/reserveDivisor of a smaller file system, is the free space below which
+	// the disk counts as full.
+	maxReserveBytes = 512 << 20
+	reserveDivisor  = 20
+)
+
+type spareFile struct {
+	*segmentFile
+	releaseTime time.Time
+}
+
+// filePool owns the log's directory and the files that hold no needed segment.
+type filePool struct {
+	fs           vfs.FS
+	path         string
+	lock         io.Closer
+	lastNumber   atomic.Uint64
+	writtenBytes atomic.Int64
+
+	mutex sync.Mutex
+	// spares is a stack, so that surplus files stay at its bottom and age.
+	spares []spareFile
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// createDirectory creates path and any missing parents durably.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); err == nil || parent == path {
+		return nil
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+// openFilePool locks the directory and opens its files as spares.
+func openFilePool(fs vfs.FS, path string) (*filePool, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock directory, which another process may be using: %w", err)
+	}
+	pool := &filePool{fs: fs, path: path, lock: lock}
+	if err := pool.openExistingFiles(); err != nil {
+		return nil, errors.Join(err, pool.close())
+	}
+	return pool, nil
+}
+
+func (p *filePool) openExistingFiles() error {
+	names, err := p.fs.List(p.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d", &number); err != nil || name != formatFileName(number) {
+			continue
+		}
+		p.lastNumber.Store(max(p.lastNumber.Load(), number))
+		file, err := p.openFile(number)
+		if err != nil {
+			return err
+		}
+		p.addSpare(file)
+		info, err := file.handle.Stat()
+		if err != nil {
+			return err
+		}
+		file.size = info.Size()
+	}
+	// An earlier process may have ended between creating a file and syncing the directory.
+	return syncDirectory(p.fs, p.path)
+}
+
+func formatFileName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentFileSuffix) }
+
+func (p *filePool) openFile(number uint64) (*segmentFile, error) {
+	path := p.fs.PathJoin(p.path, formatFileName(number))
+	handle, err := p.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return &segmentFile{path: path, handle: handle}, err
+}
+
+func (p *filePool) createFile() (*segmentFile, error) {
+	file, err := p.openFile(p.lastNumber.Add(1))
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(p.fs, p.path); err != nil {
+		return nil, errors.Join(err, p.deleteFile(file))
+	}
+	return file, nil
+}
+
+func (p *filePool) deleteFile(file *segmentFile) error {
+	return errors.Join(file.close(), p.fs.Remove(file.path))
+}
+
+func (p *filePool) addSpare(file *segmentFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.spares = append(p.spares, spareFile{segmentFile: file, releaseTime: time.Now()})
+}
+
+// takeSpare returns nil if there is none.
+func (p *filePool) takeSpare() *segmentFile {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := len(p.spares)
+	if count == 0 {
+		return nil
+	}
+	file := p.spares[count-1].segmentFile
+	p.spares = p.spares[:count-1]
+	return file
+}
+
+// isDiskFull reports whether the free space is below the reserve. A file system that does not
+// report its usage is full only when a write fails.
+func (p *filePool) isDiskFull() bool {
+	usage, err := p.fs.GetDiskUsage(p.path)
+	return err == nil && usage.AvailBytes < min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
+}
+
+// maintainSpares deletes one surplus file, or prepares one if there is none.
+func (p *filePool) maintainSpares(ctx context.Context, isDiskFull bool) error {
+	p.mutex.Lock()
+	count := len(p.spares)
+	var surplus *segmentFile
+	if count > 1 && (isDiskFull || time.Since(p.spares[0].releaseTime) > spareRetention) {
+		surplus = p.spares[0].segmentFile
+		p.spares = slices.Delete(p.spares, 0, 1)
+	}
+	p.mutex.Unlock()
+	if surplus != nil {
+		return p.deleteFile(surplus)
+	}
+	if count > 0 || isDiskFull || p.writtenBytes.Load() == 0 {
+		return nil
+	}
+	file, err := p.createFile()
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, zeroFillStepBytes)
+	for size := min(max(p.writtenBytes.Load(), minSpareBytes), maxSegmentBytes); file.size < size && ctx.Err() == nil; {
+		if err := file.writeAndSync(zeros, file.size); err != nil {
+			return errors.Join(err, p.deleteFile(file))
+		}
+		time.Sleep(zeroFillPause)
+	}
+	p.addSpare(file)
+	return nil
+}
+
+func (p *filePool) close() (err error) {
+	for file := p.takeSpare(); file != nil; file = p.takeSpare() {
+		err = errors.Join(err, file.close())
+	}
+	return errors.Join(err, p.lock.Close())
+}

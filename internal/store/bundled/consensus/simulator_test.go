@@ -1,0 +1,362 @@
+package consensus
+
+import (
+	"container/heap"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+)
+
+const simulatedSalt = 0x5eed
+
+// plantedBug is a defect that the simulator introduces to show that its checks detect it.
+type plantedBug string
+
+const (
+	bugRecoverySkipped       plantedBug = "recovery skipped"
+	bugAcknowledgeBeforeSync plantedBug = "acknowledgement before sync"
+	bugFenceIgnored          plantedBug = "fence ignored"
+	bugUnconfirmedRead       plantedBug = "read without confirmation"
+	bugReadTermIgnored       plantedBug = "term of a read request ignored"
+	bugCopySkipped           plantedBug = "log not copied"
+)
+
+// violation is the panic value of a failed check.
+type violation string
+
+type event struct {
+	time   time.Duration
+	number int
+	run    func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int { return len(q) }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || (q[i].time == q[j].time && q[i].number < q[j].number)
+}
+func (q eventQueue) Swap(i, j int)   { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(value any) { *q = append(*q, value.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// simulatedLink is one direction between two nodes. Like TCP, each of its two connections is
+// ordered, and a partition delays or loses its messages.
+type simulatedLink struct {
+	isHeld, isDropping bool
+	// queues has the deliveries in flight on the control and the bulk connection.
+	queues [2][]delivery
+}
+
+type delivery struct {
+	time time.Duration
+	run  func()
+}
+
+type simulatedNode struct {
+	number int
+	config Config
+	// replica is nil while the process is down. incarnation counts its starts and stops.
+	*replica
+	incarnation int
+	pausedUntil time.Duration
+	// disk is one segment. Its first syncedLength bytes survive a power loss.
+	disk         []byte
+	syncedLength int
+	stalledUntil time.Duration
+	// isDamaged is set from a loss of synced data until the end of the next recovery.
+	isDamaged bool
+	checksum  uint32
+}
+
+// simulator drives production replicas with simulated time, links and disks, and checks after
+// every step that their outputs agree with one history.
+type simulator struct {
+	random *rand.Rand
+	bug    plantedBug
+	now    time.Duration
+	events eventQueue
+	// eventCount orders simultaneous events.
+	eventCount int
+	nodes      []*simulatedNode
+	links      [][]simulatedLink
+	// Each message takes up to maxLatency, and each sync up to maxSyncTime.
+	maxLatency, maxSyncTime time.Duration
+
+	// history has the term and the checksum of the state at every index that a replica has applied.
+	history                              []historyEntry
+	leaders                              map[uint64]int
+	proposalCount, readCount, crashCount int
+	// trace is a checksum of all messages.
+	trace uint32
+}
+
+type historyEntry struct {
+	term     uint64
+	checksum uint32
+}
+
+// newSimulator starts nodeCount empty replicas.
+func newSimulator(seed uint64, nodeCount int, bug plantedBug) *simulator {
+	s := &simulator{
+		random: rand.New(rand.NewPCG(seed, 0)), bug: bug, maxLatency: time.Millisecond, maxSyncTime: time.Millisecond,
+		history: make([]historyEntry, BootstrapIndex+1), leaders: map[uint64]int{},
+	}
+	var addresses []string
+	for number := range nodeCount {
+		addresses = append(addresses, fmt.Sprint(number))
+		s.links = append(s.links, make([]simulatedLink, nodeCount))
+	}
+	for number, address := range addresses {
+		config := Config{Name: "store-" + address, Address: address, Seeds: addresses, CacheBytes: 1 + s.random.IntN(4000)}
+		s.nodes = append(s.nodes, &simulatedNode{number: number, config: config})
+	}
+	for _, node := range s.nodes {
+		s.startNode(node)
+	}
+	return s
+}
+
+func (s *simulator) failf(format string, arguments ...any) {
+	panic(violation(fmt.Sprintf("at %v: ", s.now) + fmt.Sprintf(format, arguments...)))
+}
+
+func (s *simulator) drawDuration(limit time.Duration) time.Duration {
+	return 1 + time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func (s *simulator) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{time: s.now + delay, number: s.eventCount, run: run})
+}
+
+// runUntil processes events until isDone holds, and returns false if timeout passes first.
+func (s *simulator) runUntil(timeout time.Duration, isDone func() bool) bool {
+	deadline := s.now + timeout
+	for !isDone() {
+		if len(s.events) == 0 || s.events[0].time > deadline {
+			s.now = deadline
+			return false
+		}
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
+		next.run()
+	}
+	return true
+}
+
+func (s *simulator) runFor(duration time.Duration) {
+	s.runUntil(duration, func() bool { return false })
+}
+
+func (s *simulator) isRunning(node *simulatedNode) bool {
+	return node.replica != nil && s.now >= node.pausedUntil
+}
+
+// scheduleOnNode runs input after delay and any pause, unless the process ends first.
+func (s *simulator) scheduleOnNode(node *simulatedNode, delay time.Duration, input func()) {
+	incarnation := node.incarnation
+	s.schedule(delay, func() {
+		switch {
+		case node.incarnation != incarnation:
+		case s.now < node.pausedUntil:
+			s.scheduleOnNode(node, node.pausedUntil-s.now, input)
+		default:
+			input()
+			s.processOutput(node)
+		}
+	})
+}
+
+// startNode loads the disk with the production decoder and replay.
+func (s *simulator) startNode(node *simulatedNode) {
+	log, state := newEntryLog(), hardState{}
+	node.disk = append(node.disk, make([]byte, max(0, segmentHeaderBytes-len(node.disk)))...)
+	scanned := &scannedSegment{segment: &segment{segmentHeader: segmentHeader{salt: simulatedSalt}}}
+	err := scanned.scanRecords(node.disk)
+	var replay logReplay
+	if replay.applySegment(scanned); err == nil && replay.isComplete() {
+		log, state, err = replay.buildLog()
+	}
+	if err != nil {
+		s.failf("node %d cannot load its disk: %v", node.number, err)
+	}
+	node.disk = node.disk[:scanned.length]
+	node.incarnation++
+	node.pausedUntil = 0
+	node.replica = newReplica(&node.config, log, state, slog.New(slog.DiscardHandler), rand.New(rand.NewPCG(s.random.Uint64(), 0)))
+	if s.bug == bugRecoverySkipped && node.recovery.local != nil {
+		node.startRaft(node.recovery.local.Id)
+	}
+	var tick func()
+	tick = func() {
+		node.tick()
+		s.scheduleOnNode(node, tickInterval, tick)
+	}
+	s.scheduleOnNode(node, s.drawDuration(tickInterval), tick)
+	s.processOutput(node)
+}
+
+// stopNode ends a process. A power loss keeps a random prefix of the unsynced bytes and closes no
+// connection. Either way, messages that the process has sent may still arrive.
+func (s *simulator) stopNode(node *simulatedNode, isPowerLoss bool) {
+	if node.replica == nil {
+		return
+	}
+	node.replica = nil
+	node.incarnation++
+	s.crashCount++
+	if isPowerLoss {
+		node.disk = node.disk[:node.syncedLength+s.random.IntN(len(node.disk)-node.syncedLength+1)]
+		return
+	}
+	for _, peer := range s.nodes {
+		for _, isBulk := range []bool{false, true} {
+			s.transmit(node, peer, isBulk, func() { peer.observeDisconnect(node.config.Address) })
+		}
+	}
+}
+
+// damageDisk cuts the disk of a stopped node to length bytes.
+func (s *simulator) damageDisk(node *simulatedNode, length int) {
+	node.disk, node.isDamaged = node.disk[:length], true
+	node.syncedLength = 0
+}
+
+func (s *simulator) transmit(from, to *simulatedNode, isBulk bool, input func()) {
+	link := &s.links[from.number][to.number]
+	if to.replica == nil || link.isDropping {
+		return
+	}
+	queue, incarnation, latency := &link.queues[0], to.incarnation, s.drawDuration(s.maxLatency)
+	if isBulk {
+		queue = &link.queues[1]
+	}
+	*queue = append(*queue, delivery{time: s.now + latency, run: func() {
+		if to.incarnation == incarnation {
+			input()
+			s.processOutput(to)
+		}
+	}})
+	s.schedule(latency, func() { s.deliverMessages(from, to) })
+}
+
+func (s *simulator) deliverMessages(from, to *simulatedNode) {
+	link := &s.links[from.number][to.number]
+	if s.now < to.pausedUntil {
+		s.schedule(to.pausedUntil-s.now+s.drawDuration(s.maxLatency), func() { s.deliverMessages(from, to) })
+		return
+	}
+	for lane := range link.queues {
+		for queue := &link.queues[lane]; !link.isHeld && len(*queue) > 0 && (*queue)[0].time <= s.now; {
+			next := (*queue)[0]
+			*queue = (*queue)[1:]
+			next.run()
+		}
+	}
+}
+
+// holdLinks delays all messages from one node to the others until releaseLinks.
+func (s *simulator) holdLinks(from *simulatedNode, others ...*simulatedNode) {
+	for _, to := range others {
+		s.links[from.number][to.number].isHeld = true
+	}
+}
+
+func (s *simulator) releaseLinks(from *simulatedNode, others ...*simulatedNode) {
+	for _, to := range others {
+		link := &s.links[from.number][to.number]
+		link.isHeld, link.isDropping = false, false
+		s.schedule(s.drawDuration(s.maxLatency), func() { s.deliverMessages(from, to) })
+	}
+}
+
+// processOutput does what Log.update and the workers do.
+func (s *simulator) processOutput(node *simulatedNode) {
+	if node.err != nil {
+		s.failf("node %d stopped: %v", node.number, node.err)
+	}
+	if node.isLeader() {
+		if other, exists := s.leaders[node.term]; exists && other != node.number {
+			s.failf("nodes %d and %d both lead term %d", other, node.number, node.term)
+		}
+		s.leaders[node.term] = node.number
+	}
+	node.isDamaged = node.isDamaged && node.recovery != nil
+	s.applyEntries(node)
+	s.startWrite(node)
+	for _, outgoing := range node.outbox {
+		s.sendMessage(node, outgoing)
+	}
+	finished := node.finishedReads
+	node.outbox, node.finishedReads = nil, nil
+	for _, read := range finished {
+		read.done(read.index, read.err)
+	}
+}
+
+func (s *simulator) startWrite(node *simulatedNode) {
+	next := node.takeBatch()
+	if next == nil {
+		return
+	}
+	for offset := range next.writes {
+		next.writes[offset].location = location{segment: &segment{}, offset: int64(len(node.disk))}
+		node.disk = appendWriteRecord(node.disk, simulatedSalt, &next.writes[offset])
+	}
+	node.disk = appendStateRecord(node.disk, simulatedSalt, next.state)
+	length, delay := len(node.disk), max(0, node.stalledUntil-s.now)+s.drawDuration(s.maxSyncTime)
+	if s.bug == bugAcknowledgeBeforeSync {
+		s.scheduleOnNode(node, 0, node.finishBatch)
+		s.scheduleOnNode(node, delay, func() { node.syncedLength = max(node.syncedLength, length) })
+		return
+	}
+	s.scheduleOnNode(node, delay, func() {
+		node.syncedLength = length
+		node.finishBatch()
+	})
+}
+
+// loadData replaces placeholder data.
+func (s *simulator) loadData(node *simulatedNode, index uint64, data []byte) []byte {
+	if !isPlaceholder(data) {
+		return data
+	}
+	decoded, err := decodeRecord(node.disk[node.log.getSlot(index).location.offset:], simulatedSalt)
+	if err != nil || decoded.position != (position{term: node.log.getTerm(index), index: index}) {
+		s.failf("node %d cannot read entry %d: %v", node.number, index, err)
+	}
+	return decoded.data
+}
+
+func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
+	for offset, entry := range outgoing.message.Entries {
+		entry.Data = s.loadData(from, outgoing.message.Index+1+uint64(offset), entry.Data)
+	}
+	body, _ := outgoing.message.MarshalVT()
+	s.trace = crc32.Update(s.trace, castagnoli, body)
+	message, err := decodeMessage(body)
+	if err != nil || outgoing.address == "" {
+		s.failf("node %d sent an invalid message to %q: %v", from.number, outgoing.address, err)
+	}
+	to := s.nodes[outgoing.address[0]-'0']
+	s.transmit(from, to, isBulkMessage(message), func() {
+		switch {
+		case s.bug == bugFenceIgnored && message.Kind == logpb.Kind_KIND_PROBE:
+			message.Term = 0
+		case s.bug == bugCopySkipped && message.Kind == logpb.Kind_KIND_PROBE_REPLY && to.log.snapshot.Index != 0:
+			message.LastTerm = 0
+		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
+			message.Term = to.term
+		}
+		to.receive(from.config.Address, message)
+	})
+}

@@ -1,0 +1,122 @@
+// Package consensus is one replicated log: a Raft group, its segment files and its links.
+//
+// Every start is treated as a start from a disk that may be empty, rolled back or damaged. A
+// replica votes, acknowledges entries and answers reads only after it has recovered from its peers.
+package consensus
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// MaxEntryBytes limits the data of one entry.
+	MaxEntryBytes = 32 << 20
+	// MaxSnapshotBytes limits the data of a snapshot.
+	MaxSnapshotBytes = 16 << 20
+	// BootstrapIndex is the index of the snapshot that Log.Bootstrap creates.
+	BootstrapIndex = 1
+)
+
+// ErrNotLeader means that the request had no effect because this replica is not the leader or is
+// transferring leadership. StateMachine.ObserveLeader is called when a retry can succeed.
+var ErrNotLeader = &txn.Error{Code: txn.CodeUnavailable, Reason: "NOT_LEADER", Message: "replica is not the leader"}
+
+// Config configures one replica.
+type Config struct {
+	// Group distinguishes the logs of one process.
+	Group uint32
+	// Name identifies the replica in its group, also after the loss of its disk.
+	Name string
+	// Address is where the other replicas reach Endpoint.
+	Address string
+	// Dir is the directory of the log files. No other log may use it.
+	Dir string
+	FS  vfs.FS
+	// Endpoint carries the links. The caller runs Endpoint.Serve.
+	Endpoint *wire.Endpoint
+	// Seeds are the addresses that a replica asks for the membership. They may include Address
+	// and processes that are not members.
+	Seeds        []string
+	StateMachine StateMachine
+	// CacheBytes limits the applied entries that are kept in memory. Zero means 64 MiB.
+	CacheBytes int
+}
+
+// Entry is one committed entry. Data must not be modified and may be retained. It is empty in the
+// entries that the log adds itself: the first of each term, and membership changes.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// StateMachine consumes the log. Its methods are called on one goroutine, possibly before Open
+// returns. They may block and may call any method of Log but Close. An error stops the replica.
+type StateMachine interface {
+	// Restore replaces the state with the data given to Log.Bootstrap or Log.Compact at index. It
+	// precedes the first Apply after each start, and is called again, with a higher index, if the
+	// replica falls behind the leader's first entry.
+	Restore(index uint64, data []byte) error
+	// Apply consumes consecutive entries that follow the last applied or restored index. The
+	// slice is valid only during the call.
+	Apply(entries []Entry) error
+	// ObserveLeader reports that the leader or the term has changed, or that the leader accepts
+	// proposals again after a failed transfer. Intermediate values may be skipped.
+	ObserveLeader(leader Leader)
+}
+
+// Member is one replica of a group.
+type Member struct {
+	// ID is the Raft ID. It is never reused after a removal.
+	ID            uint64
+	Name, Address string
+	IsLearner     bool
+}
+
+// Leader is a replica's view of the leadership. Member is zero while no leader is known.
+type Leader struct {
+	Member
+	Term    uint64
+	IsLocal bool
+}
+
+// Role is the state of a replica.
+type Role string
+
+// Roles.
+const (
+	// RoleUninitialized has an empty directory and has found no group that lists it as a member.
+	RoleUninitialized Role = "uninitialized"
+	RoleRecovering    Role = "recovering"
+	RoleLearner       Role = "learner"
+	RoleFollower      Role = "follower"
+	RoleCandidate     Role = "candidate"
+	RoleLeader        Role = "leader"
+	RoleRemoved       Role = "removed"
+	RoleStopped       Role = "stopped"
+)
+
+// MemberStatus is a member as the local replica sees it.
+type MemberStatus struct {
+	Member
+	// MatchIndex is the last entry that the member has synced. Only the leader knows it.
+	MatchIndex uint64
+	// IsActive reports that the member has recovered and has been heard from recently.
+	IsActive bool
+}
+
+// Status describes the local replica.
+type Status struct {
+	Role    Role
+	Leader  Leader
+	Members []MemberStatus
+	// Awaited lists the members whose answer a recovering replica still needs.
+	Awaited []Member
+	// The log holds the entries in (SnapshotIndex, LastIndex].
+	SnapshotIndex, AppliedIndex, CommitIndex, LastIndex uint64
+	// DiskBytes is the size of the segments that hold those entries.
+	DiskBytes  int64
+	IsDiskFull bool
+}
