@@ -83,9 +83,9 @@ func (b *Backend) runStorage() {
 			return
 		}
 		if mustSkipLog || errors.Is(err, storage.ErrCorrupt) {
-			slog.Warn("discarding storage, which will be rebuilt from its peers", "cause", err)
+			slog.Warn("setting storage aside until it has been rebuilt from its peers", "cause", err)
 			storageRebuilds.Inc()
-			err = b.removeDirectory(b.getPath(storageDirectoryName))
+			err = quarantineStorage(b.config.FS, b.config.Dir)
 		}
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
@@ -122,6 +122,7 @@ func (b *Backend) runEngine(mustSkipLog bool) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
+	tasks.Go(d.releaseQuarantine)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
 	return context.Cause(d.ctx)
@@ -191,6 +192,23 @@ func (d *dataStore) awaitHead() (head, error) {
 }
 
 func (d *dataStore) hasReplayed() bool { return d.applied.value.Load() >= d.startSequence }
+
+// releaseQuarantine deletes the storage that was set aside once every assigned shard is durable.
+func (d *dataStore) releaseQuarantine() {
+	for b := d.backend; wakeup.Sleep(d.ctx, tickInterval); {
+		durable := extentSet(d.holdings.Load().getDurableExtents(d.engine.GetDurable().Sequence))
+		isIncomplete := slices.ContainsFunc(b.topology.Load().Shards, func(shard *clusterpb.Shard) bool {
+			return isMember(shard.Placement, b.name) && findExtent(durable, shard.Extent) == nil
+		})
+		if isIncomplete || !d.hasCaughtUp.Load() {
+			continue
+		}
+		if err := removeQuarantinedStorage(b.config.FS, b.config.Dir); err != nil {
+			slog.Warn("cannot delete the storage that was set aside", "error", err)
+		}
+		return
+	}
+}
 
 // storeHoldings makes served the extents that the engine has after a restart.
 func (d *dataStore) storeHoldings(served extentSet) error {

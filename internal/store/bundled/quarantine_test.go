@@ -1,0 +1,53 @@
+package bundled
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func listFiles(t *testing.T, config *Config, directoryName string) []string {
+	names, err := config.FS.List(config.FS.PathJoin(config.Dir, directoryName))
+	require.NoError(t, err)
+	return names
+}
+
+// checkQuarantineCount returns an error unless process has set aside expected storage directories.
+func checkQuarantineCount(t *testing.T, process *testProcess, expected int) error {
+	names := slices.DeleteFunc(listFiles(t, &process.config, ""), func(name string) bool {
+		return !strings.HasPrefix(name, quarantinePrefix)
+	})
+	if len(names) != expected {
+		return fmt.Errorf("%s has set aside %q, expected %d directories", process.config.Dir, names, expected)
+	}
+	return nil
+}
+
+func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, useShortLog))
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.applyUntil(func() error { return checkTruncated(damaged, 0) })
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+	expected := slices.DeleteFunc(listFiles(t, &damaged.config, storageDirectoryName), func(name string) bool {
+		return !strings.HasSuffix(name, ".sst")
+	})
+	for _, name := range expected {
+		overwriteFile(t, &damaged.config, damaged.config.FS.PathJoin(storageDirectoryName, name))
+	}
+
+	c.start(damaged)
+	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 1) })
+	require.Subset(t, listFiles(t, &damaged.config, quarantinePrefix+"1"), expected)
+
+	c.start(c.processes[1])
+	c.start(c.processes[2])
+	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 0) })
+	c.waitUntilSettled(1)
+	w.checkAll()
+}
