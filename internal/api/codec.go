@@ -72,7 +72,10 @@ func (jsonCodec) Unmarshal(data []byte, target any) error {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	// Base64 has no commas, so each one separates two fields or elements.
 	target.(requestDecoder).decode(bytes.Count(data, []byte(",")), func(message proto.Message) error {
-		return protojson.Unmarshal(data, message)
+		if err := protojson.Unmarshal(data, message); err != nil {
+			return err
+		}
+		return checkBase64Fields(data, message.ProtoReflect().Descriptor())
 	})
 	return nil
 }

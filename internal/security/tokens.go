@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/seqkv/seqkv/internal/textfile"
 )
 
 // Role is what a token allows. Each role includes the lower ones.
@@ -46,8 +48,12 @@ type Tokens struct{ roles *reloader[tokenRoles] }
 // digest of a token, or the token itself. Text after "#" is a comment.
 func LoadTokens(path string) (*Tokens, error) {
 	roles, err := newReloader(func(contents [][]byte) (*tokenRoles, error) {
+		text, err := textfile.Decode(contents[0])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		roles := tokenRoles{}
-		for index, line := range strings.Split(string(contents[0]), "\n") {
+		for index, line := range strings.Split(text, "\n") {
 			if err := roles.parseLine(line); err != nil {
 				return nil, fmt.Errorf("%s line %d: %w", path, index+1, err)
 			}
@@ -84,6 +90,9 @@ func (t tokenRoles) parseLine(line string) error {
 		copy(digest[:], decoded)
 	} else if len(fields[1]) < minTokenBytes {
 		return fmt.Errorf("token has %d bytes, minimum is %d", len(fields[1]), minTokenBytes)
+	}
+	if earlierRole, exists := t[digest]; exists && earlierRole != role {
+		return fmt.Errorf("token has role %s, but role %s on an earlier line", role, earlierRole)
 	}
 	t[digest] = role
 	return nil

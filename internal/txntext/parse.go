@@ -10,9 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	encoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/seqkv/seqkv/internal/textfile"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -96,13 +94,13 @@ func GetSyntax() string {
 // Parse parses content, which is UTF-8, or UTF-16 with a byte-order mark. The ID of the result is
 // zero unless content sets it. Limits are left to Transaction.Validate.
 func Parse(content []byte) (*txn.Transaction, error) {
-	text, _, err := transform.String(encoding.BOMOverride(transform.Nop), string(content))
+	text, err := textfile.Decode(content)
 	if err != nil {
-		return nil, txn.ErrInvalidArgument.Withf("cannot decode input: %w", err)
+		return nil, txn.ErrInvalidArgument.Withf("%w", err)
 	}
 	transaction := &txn.Transaction{}
 	lineNumber := 0
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)) {
+	for line := range strings.Lines(text) {
 		lineNumber++
 		if err := parseLine(transaction, strings.TrimSpace(line)); err != nil {
 			return nil, txn.ErrInvalidArgument.Withf("line %d: %w", lineNumber, err)

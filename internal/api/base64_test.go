@@ -1,0 +1,69 @@
+package api
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/security"
+)
+
+func TestPlainTextInBytesFieldIsRefused(t *testing.T) {
+	database := &fakeDatabase{}
+	server := startServer(t, security.Policy{}, database)
+	for _, test := range []struct{ method, field, body string }{
+		{"Read", "keys", `{"keys": ["YQ==", %s]}`},
+		{"Scan", "prefix", `{"prefix" : %s}`},
+		{"Scan", "end", `{"start": "YQ", "\u0065nd": %s}`},
+		{"Commit", "idempotency_key", newCommitJSON(`"idempotencyKey": %s`)},
+		{"Commit", "idempotency_key", newCommitJSON(`"conditions": [{"key": "YQ", "exists": true}], "idempotency_key": %s`)},
+		{"Commit", "start", newCommitJSON(`"read_ranges": [{}, {"start": %s}]`)},
+		{"Commit", "value", newCommitJSON(`"mutations": [{"delete": {"key": "YQ"}}, {"put": {"key": "YQ", "value": %s}}]`)},
+	} {
+		for _, text := range []string{`"trade/8813"`, `"trade\/8812"`, `"YR=="`, `"YWJj\nYQ"`} {
+			result := server.postJSON(t, test.method, fmt.Sprintf(test.body, text))
+			require.Equal(t, http.StatusBadRequest, result.status, test.body)
+			require.Contains(t, result.body, test.field+" is ")
+			require.Contains(t, result.body, "not as plain text")
+		}
+	}
+	require.Empty(t, database.getTransactions())
+}
+
+func decodeJSONKey(t require.TestingT, text string) ([]byte, error) {
+	quoted, err := json.Marshal(text)
+	require.NoError(t, err)
+	request := &decodedRequest[seqkvv1.CommitRequest]{}
+	body := newCommitJSON(`"read_version": "13", "idempotency_key": ` + strings.ReplaceAll(string(quoted), "+", `\u002B`))
+	require.NoError(t, jsonCodec("json").Unmarshal([]byte(body), request))
+	return request.message.IdempotencyKey, request.err
+}
+
+func TestEveryBase64AlphabetAndPaddingIsAccepted(t *testing.T) {
+	encodings := []*base64.Encoding{base64.StdEncoding, base64.RawStdEncoding, base64.URLEncoding, base64.RawURLEncoding}
+	rapid.Check(t, func(t *rapid.T) {
+		expected := rapid.SliceOfN(rapid.Byte(), 1, 20).Draw(t, "key")
+		for _, encoding := range encodings {
+			actual, err := decodeJSONKey(t, encoding.EncodeToString(expected))
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+func TestAcceptedBase64EncodesBackToItself(t *testing.T) {
+	normalizer := strings.NewReplacer("-", "+", "_", "/", "=", "")
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringMatching(`[AQgw1-4/+_\n-]{0,11}={0,2}`).Draw(t, "text")
+		if key, err := decodeJSONKey(t, text); err == nil {
+			require.Equal(t, normalizer.Replace(text), base64.RawStdEncoding.EncodeToString(key))
+		}
+	})
+}
