@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/txn"
+
+	"github.com/seqkv/seqkv/internal/overlay"
 )
 
 // modelState is a key-value state that runs mutations one at a time.
@@ -103,7 +105,7 @@ func (m *modelBackend) Scan(_ context.Context, request ScanRequest) (*ScanRespon
 	// Like a store, the model reports more rows whenever the page is full.
 	if limit := cmp.Or(request.Limit, MaxScanRows); len(page.Entries) >= limit {
 		page.Entries = page.Entries[:limit]
-		truncatePage(page, request.Reverse)
+		overlay.TruncatePage(page, request.Reverse)
 	}
 	return page, nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/seqkv/seqkv/internal/overlay"
 )
 
 const (
@@ -28,7 +30,7 @@ type Txn struct {
 	// localOutcome is set, with err, when a read has decided the transaction.
 	localOutcome *Outcome
 	// writes indexes the mutations. It is created by the first read that follows one.
-	writes                 *writeIndex
+	writes                 *overlay.Index
 	isIdempotencyKeyUnread bool
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.
 	mayBeInUse bool

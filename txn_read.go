@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/seqkv/seqkv/internal/overlay"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -36,7 +37,7 @@ func (tx *Txn) GetMany(ctx context.Context, keys [][]byte) ([]Item, error) {
 	var storedKeys [][]byte
 	var storedIndexes []int
 	for index, key := range keys {
-		if writes.needsStoredValue(key) {
+		if writes.NeedsStoredValue(key) {
 			storedKeys, storedIndexes = append(storedKeys, key), append(storedIndexes, index)
 		} else {
 			items[index].Key = bytes.Clone(key)
@@ -103,24 +104,28 @@ func (tx *Txn) decideLocally(outcome *Outcome) error {
 	return tx.err
 }
 
+func (tx *Txn) decideFailure(failure *Failure) error {
+	return tx.decideLocally(&Outcome{Status: StatusConditionFailed, Failures: []Failure{*failure}})
+}
+
 func (tx *Txn) failAttempt(err error) error {
 	tx.err, tx.mayBeInUse = err, true
 	return err
 }
 
-func (tx *Txn) updateWriteIndex() *writeIndex {
+func (tx *Txn) updateWriteIndex() *overlay.Index {
 	if tx.writes == nil {
-		tx.writes = &writeIndex{}
+		tx.writes = &overlay.Index{}
 	}
-	tx.writes.indexMutations(tx.request.Mutations)
+	tx.writes.Update(tx.request.Mutations)
 	return tx.writes
 }
 
 // applyOwnWrites lays the transaction's mutations over item, the stored state of its key. If an
 // add fails on this snapshot, so does the transaction.
 func (tx *Txn) applyOwnWrites(item *Item) error {
-	if failure := tx.writes.applyTo(item, tx.request.Mutations); failure != nil {
-		return tx.decideLocally(&Outcome{Status: StatusConditionFailed, Failures: []Failure{*failure}})
+	if failure := tx.writes.ApplyTo(item); failure != nil {
+		return tx.decideFailure(failure)
 	}
 	return nil
 }

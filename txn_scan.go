@@ -1,10 +1,7 @@
 package seqkv
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"slices"
 )
 
 // Scan reads one page of a key range, including this transaction's writes. The transaction
@@ -25,7 +22,7 @@ func (tx *Txn) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, er
 	if len(tx.request.Mutations) == 0 {
 		response, err = tx.fetchPage(ctx, keyRange, request.Limit, request.Reverse)
 	} else {
-		response, err = tx.scanWithOwnWrites(ctx, keyRange, cmp.Or(request.Limit, MaxScanRows), request.Reverse)
+		response, err = tx.scanWithOwnWrites(ctx, keyRange, request.Limit, request.Reverse)
 	}
 	if err != nil {
 		return nil, err
@@ -47,61 +44,13 @@ func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse
 	return page, nil
 }
 
-// scanWithOwnWrites merges stored pages with the transaction's writes until the result is full or
-// keyRange is exhausted. It needs several pages only if the transaction deleted stored rows.
 func (tx *Txn) scanWithOwnWrites(ctx context.Context, keyRange Range, limit int, reverse bool) (*ScanResponse, error) {
-	writes := tx.updateWriteIndex()
-	result := &ScanResponse{Covered: keyRange}
-	byteCount := 0
-	// remaining is the part of keyRange that is not merged yet.
-	for remaining, pageLimit := keyRange, limit; ; pageLimit = min(2*pageLimit, MaxScanRows) {
-		page, err := tx.fetchPage(ctx, remaining, pageLimit, reverse)
-		if err != nil {
-			return nil, err
-		}
-		result.ReadVersion, result.TransactionID = page.ReadVersion, page.TransactionID
-		merged := remaining
-		if page.More {
-			var isExhausted bool
-			if merged, remaining, isExhausted = writes.splitRange(remaining, page.ContinueKey, reverse); isExhausted {
-				page.More = false
-			}
-		}
-		for item := range writes.mergeKeys(page.Entries, merged, reverse) {
-			if len(result.Entries) == limit {
-				return truncatePage(result, reverse), nil
-			}
-			if err := tx.applyOwnWrites(&item); err != nil {
-				return nil, err
-			}
-			if !item.Exists {
-				continue
-			}
-			result.Entries = append(result.Entries, item)
-			// A page stops before the next row could take it over MaxScanBytes.
-			if byteCount += len(item.Key) + len(item.Value); byteCount > MaxScanBytes-MaxKeyBytes-MaxValueBytes {
-				return truncatePage(result, reverse), nil
-			}
-		}
-		if !page.More {
-			return result, nil
-		}
-		if len(result.Entries) == limit {
-			return truncatePage(result, reverse), nil
-		}
+	fetchPage := func(pageRange Range, pageLimit int) (*ScanResponse, error) {
+		return tx.fetchPage(ctx, pageRange, pageLimit, reverse)
 	}
-}
-
-// truncatePage ends page after its last row.
-func truncatePage(page *ScanResponse, reverse bool) *ScanResponse {
-	lastKey := page.Entries[len(page.Entries)-1].Key
-	page.More = true
-	if reverse {
-		page.ContinueKey = bytes.Clone(lastKey)
-		page.Covered.Start = page.ContinueKey
-	} else {
-		page.ContinueKey = slices.Concat(lastKey, []byte{0})
-		page.Covered.End = page.ContinueKey
+	page, failure, err := tx.updateWriteIndex().Scan(fetchPage, keyRange, limit, reverse)
+	if failure != nil {
+		return nil, tx.decideFailure(failure)
 	}
-	return page
+	return page, err
 }

@@ -1,4 +1,5 @@
-package seqkv
+// Package overlay lays the buffered mutations of a transaction over the results of its reads.
+package overlay
 
 import (
 	"bytes"
@@ -10,10 +11,10 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// writeIndex lets a transaction read its own mutations. Each mutation is indexed once, so any mix
+// Index lets a transaction read its own mutations. Each mutation is indexed once, so any mix
 // of n reads and writes takes O(n log n) time.
-type writeIndex struct {
-	indexedCount int
+type Index struct {
+	mutations []txn.Mutation
 	// keys has the point mutations that no later range deletion has overwritten.
 	keys btree.Map[string, *pendingWrite]
 	// deletedRanges maps the start of each maximal deleted range to its end.
@@ -29,28 +30,30 @@ type pendingWrite struct {
 	addIndexes []int
 }
 
-// indexMutations indexes the mutations that were appended since the last call.
-func (w *writeIndex) indexMutations(mutations []Mutation) {
-	for ; w.indexedCount < len(mutations); w.indexedCount++ {
-		mutation := &mutations[w.indexedCount]
+// Update indexes the mutations that were appended since the last call.
+func (w *Index) Update(mutations []txn.Mutation) {
+	indexedCount := len(w.mutations)
+	w.mutations = mutations
+	for index := indexedCount; index < len(mutations); index++ {
+		mutation := &mutations[index]
 		key := string(mutation.Key)
 		switch mutation.Kind {
-		case MutationPut, MutationDelete:
-			w.keys.Set(key, &pendingWrite{hasBase: true, exists: mutation.Kind == MutationPut, value: mutation.Value})
-		case MutationDeleteRange:
+		case txn.MutationPut, txn.MutationDelete:
+			w.keys.Set(key, &pendingWrite{hasBase: true, exists: mutation.Kind == txn.MutationPut, value: mutation.Value})
+		case txn.MutationDeleteRange:
 			w.deleteRange(key, string(mutation.End))
-		case MutationAdd:
+		case txn.MutationAdd:
 			write, ok := w.keys.Get(key)
 			if !ok {
 				write = &pendingWrite{hasBase: w.isDeleted(key)}
 				w.keys.Set(key, write)
 			}
-			write.addIndexes = append(write.addIndexes, w.indexedCount)
+			write.addIndexes = append(write.addIndexes, index)
 		}
 	}
 }
 
-func (w *writeIndex) deleteRange(start, end string) {
+func (w *Index) deleteRange(start, end string) {
 	if start >= end {
 		return
 	}
@@ -76,7 +79,7 @@ func (w *writeIndex) deleteRange(start, end string) {
 }
 
 // findDeletedRange returns the last deleted range that starts at or before key, or empty strings.
-func (w *writeIndex) findDeletedRange(key string) (start, end string) {
+func (w *Index) findDeletedRange(key string) (start, end string) {
 	w.deletedRanges.Descend(key, func(foundStart, foundEnd string) bool {
 		start, end = foundStart, foundEnd
 		return false
@@ -84,26 +87,26 @@ func (w *writeIndex) findDeletedRange(key string) (start, end string) {
 	return start, end
 }
 
-func (w *writeIndex) isDeleted(key string) bool {
+func (w *Index) isDeleted(key string) bool {
 	_, end := w.findDeletedRange(key)
 	return key < end
 }
 
-// needsStoredValue reports whether the value of key depends on the snapshot.
-func (w *writeIndex) needsStoredValue(key []byte) bool {
+// NeedsStoredValue reports whether the value of key depends on the snapshot.
+func (w *Index) NeedsStoredValue(key []byte) bool {
 	if write, ok := w.keys.Get(string(key)); ok {
 		return !write.hasBase
 	}
 	return !w.isDeleted(string(key))
 }
 
-// applyTo turns item, the stored state of its key, into its state after the indexed mutations. It
+// ApplyTo turns item, the stored state of its key, into its state after the indexed mutations. It
 // returns the failure of the first add that fails.
-func (w *writeIndex) applyTo(item *Item, mutations []Mutation) *Failure {
+func (w *Index) ApplyTo(item *txn.Item) *txn.Failure {
 	write, ok := w.keys.Get(string(item.Key))
 	if !ok {
 		if w.isDeleted(string(item.Key)) {
-			*item = Item{Key: item.Key}
+			*item = txn.Item{Key: item.Key}
 		}
 		return nil
 	}
@@ -111,21 +114,23 @@ func (w *writeIndex) applyTo(item *Item, mutations []Mutation) *Failure {
 		write.hasBase, write.exists, write.value = true, item.Exists, item.Value
 	}
 	for _, index := range write.addIndexes {
-		number, reason := mutations[index].EvaluateAdd(write.value, write.exists)
+		number, reason := w.mutations[index].EvaluateAdd(write.value, write.exists)
 		if reason != txn.FailureNone {
-			return &Failure{Reason: reason, Index: index, Key: item.Key, Version: item.Version, Number: number}
+			return &txn.Failure{Reason: reason, Index: index, Key: item.Key, Version: item.Version, Number: number}
 		}
 		write.exists, write.value = true, strconv.AppendInt(nil, number, 10)
 	}
 	write.addIndexes = nil
-	*item = Item{Key: item.Key, Value: bytes.Clone(write.value), Exists: write.exists}
+	*item = txn.Item{Key: item.Key, Value: bytes.Clone(write.value), Exists: write.exists}
 	return nil
 }
 
 // splitRange divides keyRange at the continueKey of a stored page into the part that the page
 // answers and the rest. If the transaction deleted the stored rows that come next, the first part
 // extends over them, so that they are never fetched.
-func (w *writeIndex) splitRange(keyRange Range, continueKey []byte, reverse bool) (answered, rest Range, isExhausted bool) {
+func (w *Index) splitRange(
+	keyRange txn.Range, continueKey []byte, reverse bool,
+) (answered, rest txn.Range, isExhausted bool) {
 	start, end := w.findDeletedRange(string(continueKey))
 	if string(continueKey) < end {
 		continueKey = []byte(end)
@@ -134,9 +139,9 @@ func (w *writeIndex) splitRange(keyRange Range, continueKey []byte, reverse bool
 		}
 	}
 	if !keyRange.Contains(continueKey) || reverse && bytes.Equal(continueKey, keyRange.Start) {
-		return keyRange, Range{}, true
+		return keyRange, txn.Range{}, true
 	}
-	lower, upper := Range{Start: keyRange.Start, End: continueKey}, Range{Start: continueKey, End: keyRange.End}
+	lower, upper := txn.Range{Start: keyRange.Start, End: continueKey}, txn.Range{Start: continueKey, End: keyRange.End}
 	if reverse {
 		return upper, lower, false
 	}
@@ -144,8 +149,8 @@ func (w *writeIndex) splitRange(keyRange Range, continueKey []byte, reverse bool
 }
 
 // mergeKeys yields, in scan order, storedItems and an absent Item for every other written key in keyRange.
-func (w *writeIndex) mergeKeys(storedItems []Item, keyRange Range, reverse bool) iter.Seq[Item] {
-	return func(yield func(Item) bool) {
+func (w *Index) mergeKeys(storedItems []txn.Item, keyRange txn.Range, reverse bool) iter.Seq[txn.Item] {
+	return func(yield func(txn.Item) bool) {
 		direction, isStopped := 1, false
 		visitKey := func(text string, _ *pendingWrite) bool {
 			key := []byte(text)
@@ -157,7 +162,7 @@ func (w *writeIndex) mergeKeys(storedItems []Item, keyRange Range, reverse bool)
 				isStopped, storedItems = !yield(storedItems[0]), storedItems[1:]
 			}
 			if !isStopped && (len(storedItems) == 0 || !bytes.Equal(storedItems[0].Key, key)) {
-				isStopped = !yield(Item{Key: key})
+				isStopped = !yield(txn.Item{Key: key})
 			}
 			return !isStopped
 		}
