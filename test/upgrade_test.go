@@ -143,7 +143,7 @@ func (c *mixedCluster) checkOutcomesUnchanged() {
 // checkPairings runs both releases as API clients of every node, and every kind of verdict.
 func (c *mixedCluster) checkPairings() {
 	for _, conflict := range c.decideEveryStatus() {
-		require.Empty(c.t, conflict.WinnerID, "the new stored format must wait for the finalize")
+		require.NotEmpty(c.t, conflict.WinnerID)
 	}
 	c.checkOutcomesUnchanged()
 	for _, node := range c.Nodes {
@@ -205,7 +205,7 @@ func TestRollingUpgrade(t *testing.T) {
 	c.checkOutcomesUnchanged()
 	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores", strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Regexp(t, `"late" speaks protocol versions 1 to 1, but "store-\d" speaks 3 to 3`, output)
+	require.Regexp(t, `"late" speaks protocol versions 1 to 3, but "store-\d" speaks 4 to 4`, output)
 	stop()
 	checkHistory(t, c.Cluster, withFaults)
 }

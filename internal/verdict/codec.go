@@ -41,31 +41,24 @@ func DecodeRecord(record txn.Record) (Result, error) {
 
 // frameBuilder encodes the verdicts for one node. The envelope has their IDs in every version.
 //
-// In version 1 a frame has one verdict, and its body is the txn.Record without the ID.
-//
-// From version 2 on a frame has all verdicts of a batch. Each is its hash and a store.AppendResult
-// record. A commit adds its version and commit time as varint differences from the previous commit
-// of the frame.
+// A frame has all verdicts of a batch. Each is its hash and a store.AppendResult record. A commit
+// adds its version and commit time as varint differences from the previous commit of the frame.
 type frameBuilder struct {
 	frame      wire.Frame
 	version    uint64
 	commitTime int64
 }
 
-// maxFrameVerdicts and maxBodyBytes end a frame of version 2.
+// maxFrameVerdicts and maxBodyBytes end a frame.
 const (
 	maxFrameVerdicts = 1024
 	maxBodyBytes     = 64 << 10
 )
 
 // add appends record and reports whether the frame is full.
-func (b *frameBuilder) add(protocolVersion uint8, record txn.Record) bool {
+func (b *frameBuilder) add(record txn.Record) bool {
 	frame := &b.frame
 	frame.Type, frame.IDs = TypeVerdict, append(frame.IDs, record.ID())
-	if protocolVersion == 1 {
-		frame.Body = append(frame.Body, record[len(txn.ID{}):]...)
-		return true
-	}
 	hash := record.Hash()
 	version, commitTime, detail := record.Split()
 	frame.Body = store.AppendResult(append(frame.Body, hash[:]...), record.Status(), detail)
@@ -89,18 +82,10 @@ func (b *frameBuilder) writeTo(conn *wire.Conn) {
 }
 
 // decodeFrame appends the outcomes in frame to results. On error it returns none of them.
-func decodeFrame(frame wire.Frame, results []Result) ([]Result, error) {
-	switch {
-	case frame.Type == TypeVerdict && frame.Version == 1 && len(frame.IDs) == 1:
-		return appendResult(results, append(frame.IDs[0][:], frame.Body...))
-	case frame.Type == TypeVerdict && frame.Version >= 2 && frame.Version <= wire.MaxVersion:
-		return decodeVersion2(frame, results)
-	default:
+func decodeFrame(frame wire.Frame, results []Result) (_ []Result, err error) {
+	if frame.Type != TypeVerdict || frame.Version < wire.MinVersion || frame.Version > wire.MaxVersion {
 		return nil, errors.New("not a verdict of a known version")
 	}
-}
-
-func decodeVersion2(frame wire.Frame, results []Result) (_ []Result, err error) {
 	reader := txn.NewReader(frame.Body)
 	var version uint64
 	var commitTime int64

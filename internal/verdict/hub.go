@@ -61,7 +61,7 @@ func (h *Hub) Publish(verdicts []store.Verdict) {
 		if len(target.builder.frame.IDs) == 0 {
 			h.addressed = append(h.addressed, target)
 		}
-		if target.builder.add(target.conn.Version, verdict.Record) {
+		if target.builder.add(verdict.Record) {
 			target.builder.writeTo(target.conn)
 		}
 	}

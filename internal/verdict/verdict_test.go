@@ -96,7 +96,7 @@ func listSampleRecords() []txn.Record {
 func encodeFrames(version uint8, records []txn.Record) (encoded []byte) {
 	var builder frameBuilder
 	for index, record := range records {
-		if builder.add(version, record) || index == len(records)-1 {
+		if builder.add(record) || index == len(records)-1 {
 			builder.frame.Version = version
 			encoded, builder = wire.AppendFrame(encoded, builder.frame, nil), frameBuilder{}
 		}
@@ -145,8 +145,8 @@ func BenchmarkFrameBytes(b *testing.B) {
 }
 
 func FuzzDecodeVerdictFrame(f *testing.F) {
-	f.Add(encodeFrames(1, listSampleRecords()))
-	f.Add(encodeFrames(2, listSampleRecords()))
+	f.Add(encodeFrames(3, listSampleRecords()))
+	f.Add(encodeFrames(4, listSampleRecords()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, err := wire.ReadFrame(bufio.NewReader(bytes.NewReader(data)), wire.MaxFrameBytes)
 		if err != nil {

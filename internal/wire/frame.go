@@ -15,9 +15,13 @@ import (
 
 // The range of protocol versions that this release speaks.
 const (
-	MinVersion = 1
-	MaxVersion = 3
+	MinVersion = 3
+	MaxVersion = 4
 )
+
+// ClusterVersion4 is the pb.State.ClusterVersion from which no process of protocol version 3 can be
+// in the cluster. Below it, only what such a process reads may be stored or sent.
+const ClusterVersion4 = 4
 
 // Type identifies the body of a frame.
 type Type uint8

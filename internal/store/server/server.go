@@ -88,20 +88,6 @@ func (s *Server) isBackendAvoided() bool {
 	return s.backend.CheckReady() != nil
 }
 
-// delayNewClient makes a client of protocol version 1, which may ignore View.IsAvoided, choose
-// another process if one answers.
-func (s *Server) delayNewClient(ctx context.Context, session *session) {
-	if session.conn.Version > 1 || !s.isAvoided.Load() {
-		return
-	}
-	s.mutex.Lock()
-	isRegistered := session.candidate != nil
-	s.mutex.Unlock()
-	if !isRegistered {
-		wakeup.Sleep(ctx, store.AvoidanceDelay)
-	}
-}
-
 // watchBarrier maintains isCutOff until ctx ends.
 func (s *Server) watchBarrier(ctx context.Context) {
 	for wakeup.Sleep(ctx, store.KeepaliveInterval) {

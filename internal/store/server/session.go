@@ -155,7 +155,6 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 }
 
 func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
-	s.server.delayNewClient(ctx, s)
 	if err := s.server.checkServing(); err != nil {
 		return nil, err
 	}
