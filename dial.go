@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 
-	"github.com/seqkv/seqkv/internal/api/client"
+	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/security"
 )
 

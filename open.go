@@ -7,7 +7,7 @@ import (
 	"net"
 	"runtime"
 
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store/client"

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv"
-	"github.com/seqkv/seqkv/internal/api"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/grpc"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -61,9 +62,9 @@ func StartCluster(t testing.TB) *Cluster {
 	cluster.DB, err = seqkv.Open(ctx, seqkv.Config{Name: "node-1", StoreAddresses: cluster.StoreAddresses})
 	closeOnCleanup(t, cluster.DB, err)
 	waitUntilReady(ctx, t, cluster.DB.CheckReady)
-	service, listener := api.NewService(security.Policy{}), listenOnLoopback(t)
-	service.SetDatabase(cluster.DB)
-	t.Cleanup(security.Policy{}.StartServer(listener, service).Close)
+	gateway, listener := frontend.NewGateway(security.Policy{}), listenOnLoopback(t)
+	gateway.SetDatabase(cluster.DB)
+	t.Cleanup(grpc.StartServer(listener, gateway).Close)
 	cluster.Endpoint = listener.Addr().String()
 	return cluster
 }

@@ -52,28 +52,38 @@ If the authority exists, only the certificate is replaced. Running processes rel
 
 func newTokenCommand(*application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "token ROLE",
+		Use:   "token ROLE [--prefix PREFIX...]",
 		Short: "Create a bearer token for API clients",
 		Long: `Print a new token, and append its digest to the token file that nodes and stores read with --tokens.
-ROLE is read-only, read-write or admin. To revoke a token, delete its line.`,
-		Example:   "  seqkv token read-write --tokens tokens.txt --comment 'game servers' > game.token",
+ROLE is read-only, read-write or admin. With --prefix, the token can use only the keys that start with
+one of the prefixes. To revoke a token, delete its line.`,
+		Example: `  seqkv token read-write --tokens tokens.txt --comment 'game servers' > game.token
+  seqkv token read-write --tokens tokens.txt --comment shop --prefix shop/ order/ > shop.token`,
 		GroupID:   groupOperate,
-		Args:      cobra.ExactArgs(1),
+		Args:      cobra.MinimumNArgs(1),
 		ValidArgs: []string{security.RoleReadOnly.String(), security.RoleReadWrite.String(), security.RoleAdmin.String()},
 	}
 	path := command.Flags().String("tokens", "", "token file to create or extend (required)")
-	comment := command.Flags().String("comment", "", "comment that identifies the line in the file")
+	comment := command.Flags().String("comment", "", "name of the token in the file and in logs")
+	prefixFlags := command.Flags().StringArray("prefix", nil, "limit the token to the keys with this prefix; repeatable")
 	_ = command.MarkFlagRequired("tokens")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		role, err := security.ParseRole(arguments[0])
 		if err != nil {
 			return newUsageError("%w", err)
 		}
+		if len(arguments) > 1 && len(*prefixFlags) == 0 {
+			return newUsageError("found %d arguments, expected one ROLE; prefixes follow --prefix", len(arguments))
+		}
+		prefixes := append(*prefixFlags, arguments[1:]...)
+		if err := security.ValidatePrefixes(role, prefixes); err != nil {
+			return newUsageError("--prefix: %w", err)
+		}
 		file, err := os.OpenFile(*path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		token, line := security.GenerateToken(role)
+		token, line := security.GenerateToken(role, prefixes...)
 		// The leading newline ends a last line that an editor saved without one.
 		_, err = fmt.Fprintf(file, "\n%s # %q\n", line, *comment)
 		if err = errors.Join(err, file.Close()); err != nil {

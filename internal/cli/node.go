@@ -9,8 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
-	"github.com/seqkv/seqkv/internal/api"
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/grpc"
 )
 
 const (
@@ -59,14 +60,14 @@ func (app *application) runNode(ctx context.Context, config seqkv.Config, listen
 	if err != nil {
 		return err
 	}
-	service := api.NewService(policy)
-	server := policy.StartServer(listener, service)
+	gateway := frontend.NewGateway(policy)
+	server := grpc.StartServer(listener, gateway)
 	defer server.Close()
 	stopAdmin, err := app.startAdmin(adminFlags, func() error {
 		if ctx.Err() != nil {
 			return errors.New("node is shutting down")
 		}
-		return service.CheckReady()
+		return gateway.CheckReady()
 	})
 	if err != nil {
 		return err
@@ -77,7 +78,7 @@ func (app *application) runNode(ctx context.Context, config seqkv.Config, listen
 	if db == nil {
 		return err
 	}
-	service.SetDatabase(db)
+	gateway.SetDatabase(db)
 	slog.Info("node is serving", "name", config.Name, "address", listener.Addr().String(), "version", buildinfo.GetVersion(),
 		"tls", policy.Identity != nil, "tokens", policy.Tokens != nil)
 

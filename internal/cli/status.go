@@ -13,7 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/store/client"
 )
 

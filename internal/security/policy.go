@@ -41,18 +41,11 @@ type Policy struct {
 
 // Authorize returns an error unless header has a bearer token with at least the required role.
 func (p Policy) Authorize(header http.Header, required Role) *txn.Error {
-	if p.Tokens == nil {
-		return nil
+	principal, err := p.NewCredential(ParseBearerToken(header.Get("Authorization"))).GetPrincipal()
+	if err != nil {
+		return err
 	}
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	role, ok := p.Tokens.lookUpRole(token)
-	if !ok || !strings.EqualFold(scheme, "Bearer") {
-		return txn.ErrUnauthenticated.Withf("missing or unknown token; send the header 'Authorization: Bearer TOKEN'")
-	}
-	if role < required {
-		return txn.ErrPermissionDenied.Withf("token has role %s, this method requires %s", role, required)
-	}
-	return nil
+	return principal.CheckRole(required)
 }
 
 // checkBrowserRequest refuses requests made by web pages. Browsers send Origin with every POST.

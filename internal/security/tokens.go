@@ -1,14 +1,20 @@
 package security
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"net/url"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/seqkv/seqkv/internal/textfile"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Role is what a token allows. Each role includes the lower ones.
@@ -35,76 +41,131 @@ func ParseRole(name string) (Role, error) {
 
 const (
 	digestPrefix  = "sha256:"
+	prefixField   = "prefix="
 	minTokenBytes = 16
 )
 
-// tokenRoles is keyed by digest, so the duration of a lookup reveals nothing about a token.
-type tokenRoles map[[sha256.Size]byte]Role
+// principalTable is keyed by digest, so the duration of a lookup reveals nothing about a token.
+type principalTable map[[sha256.Size]byte]*Principal
 
 // Tokens is the bearer tokens that a file lists, reloaded when it changes.
-type Tokens struct{ roles *reloader[tokenRoles] }
+type Tokens struct{ principals *reloader[principalTable] }
 
-// LoadTokens reads a token file. Each line is a role and either "sha256:" with the hexadecimal
-// digest of a token, or the token itself. Text after "#" is a comment.
+// LoadTokens reads a token file. Each line is a role, either "sha256:" with the hexadecimal digest of
+// a token or the token itself, and any number of "prefix=" with a percent-encoded key prefix. Text
+// after "#" is a comment. A comment in double quotes names the token in logs.
 func LoadTokens(path string) (*Tokens, error) {
-	roles, err := newReloader(func(contents [][]byte) (*tokenRoles, error) {
+	principals, err := newReloader(func(contents [][]byte) (*principalTable, error) {
 		text, err := textfile.Decode(contents[0])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		roles := tokenRoles{}
+		table := principalTable{}
 		for index, line := range strings.Split(text, "\n") {
-			if err := roles.parseLine(line); err != nil {
+			if err := table.parseLine(line); err != nil {
 				return nil, fmt.Errorf("%s line %d: %w", path, index+1, err)
 			}
 		}
-		return &roles, nil
+		return &table, nil
 	}, path)
 	if err != nil {
 		return nil, err
 	}
-	return &Tokens{roles: roles}, nil
+	return &Tokens{principals: principals}, nil
 }
 
-func (t tokenRoles) parseLine(line string) error {
-	fields := strings.Fields(line)
+// parseLine quotes nothing from line in its errors, because any field may be a misplaced secret.
+func (t principalTable) parseLine(line string) error {
+	fields, comment := strings.Fields(line), ""
 	if index := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); index >= 0 {
-		fields = fields[:index]
+		fields, comment = fields[:index], strings.TrimSpace(strings.Join(fields[index:], " ")[1:])
 	}
 	if len(fields) == 0 {
 		return nil
 	}
-	if len(fields) != 2 {
-		return fmt.Errorf("found %d fields, expected a role and a token", len(fields))
+	if len(fields) == 1 {
+		return errors.New("found 1 field, expected a role and a token")
 	}
 	role, err := ParseRole(fields[0])
 	if err != nil {
 		return err
 	}
-	digest := sha256.Sum256([]byte(fields[1]))
-	if text, isDigest := strings.CutPrefix(fields[1], digestPrefix); isDigest {
-		decoded, err := hex.DecodeString(text)
-		if err != nil || len(decoded) != sha256.Size {
-			return fmt.Errorf("digest is not %d hexadecimal digits", 2*sha256.Size)
-		}
-		copy(digest[:], decoded)
-	} else if len(fields[1]) < minTokenBytes {
-		return fmt.Errorf("token has %d bytes, minimum is %d", len(fields[1]), minTokenBytes)
+	digest, err := parseDigest(fields[1])
+	if err != nil {
+		return err
 	}
-	if earlierRole, exists := t[digest]; exists && earlierRole != role {
-		return fmt.Errorf("token has role %s, but role %s on an earlier line", role, earlierRole)
+	prefixes, err := parsePrefixes(fields[2:])
+	if err = cmp.Or(err, ValidatePrefixes(role, prefixes)); err != nil {
+		return err
 	}
-	t[digest] = role
+	name := fmt.Sprintf("%s%x", digestPrefix, digest[:4])
+	if label, _ := strconv.Unquote(comment); label != "" {
+		name = fmt.Sprintf("%.64s (%s)", label, name)
+	}
+	principal := newPrincipal(name, role, prefixes)
+	switch earlier := t[digest]; {
+	case earlier == nil:
+		t[digest] = principal
+	case earlier.Role != role:
+		return fmt.Errorf("token has role %s, but role %s on an earlier line", role, earlier.Role)
+	case !reflect.DeepEqual(earlier.ranges, principal.ranges):
+		return errors.New("token has other prefixes on an earlier line")
+	}
 	return nil
 }
 
-func (t *Tokens) lookUpRole(token string) (Role, bool) {
-	role, ok := (*t.roles.getValue())[sha256.Sum256([]byte(token))]
-	return role, ok
+func parseDigest(field string) (digest [sha256.Size]byte, err error) {
+	text, isDigest := strings.CutPrefix(field, digestPrefix)
+	if !isDigest {
+		if len(field) < minTokenBytes {
+			return digest, fmt.Errorf("token has %d bytes, minimum is %d", len(field), minTokenBytes)
+		}
+		return sha256.Sum256([]byte(field)), nil
+	}
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != sha256.Size {
+		return digest, fmt.Errorf("digest is not %d hexadecimal digits", 2*sha256.Size)
+	}
+	return [sha256.Size]byte(decoded), nil
 }
 
-// GenerateToken returns a random token and the line of a token file that accepts it.
-func GenerateToken(role Role) (token, line string) {
+func parsePrefixes(fields []string) (prefixes []string, err error) {
+	for index, field := range fields {
+		encoded, ok := strings.CutPrefix(field, prefixField)
+		if !ok {
+			return nil, fmt.Errorf("field %d is unknown, expected %sPREFIX", index+3, prefixField)
+		}
+		prefix, err := url.PathUnescape(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("field %d is not percent-encoded; write %%25 for a percent sign", index+3)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
+}
+
+// ValidatePrefixes returns an error unless a token of role can be limited to prefixes.
+func ValidatePrefixes(role Role, prefixes []string) error {
+	for _, prefix := range prefixes {
+		switch {
+		case role == RoleAdmin:
+			return errors.New("a token of role admin cannot be limited to prefixes")
+		case prefix == "":
+			return errors.New("prefix is empty, which would allow every key")
+		case len(prefix) > txn.MaxKeyBytes:
+			return fmt.Errorf("prefix has %d bytes, limit is %d", len(prefix), txn.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+// GenerateToken returns a random token and the line of a token file that accepts it, for the keys that
+// start with one of prefixes or, without any, for all keys.
+func GenerateToken(role Role, prefixes ...string) (token, line string) {
 	token = "seqkv_" + rand.Text()
-	return token, fmt.Sprintf("%s %s%x", role, digestPrefix, sha256.Sum256([]byte(token)))
+	line = fmt.Sprintf("%s %s%x", role, digestPrefix, sha256.Sum256([]byte(token)))
+	for _, prefix := range prefixes {
+		line += " " + prefixField + (&url.URL{Path: prefix}).EscapedPath()
+	}
+	return token, line
 }

@@ -29,8 +29,9 @@ func TestTokenFileLoadsEveryTokenInEverySavedForm(t *testing.T) {
 		tokens, err := loadTokenText(t, text)
 		require.NoError(t, err, name)
 		for token, expected := range map[string]Role{readToken: RoleReadOnly, adminToken: RoleAdmin} {
-			actual, _ := tokens.lookUpRole(token)
-			require.Equal(t, expected, actual, name)
+			principal, refusal := Policy{Tokens: tokens}.NewCredential(token).GetPrincipal()
+			require.Nil(t, refusal, name)
+			require.Equal(t, expected, principal.Role, name)
 		}
 	}
 }

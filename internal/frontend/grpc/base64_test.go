@@ -1,4 +1,4 @@
-package api
+package grpc
 
 import (
 	"encoding/base64"
@@ -12,11 +12,12 @@ import (
 	"pgregory.net/rapid"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
 )
 
 func TestPlainTextInBytesFieldIsRefused(t *testing.T) {
-	database := &fakeDatabase{}
+	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
 	for _, test := range []struct{ method, field, body string }{
 		{"Read", "keys", `{"keys": ["YQ==", %s]}`},
@@ -34,7 +35,7 @@ func TestPlainTextInBytesFieldIsRefused(t *testing.T) {
 			require.Contains(t, result.body, "not as plain text")
 		}
 	}
-	require.Empty(t, database.getTransactions())
+	require.Empty(t, database.GetTransactions())
 }
 
 func decodeJSONKey(t require.TestingT, text string) ([]byte, error) {

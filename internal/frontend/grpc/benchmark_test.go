@@ -1,4 +1,4 @@
-package api_test
+package grpc_test
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"github.com/seqkv/seqkv"
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 

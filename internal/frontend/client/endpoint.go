@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )

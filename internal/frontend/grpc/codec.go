@@ -1,4 +1,4 @@
-package api
+package grpc
 
 import (
 	"bytes"
@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 

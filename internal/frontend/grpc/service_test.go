@@ -1,18 +1,14 @@
-package api
+package grpc
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -24,77 +20,31 @@ import (
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
-	"github.com/seqkv/seqkv/internal/api/client"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/client"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const testID = "01900000-0000-7000-8000-000000000001"
 
-// fakeDatabase has no keys, records commits, and answers them with commit.
-type fakeDatabase struct {
-	Database
-	commit       func(context.Context, *txn.Transaction) (*txn.Outcome, error)
-	mutex        sync.Mutex
-	transactions []*txn.Transaction
-}
-
-func (d *fakeDatabase) NewID() txn.ID     { return txn.NewID(1e15) }
-func (d *fakeDatabase) CheckReady() error { return nil }
-
-func (d *fakeDatabase) Read(_ context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
-	response := &txn.ReadResponse{TransactionID: d.NewID()}
-	for _, key := range request.Keys {
-		response.Entries = append(response.Entries, txn.Item{Key: key})
-	}
-	return response, txn.ValidateKeys(request.Keys)
-}
-
-func (d *fakeDatabase) GetOutcome(_ context.Context, id txn.ID) (*txn.Outcome, error) {
-	return &txn.Outcome{ID: id, Status: txn.StatusAborted}, nil
-}
-
-func (d *fakeDatabase) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-	if err := transaction.Validate(); err != nil {
-		return nil, err
-	}
-	d.mutex.Lock()
-	d.transactions = append(d.transactions, transaction)
-	d.mutex.Unlock()
-	if d.commit != nil {
-		return d.commit(ctx, transaction)
-	}
-	return &txn.Outcome{ID: transaction.ID, Status: txn.StatusCommitted, Version: 1}, nil
-}
-
-func (d *fakeDatabase) getTransactions() []*txn.Transaction {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.transactions
-}
-
-func newFailingDatabase(err *txn.Error) *fakeDatabase {
-	return &fakeDatabase{commit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-		return nil, err.WithID(transaction.ID)
-	}}
-}
-
 type testServer struct {
-	*security.Server
-	service *Service
+	*Server
+	gateway *frontend.Gateway
 	address string
 }
 
-func startServer(t *testing.T, policy security.Policy, database Database) testServer {
+func startServer(t *testing.T, policy security.Policy, database frontend.Database) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	service := NewService(policy)
+	gateway := frontend.NewGateway(policy)
 	if database != nil {
-		service.SetDatabase(database)
+		gateway.SetDatabase(database)
 	}
-	server := policy.StartServer(listener, service)
+	server := StartServer(listener, gateway)
 	t.Cleanup(server.Close)
-	return testServer{Server: server, service: service, address: listener.Addr().String()}
+	return testServer{Server: server, gateway: gateway, address: listener.Addr().String()}
 }
 
 func dialServers(t *testing.T, servers ...testServer) *client.Client {
@@ -144,7 +94,7 @@ func newHTTP2Client(t *testing.T) *http.Client {
 }
 
 func TestJSONKeepsZeroValues(t *testing.T) {
-	database := &fakeDatabase{}
+	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
 	result := server.postJSON(t, "Read", "\ufeff{\"keys\": [\"YQ==\"]}\r\n", "Content-Type", "application/json; charset=UTF-8")
 	var response map[string]any
@@ -156,7 +106,7 @@ func TestJSONKeepsZeroValues(t *testing.T) {
 		"conditions": [{"key": "YQ==", "version": 0}, {"key": "YQ==", "exists": false}, {"key": "YQ==", "value": ""}],
 		"mutations": [{"add": {"key": "YQ==", "delta": "-1", "min": 0}}]`))
 	require.Contains(t, result.body, "STATUS_COMMITTED")
-	transaction := database.getTransactions()[0]
+	transaction := database.GetTransactions()[0]
 	require.True(t, transaction.HasReadVersion)
 	require.Equal(t, []txn.Mutation{{Kind: txn.MutationAdd, Key: []byte("a"), Delta: -1, HasMin: true}}, transaction.Mutations)
 	for index, kind := range []txn.ConditionKind{txn.ConditionVersion, txn.ConditionAbsent, txn.ConditionValue} {
@@ -165,7 +115,7 @@ func TestJSONKeepsZeroValues(t *testing.T) {
 }
 
 func TestInvalidRequestsNameTheCause(t *testing.T) {
-	database := &fakeDatabase{}
+	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
 	for expected, body := range map[string]string{
 		`unknown field \"condition\"`:  newCommitJSON(`"condition": []`),
@@ -186,11 +136,11 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		require.Equal(t, "INVALID_ARGUMENT", result.header.Get("Seqkv-Reason"), expected)
 		require.Equal(t, http.StatusBadRequest, result.status)
 	}
-	require.Empty(t, database.getTransactions())
+	require.Empty(t, database.GetTransactions())
 }
 
 func TestErrorCarriesReasonAndID(t *testing.T) {
-	server := startServer(t, security.Policy{}, newFailingDatabase(txn.ErrIDReused))
+	server := startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrIDReused))
 	result := server.postJSON(t, "Commit", newCommitJSON(`"mutations": []`))
 	require.Equal(t, http.StatusConflict, result.status)
 	require.Contains(t, result.body, `"ID_REUSED"`)
@@ -203,31 +153,31 @@ func TestErrorCarriesReasonAndID(t *testing.T) {
 }
 
 func TestOversizedRequestIsInvalid(t *testing.T) {
-	server := startServer(t, security.Policy{}, &fakeDatabase{})
+	server := startServer(t, security.Policy{}, &frontendtest.Database{})
 	for _, options := range [][]connect.ClientOption{nil, {connect.WithGRPC()}} {
 		stock := seqkvv1connect.NewKVServiceClient(newHTTP2Client(t), "http://"+server.address, options...)
-		_, err := stock.Read(t.Context(), connect.NewRequest(&seqkvv1.ReadRequest{Keys: [][]byte{make([]byte, maxRequestBytes)}}))
+		_, err := stock.Read(t.Context(), connect.NewRequest(&seqkvv1.ReadRequest{Keys: [][]byte{make([]byte, frontend.MaxRequestBytes)}}))
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
 		require.ErrorContains(t, err, "exceeds the limit")
 	}
 }
 
 func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
-	server := startServer(t, security.Policy{}, &fakeDatabase{})
+	server := startServer(t, security.Policy{}, &frontendtest.Database{})
 	var conns []net.Conn
-	for range maxBufferedBytes / (8 << 20) {
+	for range frontend.MaxBufferedBytes / (8 << 20) {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
 		conns = append(conns, conn)
 		_, err = fmt.Fprintf(conn, "POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
-			9<<20, make([]byte, 8<<20+unchargedBytes))
+			9<<20, make([]byte, 8<<20+frontend.UnchargedBytes))
 		require.NoError(t, err)
 	}
 	waitForCharge := func(expected int64) {
-		require.Eventually(t, func() bool { return server.service.bufferedBytes.Load() == expected }, 10*time.Second, time.Millisecond)
+		require.Eventually(t, func() bool { return server.gateway.GetBufferedBytes() == expected }, 10*time.Second, time.Millisecond)
 	}
-	waitForCharge(maxBufferedBytes)
-	largeBody := "{}" + strings.Repeat(" ", 2*unchargedBytes)
+	waitForCharge(frontend.MaxBufferedBytes)
+	largeBody := "{}" + strings.Repeat(" ", 2*frontend.UnchargedBytes)
 	require.Equal(t, "OVERLOADED", server.postJSON(t, "Read", largeBody).header.Get("Seqkv-Reason"))
 	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", "{}").status)
 	for _, conn := range conns {
@@ -238,7 +188,7 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 }
 
 func TestWebPagesAreRefused(t *testing.T) {
-	database := &fakeDatabase{}
+	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
 	body := newCommitJSON(`"mutations": []`)
 	for _, header := range [][]string{
@@ -250,18 +200,15 @@ func TestWebPagesAreRefused(t *testing.T) {
 		require.GreaterOrEqual(t, result.status, http.StatusBadRequest, header)
 		require.Contains(t, result.body, header[0])
 	}
-	require.Empty(t, database.getTransactions())
+	require.Empty(t, database.GetTransactions())
 	require.Equal(t, http.StatusOK, server.postJSON(t, "Commit", body, "Host", "localhost:7400").status)
 }
 
 func TestTokenRolesLimitMethods(t *testing.T) {
 	readToken, readLine := security.GenerateToken(security.RoleReadOnly)
 	writeToken, writeLine := security.GenerateToken(security.RoleReadWrite)
-	path := filepath.Join(t.TempDir(), "tokens")
-	require.NoError(t, os.WriteFile(path, []byte(readLine+"\n"+writeLine), 0o600))
-	tokens, err := security.LoadTokens(path)
-	require.NoError(t, err)
-	server := startServer(t, security.Policy{Tokens: tokens}, &fakeDatabase{})
+	policy, _ := frontendtest.NewPolicy(t, readLine, writeLine)
+	server := startServer(t, policy, &frontendtest.Database{})
 	idBody := fmt.Sprintf(`{"transaction_id": %q}`, testID)
 	for _, test := range []struct {
 		method, body, token string
@@ -291,7 +238,7 @@ func TestHealthAndReflection(t *testing.T) {
 	}
 	checkHealth(grpchealth.StatusNotServing)
 	require.Equal(t, testID, server.postJSON(t, "Commit", newCommitJSON(`"mutations": []`)).header.Get("Seqkv-Transaction-Id"))
-	server.service.SetDatabase(&fakeDatabase{})
+	server.gateway.SetDatabase(&frontendtest.Database{})
 	checkHealth(grpchealth.StatusServing)
 
 	stream := grpcreflect.NewClient(httpClient, url, connect.WithGRPC()).NewStream(t.Context())
@@ -311,13 +258,15 @@ func FuzzDecodeCommit(f *testing.F) {
 	binary, err := (&seqkvv1.CommitRequest{TransactionId: testID, ReadRanges: []*seqkvv1.Range{{}}, Mutations: []*seqkvv1.Mutation{{}}}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(binary)
+	gateway := frontend.NewGateway(security.Policy{})
+	gateway.SetDatabase(&frontendtest.Database{})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, codec := range []connect.Codec{protoCodec{}, jsonCodec("json")} {
 			request := &decodedRequest[seqkvv1.CommitRequest]{}
 			require.NoError(t, codec.Unmarshal(bytes.Clone(data), request))
 			err := request.err
 			if err == nil {
-				_, err = serveCommit(t.Context(), &fakeDatabase{}, &request.message)
+				_, err = serveCommit(t.Context(), gateway.NewSession("", ""), &request.message)
 			}
 			require.True(t, err == nil || errors.Is(err, txn.ErrInvalidArgument), err)
 		}

@@ -8,7 +8,7 @@ import (
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
-	"github.com/seqkv/seqkv/internal/api/convert"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 

@@ -1,4 +1,4 @@
-package api
+package grpc
 
 import (
 	"context"
@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/api/client"
+	"github.com/seqkv/seqkv/internal/frontend/client"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -34,16 +35,16 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 		{ID: id, Status: txn.StatusConditionFailed, Failures: []txn.Failure{{Reason: txn.FailureAboveMax, Index: 3, Key: key, Version: 2, Number: 8}}},
 		{ID: id, Status: txn.StatusDuplicate, Version: 2},
 	} {
-		database := &fakeDatabase{commit: func(context.Context, *txn.Transaction) (*txn.Outcome, error) { return expected, nil }}
+		database := &frontendtest.Database{OnCommit: func(context.Context, *txn.Transaction) (*txn.Outcome, error) { return expected, nil }}
 		outcome, err := dialServers(t, startServer(t, security.Policy{}, database)).Commit(t.Context(), transaction)
 		require.NoError(t, err)
 		require.Equal(t, expected, outcome)
-		require.Equal(t, []*txn.Transaction{transaction}, database.getTransactions())
+		require.Equal(t, []*txn.Transaction{transaction}, database.GetTransactions())
 	}
 }
 
 func TestUnknownStatusIsAnError(t *testing.T) {
-	database := &fakeDatabase{commit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	database := &frontendtest.Database{OnCommit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
 		return &txn.Outcome{ID: transaction.ID, Status: 99}, nil
 	}}
 	remote := dialServers(t, startServer(t, security.Policy{}, database))
@@ -54,9 +55,9 @@ func TestUnknownStatusIsAnError(t *testing.T) {
 func TestCommitMovesToNextEndpoint(t *testing.T) {
 	for _, failure := range []string{"stopped", "silent", "unavailable"} {
 		t.Run(failure, func(t *testing.T) {
-			failing, healthy := newFailingDatabase(txn.ErrUnavailable), &fakeDatabase{}
+			failing, healthy := frontendtest.NewFailingDatabase(txn.ErrUnavailable), &frontendtest.Database{}
 			if failure == "silent" {
-				failing.commit = func(context.Context, *txn.Transaction) (*txn.Outcome, error) {
+				failing.OnCommit = func(context.Context, *txn.Transaction) (*txn.Outcome, error) {
 					<-t.Context().Done()
 					return nil, txn.ErrCanceled
 				}
@@ -72,14 +73,14 @@ func TestCommitMovesToNextEndpoint(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, id, outcome.ID)
 			}
-			require.LessOrEqual(t, len(failing.getTransactions()), 1, "later calls must start at the healthy endpoint")
+			require.LessOrEqual(t, len(failing.GetTransactions()), 1, "later calls must start at the healthy endpoint")
 		})
 	}
 }
 
 func TestRefusedResendLeavesOutcomeUnknown(t *testing.T) {
-	overloaded := startServer(t, security.Policy{}, newFailingDatabase(txn.ErrOverloaded))
-	remote := dialServers(t, startServer(t, security.Policy{}, newFailingDatabase(txn.ErrDeadlineExceeded)), overloaded)
+	overloaded := startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrOverloaded))
+	remote := dialServers(t, startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrDeadlineExceeded)), overloaded)
 	_, err := remote.Commit(t.Context(), &txn.Transaction{ID: remote.NewID()})
 	require.ErrorIs(t, err, txn.ErrUnavailable)
 	require.NotErrorIs(t, err, txn.ErrOverloaded)
@@ -89,7 +90,7 @@ func TestRefusedResendLeavesOutcomeUnknown(t *testing.T) {
 }
 
 func TestNewIDFollowsClusterTime(t *testing.T) {
-	remote := dialServers(t, startServer(t, security.Policy{}, &fakeDatabase{}))
+	remote := dialServers(t, startServer(t, security.Policy{}, &frontendtest.Database{}))
 	require.InDelta(t, 1e15, remote.NewID().Time(), 60e6)
 }
 
@@ -105,7 +106,7 @@ func TestDialVerifiesCertificate(t *testing.T) {
 	trusted, untrusted := loadAuthority(directory), loadAuthority(t.TempDir())
 	identity, err := security.LoadIdentity(directory)
 	require.NoError(t, err)
-	endpoints := []string{startServer(t, security.Policy{Identity: identity}, &fakeDatabase{}).address}
+	endpoints := []string{startServer(t, security.Policy{Identity: identity}, &frontendtest.Database{}).address}
 
 	remote, err := client.Dial(t.Context(), client.Config{Endpoints: endpoints, NewTLSConfig: trusted})
 	require.NoError(t, err)

@@ -1,0 +1,60 @@
+// Package frontend has what the network protocols of a node share: the Database interface that each
+// is a codec over, authorization, limits and metrics.
+package frontend
+
+import (
+	"context"
+	"sync/atomic"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Database is the operations of the network API. *seqkv.DB and *Session implement it. A call returns
+// within 5 s. Its arguments must not be modified afterwards if it fails, and its results may alias them.
+type Database interface {
+	Read(context.Context, txn.ReadRequest) (*txn.ReadResponse, error)
+	Scan(context.Context, txn.ScanRequest) (*txn.ScanResponse, error)
+	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
+	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	// LookupOutcome returns nil, nil while the ID is undecided.
+	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
+	// NewID returns the zero ID until CheckReady has returned nil once.
+	NewID() txn.ID
+	CheckReady() error
+}
+
+// Gateway is the access of all listeners of a node to its database. It is safe for concurrent use.
+type Gateway struct {
+	// Policy is how the listeners are protected.
+	Policy security.Policy
+
+	database   atomic.Pointer[Database]
+	callCounts [methodCount]atomic.Int32
+	// bufferedBytes is the sum of all charges.
+	bufferedBytes atomic.Int64
+}
+
+// NewGateway returns a Gateway whose sessions answer "unavailable" until SetDatabase is called.
+func NewGateway(policy security.Policy) *Gateway { return &Gateway{Policy: policy} }
+
+// SetDatabase makes g serve database.
+func (g *Gateway) SetDatabase(database Database) { g.database.Store(&database) }
+
+func (g *Gateway) getDatabase() (Database, *txn.Error) {
+	if database := g.database.Load(); database != nil {
+		return *database, nil
+	}
+	return nil, txn.ErrUnavailable.Withf("node has not connected to a store yet")
+}
+
+// CheckReady returns nil if g can serve transactions.
+func (g *Gateway) CheckReady() error {
+	database, err := g.getDatabase()
+	if err != nil {
+		return err
+	}
+	return database.CheckReady()
+}

@@ -1,0 +1,58 @@
+package frontend
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Method is an operation of the network API.
+type Method uint8
+
+// Methods. The values are part of the framed protocol.
+const (
+	MethodRead Method = iota
+	MethodScan
+	MethodCommit
+	MethodGetOutcome
+	MethodLookupOutcome
+	MethodNewTransactionID
+	MethodGetStatus
+	methodCount
+)
+
+var (
+	requestSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "seqkv_api_request_seconds", Help: "Duration of network API calls.", Buckets: metrics.LatencyBuckets,
+	}, []string{"method"})
+	errorCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_api_errors_total", Help: "Network API calls that returned an error.",
+	}, []string{"method", "reason"})
+)
+
+var methods = [methodCount]struct {
+	name string
+	role security.Role
+}{
+	MethodRead:   {"Read", security.RoleReadOnly},
+	MethodScan:   {"Scan", security.RoleReadOnly},
+	MethodCommit: {"Commit", security.RoleReadWrite},
+	// GetOutcome can abort another client's transaction, so it counts as a write.
+	MethodGetOutcome:       {"GetOutcome", security.RoleReadWrite},
+	MethodLookupOutcome:    {"LookupOutcome", security.RoleReadOnly},
+	MethodNewTransactionID: {"NewTransactionID", security.RoleReadOnly},
+	MethodGetStatus:        {"GetStatus", security.RoleReadOnly},
+}
+
+// String returns the name of m in seqkv.v1.KVService.
+func (m Method) String() string { return methods[m].name }
+
+// CountError counts a failed call of m, and returns err classified. A Session counts its own errors, so
+// a codec calls this only for a request that does not reach one.
+func (m Method) CountError(err error) *txn.Error {
+	classified := txn.AsError(err)
+	errorCount.WithLabelValues(m.String(), classified.Reason).Inc()
+	return classified
+}

@@ -1,0 +1,165 @@
+package frontend
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Session is the Database of one client. Each call looks the token up again, so that revoking it
+// affects open connections, and is checked against its role, its key prefixes and MaxConcurrentCalls.
+// A Session holds no resources and is safe for concurrent use.
+type Session struct {
+	gateway    *Gateway
+	credential security.Credential
+	// address is the client's, for logs.
+	address string
+}
+
+var _ Database = (*Session)(nil)
+
+// NewSession returns the Session of a client at address that has presented token, which may be empty.
+// Session.GetPrincipal tells whether the token is accepted.
+func (g *Gateway) NewSession(token, address string) *Session {
+	return &Session{gateway: g, credential: g.Policy.NewCredential(token), address: address}
+}
+
+// GetPrincipal returns what the token allows now, or txn.ErrUnauthenticated.
+func (s *Session) GetPrincipal() (*security.Principal, *txn.Error) {
+	return s.credential.GetPrincipal()
+}
+
+// Authorize returns the principal if it may call method. A codec can call it before it reads a request.
+func (s *Session) Authorize(method Method) (*security.Principal, *txn.Error) {
+	principal, err := s.GetPrincipal()
+	if err != nil {
+		return nil, err
+	}
+	return principal, principal.CheckRole(methods[method].role)
+}
+
+// runCall runs call within the limits of method, and records its metrics.
+func runCall[Result any](
+	s *Session, method Method, call func(Database, *security.Principal) (*Result, error),
+) (*Result, error) {
+	principal, refusal := s.Authorize(method)
+	if refusal != nil {
+		return nil, method.CountError(refusal)
+	}
+	database, refusal := s.gateway.getDatabase()
+	if refusal != nil {
+		return nil, method.CountError(refusal)
+	}
+	callCount := &s.gateway.callCounts[method]
+	defer callCount.Add(-1)
+	if callCount.Add(1) > MaxConcurrentCalls {
+		return nil, method.CountError(
+			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", MaxConcurrentCalls, method))
+	}
+	startTime := time.Now()
+	result, err := call(database, principal)
+	requestSeconds.WithLabelValues(method.String()).Observe(time.Since(startTime).Seconds())
+	if err != nil {
+		return nil, method.CountError(err)
+	}
+	return result, nil
+}
+
+// Read implements Database.
+func (s *Session) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	return runCall(s, MethodRead, func(database Database, principal *security.Principal) (*txn.ReadResponse, error) {
+		if err := checkKeys(principal, "keys", request.Keys); err != nil {
+			return nil, err
+		}
+		return database.Read(ctx, request)
+	})
+}
+
+// Scan implements Database. The whole range must be within the token's prefixes.
+func (s *Session) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
+	return runCall(s, MethodScan, func(database Database, principal *security.Principal) (*txn.ScanResponse, error) {
+		keyRange, err := request.GetRange()
+		if err != nil {
+			return nil, err
+		}
+		if !principal.AllowsRange(keyRange) {
+			return nil, newRangeRefusal("scan", keyRange)
+		}
+		return database.Scan(ctx, request)
+	})
+}
+
+// Commit implements Database. It logs a transaction that deletes ranges.
+func (s *Session) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	return s.getOutcome(MethodCommit, transaction.ID, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+		if err := checkTransaction(principal, transaction); err != nil {
+			return nil, err
+		}
+		logRangeDeletes(principal, s.address, transaction)
+		return database.Commit(ctx, transaction)
+	})
+}
+
+// GetOutcome implements Database.
+func (s *Session) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	return s.getOutcome(MethodGetOutcome, id, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+		outcome, err := database.GetOutcome(ctx, id)
+		return redactOutcome(principal, outcome), err
+	})
+}
+
+// LookupOutcome implements Database.
+func (s *Session) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	return s.getOutcome(MethodLookupOutcome, id, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+		outcome, err := database.LookupOutcome(ctx, id)
+		return redactOutcome(principal, outcome), err
+	})
+}
+
+// getOutcome is runCall with id attached to its error.
+func (s *Session) getOutcome(
+	method Method, id txn.ID, call func(Database, *security.Principal) (*txn.Outcome, error),
+) (*txn.Outcome, error) {
+	outcome, err := runCall(s, method, call)
+	if err != nil {
+		return nil, txn.AsError(err).WithID(id)
+	}
+	return outcome, nil
+}
+
+// GetStatus implements Database. It omits the hot keys outside the token's prefixes.
+func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error) {
+	return runCall(s, MethodGetStatus, func(database Database, principal *security.Principal) (*seqkvv1.ClusterStatus, error) {
+		status, err := database.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		status.HotKeys = slices.DeleteFunc(status.HotKeys, func(hotKey *seqkvv1.ClusterStatus_HotKey) bool {
+			return !principal.AllowsKey(hotKey.Key)
+		})
+		return status, nil
+	})
+}
+
+// NewTransactionID is NewID as a call of the API, with its checks.
+func (s *Session) NewTransactionID() (*txn.ID, error) {
+	return runCall(s, MethodNewTransactionID, func(database Database, _ *security.Principal) (*txn.ID, error) {
+		return new(database.NewID()), nil
+	})
+}
+
+// NewID implements Database.
+func (s *Session) NewID() txn.ID {
+	database, err := s.gateway.getDatabase()
+	if err != nil {
+		return txn.ID{}
+	}
+	return database.NewID()
+}
+
+// CheckReady implements Database.
+func (s *Session) CheckReady() error { return s.gateway.CheckReady() }
