@@ -2,7 +2,6 @@ package security
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -70,7 +69,7 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 		if p.Identity == nil {
 			err = server.Serve(listener)
 		} else {
-			server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Identity.getCertificate}
+			server.TLSConfig = p.newServerTLSConfig()
 			err = server.ServeTLS(listener, "", "")
 		}
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -1,0 +1,41 @@
+package security
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+)
+
+func (p Policy) newServerTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Identity.getCertificate}
+}
+
+// Listener gives a protocol other than HTTP the TLS and the connection limit of an HTTP listener.
+type Listener struct {
+	net.Listener
+	limiter *connectionLimiter
+}
+
+// Listen protects listener as p says. The caller calls Release for each accepted connection.
+func (p Policy) Listen(listener net.Listener) *Listener {
+	if p.Identity != nil {
+		listener = tls.NewListener(listener, p.newServerTLSConfig())
+	}
+	return &Listener{Listener: listener, limiter: newConnectionLimiter(maxConnections)}
+}
+
+// Accept implements net.Listener. At the connection limit it closes the oldest connection for which
+// MarkUsed has not been called, which may be the one that it returns.
+func (l *Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.limiter.trackState(conn, http.StateNew)
+	}
+	return conn, err
+}
+
+// MarkUsed records that conn has sent an accepted request.
+func (l *Listener) MarkUsed(conn net.Conn) { l.limiter.trackState(conn, http.StateActive) }
+
+// Release stops counting conn, which has closed.
+func (l *Listener) Release(conn net.Conn) { l.limiter.trackState(conn, http.StateClosed) }
