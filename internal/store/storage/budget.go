@@ -99,7 +99,13 @@ func (e *Engine) runEviction() {
 	var exhaustedBase *baseSnapshot
 	purgedBase := e.base.Load()
 	for {
+		// Writes expire snapshots too, but the last checkpoint must become the base without them.
+		var expiry <-chan time.Time
+		if delay, isPending := e.history.getBaseAdvanceDelay(); isPending {
+			expiry = time.After(delay)
+		}
 		select {
+		case <-expiry:
 		case <-e.evictionSignal:
 		case <-e.lifetime.Done():
 			return

@@ -185,7 +185,7 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 	e.durableStamp = s.stamp
 	checkpoint, h := &baseSnapshot{stamp: s.stamp, data: e.db.NewSnapshot()}, &e.history
 	h.mutex.Lock()
-	h.durable = s.Position
+	h.durable, h.dirtySince = s.Position, s.supersededAt
 	isOldest := s == h.snapshots[0]
 	if !isOldest {
 		s.checkpoint = checkpoint

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -41,8 +40,12 @@ func (e *Engine) openDatabase() (err error) {
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(info.Details) },
 			BackgroundError: e.reportCompactionError,
-			CompactionEnd:   func(pebble.CompactionInfo) { wakeup.Notify(e.metricsSignal) },
-			TableIngested:   func(pebble.TableIngestInfo) { wakeup.Notify(e.metricsSignal) },
+			CompactionBegin: e.compactions.recordBegin,
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				e.compactions.recordEnd(info)
+				wakeup.Notify(e.metricsSignal)
+			},
+			TableIngested: func(pebble.TableIngestInfo) { wakeup.Notify(e.metricsSignal) },
 		},
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -108,8 +111,8 @@ func classifyError(err error) error {
 	if pebble.IsCorruptionError(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return ErrCorrupt.Withf("storage is corrupt: %w", err)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return txn.ErrUnavailable.Withf("storage disk is full: %w", err)
+	if isDiskFull(err) {
+		return txn.ErrDiskFull.Withf("storage disk is full: %w", err)
 	}
 	return err
 }

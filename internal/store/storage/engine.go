@@ -66,6 +66,7 @@ type Engine struct {
 	fs            vfs.FS
 	db            *pebble.DB
 	writerOptions sstable.WriterOptions
+	compactions   compactionTracker
 	sublevelCount atomic.Int64
 	isCorrupt     atomic.Bool
 
@@ -81,7 +82,7 @@ type Engine struct {
 	writeMutex sync.Mutex
 	writers    writerGroup
 
-	evictionSignal, checkpointSignal, metricsSignal chan struct{}
+	evictionSignal, checkpointSignal, metricsSignal, compactionSignal chan struct{}
 
 	// checkpointRequests is guarded by history.mutex.
 	checkpointRequests                     []*checkpointRequest
@@ -108,7 +109,8 @@ func Open(options Options) (*Engine, error) {
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, defaultCheckpointInterval)
 	e := &Engine{
 		options: options, poolBytes: max(options.MemoryBytes*poolPercent/100, minPoolBytes),
-		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1), metricsSignal: make(chan struct{}, 1),
+		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1),
+		metricsSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
 	}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(); err != nil {
@@ -137,6 +139,8 @@ func (e *Engine) open() error {
 	e.users.Go(e.runCheckpoints)
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
+	e.users.Go(e.runForcedCompactions)
+	openEngines.Store(e, nil)
 	if hasCheckpoint {
 		warmingGauge.Inc()
 		e.isWarming.Store(true)
@@ -161,6 +165,7 @@ func (e *Engine) Close() error {
 	if wasClosed {
 		return nil
 	}
+	openEngines.Delete(e)
 	e.endLifetime()
 	e.users.Wait()
 	for _, s := range h.snapshots {

@@ -54,23 +54,27 @@ func TestFullDiskBlocksApplyUntilSpaceReturns(t *testing.T) {
 	require.Len(t, reopenEngine(t, e).Read(scan).Rows, rowCount+100)
 }
 
-// TestCheckpointIsAtomicAtEveryFileOperation cuts the power before each write of a checkpoint.
 func TestManifestWriteWaitsForSpace(t *testing.T) {
-	var remainingFailures atomic.Int32
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") && remainingFailures.Add(-1) >= 0 {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	e := openEngine(t, Options{FS: fs})
-	applyWrites(t, e, makePuts(0, 10, 100)...)
-	remainingFailures.Store(2)
-	makeCheckpoint(t, e)
-	require.Negative(t, remainingFailures.Load())
-	require.Equal(t, uint64(1), reopenEngine(t, e).GetApplied().Sequence)
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		var remainingFailures atomic.Int32
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isManifestWrite := operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST")
+			if isManifestWrite && remainingFailures.Add(-1) >= 0 {
+				return errno
+			}
+			return nil
+		}))
+		e := openEngine(t, Options{FS: fs})
+		applyWrites(t, e, makePuts(0, 10, 100)...)
+		remainingFailures.Store(2)
+		makeCheckpoint(t, e)
+		require.Negative(t, remainingFailures.Load())
+		require.Equal(t, uint64(1), reopenEngine(t, e).GetApplied().Sequence)
+		require.ErrorIs(t, classifyError(errno), txn.ErrDiskFull)
+	}
 }
 
+// TestCheckpointIsAtomicAtEveryFileOperation cuts the power before each write of a checkpoint.
 func TestCheckpointIsAtomicAtEveryFileOperation(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var isRecording atomic.Bool

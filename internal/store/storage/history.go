@@ -14,6 +14,9 @@ import (
 // the history of a whole log. It allows for batches that committed long after they were dated.
 const maxLogAge = 2 * txn.SnapshotAge
 
+// minExpiryInterval limits how often snapshots are expired without a write.
+const minExpiryInterval = 100 * time.Millisecond
+
 // snapshot is the state of the tables after one write.
 type snapshot struct {
 	Position
@@ -44,6 +47,8 @@ type history struct {
 	// checkpointStamp is the stamp of the last checkpoint that was started and has not failed.
 	checkpointStamp stamp
 	durable         Position
+	// dirtySince is when the durable snapshot was superseded, or zero if it is the latest.
+	dirtySince time.Time
 	// garbagePages and pendingBases are totals over snapshots.
 	garbagePages, pendingBases int
 	// changed is closed by the next publication. It is nil while nobody waits.
@@ -96,6 +101,9 @@ func (e *Engine) unpinSnapshot(s *snapshot) {
 func (h *history) publish(next *snapshot, now time.Time, discardsHistory bool) {
 	h.mutex.Lock()
 	h.getLatest().supersededAt = now
+	if h.dirtySince.IsZero() {
+		h.dirtySince = now
+	}
 	h.snapshots = append(h.snapshots, next)
 	h.garbagePages += len(next.garbage)
 	if discardsHistory {
@@ -142,6 +150,14 @@ func (e *Engine) expireSnapshots(now time.Time, limit int) {
 			e.advanceBase(checkpoint)
 		}
 	}
+}
+
+// getBaseAdvanceDelay returns the time until the oldest snapshot expires, if a checkpoint waits for
+// that to become the base.
+func (h *history) getBaseAdvanceDelay() (delay time.Duration, isPending bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(txn.SnapshotAge-time.Since(h.snapshots[0].supersededAt), minExpiryInterval), h.pendingBases > 0
 }
 
 // GetApplied returns the position of the latest snapshot.

@@ -100,7 +100,7 @@ func (e *Engine) WaitForImportRoom(ctx context.Context) error {
 		if e.imports.getBytesAfter(0)*100 < e.options.MemoryBytes*maxImportPercent && e.sublevelCount.Load() < urgentSublevels {
 			return nil
 		}
-		// Without batches, only eviction expires the snapshots that hold the base back.
+		// Eviction removes the imported rows that the base has.
 		wakeup.Notify(e.evictionSignal)
 		if !wakeup.Sleep(ctx, sublevelPollInterval) {
 			return txn.AsError(ctx.Err())

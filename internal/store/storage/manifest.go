@@ -9,9 +9,14 @@ import (
 
 // Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits.
 
+// isDiskFull reports whether err means that the file system or the user's quota has no space.
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // waitForSpace reports whether the operation that returned err should be repeated.
 func (f *pacedFS) waitForSpace(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) || !f.isOpen.Load() {
+	if !isDiskFull(err) || !f.isOpen.Load() {
 		return false
 	}
 	f.engine.sleep(writeErrorDelay)

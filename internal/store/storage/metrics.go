@@ -1,9 +1,13 @@
 package storage
 
 import (
+	"sync"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 func newGauge(name, help string) prometheus.Gauge {
@@ -24,6 +28,7 @@ var (
 	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints.")
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
 	checkpointFailureCounter = newCounter("checkpoint_failures_total", "Checkpoints that failed.")
+	forcedCompactionCounter  = newCounter("forced_compactions_total", "Compactions that the engine requested.")
 	earlyExpiryCounter       = newCounter("snapshots_expired_early_total", "Snapshots removed before their time for lack of memory.")
 
 	memoryGauge    = newGauge("memory_bytes", "Memory used by cached rows, dirty rows and history.")
@@ -32,10 +37,32 @@ var (
 	warmingGauge   = newGauge("cache_warming", "1 while rows are being loaded after a restart.")
 	diskGauge      = newGauge("disk_bytes", "Disk space used by Pebble.")
 	sublevelsGauge = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0.")
+	debtGauge      = newGauge("compaction_debt_bytes", "Estimated bytes to compact until all levels have their target size.")
+
+	_ = metrics.Factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "seqkv_storage_checkpoint_age_seconds",
+		Help: "Age of the oldest write that no checkpoint has, or 0 if there is none.",
+	}, getCheckpointAgeSeconds)
 
 	stallHistogram      = newHistogram("stall_seconds", "Time for which writes waited for memory.", metrics.LatencyBuckets)
 	checkpointHistogram = newHistogram("checkpoint_seconds", "Duration of checkpoints.", prometheus.ExponentialBuckets(0.01, 2, 14))
 )
+
+// openEngines has the open engines of the process as its keys.
+var openEngines sync.Map
+
+// getCheckpointAgeSeconds is evaluated at each scrape, so it grows while the engine is blocked.
+func getCheckpointAgeSeconds() (seconds float64) {
+	for key := range openEngines.Range {
+		h := &key.(*Engine).history
+		h.mutex.Lock()
+		if !h.dirtySince.IsZero() {
+			seconds = max(seconds, time.Since(h.dirtySince).Seconds())
+		}
+		h.mutex.Unlock()
+	}
+	return seconds
+}
 
 func countLookup(isMiss bool) {
 	if isMiss {
@@ -53,6 +80,8 @@ func (e *Engine) watchDatabase() {
 		e.sublevelCount.Store(int64(sample.Levels[0].Sublevels))
 		sublevelsGauge.Set(float64(sample.Levels[0].Sublevels))
 		diskGauge.Set(float64(sample.DiskSpaceUsage()))
+		debtGauge.Set(float64(sample.Compact.EstimatedDebt))
+		wakeup.Notify(e.compactionSignal)
 		select {
 		case <-e.metricsSignal:
 		case <-e.lifetime.Done():

@@ -4,6 +4,7 @@ package storage
 
 const (
 	// defaultSeedCount covers each combination of memory budget and key count once.
-	defaultSeedCount = 6
-	batchesPerRound  = 150
+	defaultSeedCount    = 6
+	batchesPerRound     = 150
+	soakCheckpointCount = 4000
 )

@@ -27,11 +27,13 @@ var (
 	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestEngineMatchesModel")
 )
 
+var discardLogger = slog.New(slog.DiscardHandler)
+
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func openEngine(t testing.TB, options Options) *Engine {
 	t.Helper()
-	options.Dir, options.Logger = cmp.Or(options.Dir, "storage"), slog.New(slog.DiscardHandler)
+	options.Dir, options.Logger = cmp.Or(options.Dir, "storage"), discardLogger
 	if options.FS == nil {
 		options.FS = vfs.NewMem()
 	}

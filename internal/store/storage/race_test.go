@@ -4,6 +4,7 @@ package storage
 
 // The race detector slows the model test about twenty times.
 const (
-	defaultSeedCount = 3
-	batchesPerRound  = 50
+	defaultSeedCount    = 3
+	batchesPerRound     = 50
+	soakCheckpointCount = 400
 )
