@@ -14,18 +14,6 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// backend is an embedded node or a client of other nodes.
-type backend interface {
-	Read(context.Context, ReadRequest) (*ReadResponse, error)
-	Scan(context.Context, ScanRequest) (*ScanResponse, error)
-	Commit(context.Context, *Transaction) (*Outcome, error)
-	GetOutcome(context.Context, ID) (*Outcome, error)
-	LookupOutcome(context.Context, ID) (*Outcome, error)
-	GetStatus(context.Context) (*ClusterStatus, error)
-	NewID() ID
-	Close() error
-}
-
 // DB is a connection to a cluster. It is safe for concurrent use; one per process is enough.
 // Every method except RunTransaction returns within 5 s, or earlier if its context ends.
 type DB struct {

@@ -8,6 +8,10 @@ import (
 	"github.com/seqkv/seqkv/internal/security"
 )
 
+type backend = client.Backend
+
+func init() { client.NewDB = func(target backend) any { return &DB{backend: target} } }
+
 // DialConfig configures [DialWithConfig].
 type DialConfig struct {
 	// Endpoints are the host:port addresses of `seqkv node` processes. Calls go to the first one,

@@ -81,6 +81,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options.Environment = slices.Concat(options.Environment, r.placement.getStoreEnvironment(cmp.Or(options.StoreCount, devcluster.DefaultStoreCount)))
 	options.SplitKeys = GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
 	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
+	options.NodeCount, options.NodeFlags = r.options.APINodeCount, slices.Concat([]string{"--pprof"}, options.NodeFlags)
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
 		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")
 		if _, err := security.GenerateCertificates(r.options.Connection.TLSDirectory, nil, certificateValidity); err != nil {
@@ -99,6 +100,10 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	}
 	r.cleanups = append(r.cleanups, r.cluster.Close)
 	r.options.Connection.StoreAddresses = r.cluster.StoreAddresses
+	for _, node := range r.cluster.Nodes {
+		address := transports[r.options.Connection.Transport].getAddress(node)
+		r.options.Connection.Endpoints = append(r.options.Connection.Endpoints, address)
+	}
 	return nil
 }
 

@@ -50,7 +50,7 @@ func parseFaults(name string) (faults []fault, ok bool) {
 	return faults, true
 }
 
-// victim is a worker or a store.
+// victim is a worker, a store or a "seqkv node".
 type victim interface {
 	GetChild() *devcluster.Child
 	Kill()
@@ -61,10 +61,10 @@ type victim interface {
 	ExcludeUntil(until loadgen.Time)
 }
 
-type storeVictim struct{ *devcluster.Process }
+type serverVictim struct{ *devcluster.Process }
 
-func (s storeVictim) Start(ctx context.Context) error { return s.Restart(ctx) }
-func (s storeVictim) ExcludeUntil(loadgen.Time)       {}
+func (s serverVictim) Start(ctx context.Context) error { return s.Restart(ctx) }
+func (s serverVictim) ExcludeUntil(loadgen.Time)       {}
 
 func (t *trial) findVictim(target string) (string, victim, error) {
 	name := t.status.GetStoreLeader()
@@ -81,8 +81,8 @@ func (t *trial) findVictim(target string) (string, victim, error) {
 	if worker := t.fleet.FindWorker(name); worker != nil {
 		return name, worker, nil
 	}
-	if store := t.cluster.FindProcess(name); store != nil {
-		return name, storeVictim{store}, nil
+	if server := t.cluster.FindProcess(name); server != nil {
+		return name, serverVictim{server}, nil
 	}
 	return "", nil, fmt.Errorf("the %s is %q, which is not a process of the benchmark", target, name)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
 const (
@@ -43,8 +44,12 @@ func (t *trial) runRollingUpgrade(ctx context.Context) error {
 	return t.restartStores(ctx, t.options.OldBinary)
 }
 
-// restartNodes restarts the workers in waves with SIGTERM. An empty binary keeps the current one.
+// restartNodes restarts the workers in waves with SIGTERM, or the nodes that serve them if they are
+// clients. An empty binary keeps the current one.
 func (t *trial) restartNodes(ctx context.Context, binary string) error {
+	if t.options.Connection.isRemote() {
+		return t.restartServers(ctx, t.cluster.Nodes, binary)
+	}
 	for wave := range slices.Chunk(t.fleet.Workers, (len(t.fleet.Workers)+waveCount-1)/waveCount) {
 		t.markTimeline("restarting %s to %s", wave[0].Name, wave[len(wave)-1].Name)
 		var restarts []func() error
@@ -64,12 +69,16 @@ func (t *trial) restartNodes(ctx context.Context, binary string) error {
 	return nil
 }
 
-// restartStores restarts one store at a time with SIGTERM, and waits for its readiness.
 func (t *trial) restartStores(ctx context.Context, binary string) error {
-	for _, store := range t.cluster.Stores {
-		t.markTimeline("restarting %s", store.Name)
-		store.Command = slices.Concat([]string{cmp.Or(binary, store.Command[0])}, store.Command[1:])
-		if err := cmp.Or(store.Restart(ctx), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
+	return t.restartServers(ctx, t.cluster.Stores, binary)
+}
+
+// restartServers restarts one process at a time with SIGTERM, and waits for its readiness.
+func (t *trial) restartServers(ctx context.Context, servers []*devcluster.Process, binary string) error {
+	for _, server := range servers {
+		t.markTimeline("restarting %s", server.Name)
+		server.Command = slices.Concat([]string{cmp.Or(binary, server.Command[0])}, server.Command[1:])
+		if err := cmp.Or(server.Restart(ctx), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
 			return err
 		}
 	}

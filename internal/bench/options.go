@@ -41,6 +41,10 @@ type Options struct {
 	// NodeCores is the number of CPUs that the nodes are pinned to, 0 or AutomaticNodeCores.
 	NodeCores int
 
+	// APINodeCount is the number of "seqkv node" processes to start for a Connection.Transport other
+	// than TransportEmbedded. Zero selects defaultAPINodeCount.
+	APINodeCount int
+
 	// Connection selects an existing cluster if it has store addresses.
 	Connection Connection
 	// Cluster describes the cluster to start otherwise. An empty Directory selects a temporary one.
@@ -121,7 +125,7 @@ func (o *Options) Normalize() error {
 	case o.isExternal() && o.UseTLS:
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
-	return cmp.Or(o.Workload.Validate(), o.validateEvents())
+	return cmp.Or(o.Workload.Validate(), o.validateEvents(), o.normalizeTransport())
 }
 
 // GetSplitKeys returns the keys that split playerCount players evenly into shardCount shards.

@@ -34,13 +34,13 @@ func (r *runner) startProfiles(ctx context.Context, rate float64, processes []pr
 	nodeCount := 0
 	for _, process := range processes {
 		name := process.role
-		switch process.role {
-		case roleCoordinator:
+		switch {
+		case process.role == roleCoordinator:
 			continue
-		case roleStores:
-			group.Go(func() error { return r.profileStore(ctx, process.name, directory, end) })
+		case r.fleet.FindWorker(process.name) == nil:
+			group.Go(func() error { return r.profileServer(ctx, process.name, directory, end) })
 			continue
-		case roleNodes:
+		case process.role == roleNodes || process.role == roleClients:
 			if nodeCount++; nodeCount > profiledNodeCount {
 				continue
 			}
@@ -57,7 +57,7 @@ func (r *runner) startProfiles(ctx context.Context, rate float64, processes []pr
 	return group.Wait
 }
 
-func (r *runner) profileStore(ctx context.Context, name, directory string, end loadgen.Time) error {
+func (r *runner) profileServer(ctx context.Context, name, directory string, end loadgen.Time) error {
 	seconds := max(end.Sub(loadgen.Now()).Round(time.Second)/time.Second, 1)
 	for _, request := range [][2]string{
 		{".cpu", fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds)},

@@ -17,6 +17,7 @@ const recordingFormat = 1
 // Settings identify a run. All its parts have the same.
 type Settings struct {
 	Workload    string  `json:"workload"`
+	Transport   string  `json:"transport"`
 	NodeCount   int     `json:"nodes"`
 	StoreCount  int     `json:"stores"`
 	Backend     string  `json:"backend"`

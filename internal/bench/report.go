@@ -82,8 +82,8 @@ func (r *Report) HasFailed() bool { return r.Check != CheckOK && r.Check != Chec
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s: %d nodes, %d %s stores, %d players, TLS %t, seed %d\n\n",
-		r.Workload, r.NodeCount, r.StoreCount, r.Backend, r.PlayerCount, r.UsesTLS, r.Seed)
+	fmt.Fprintf(table, "%s: %d nodes, transport %s, %d %s stores, %d players, TLS %t, seed %d\n\n",
+		r.Workload, r.NodeCount, r.Transport, r.StoreCount, r.Backend, r.PlayerCount, r.UsesTLS, r.Seed)
 	steps := r.GetSteps()
 	format := loadgen.FormatLatency
 	fmt.Fprintln(table, "offered/s\tcommitted/s\tp50\tp99\tp99.9\tmax\t>100 ms\tfailed\tconflicts\tCPU busy\tsustained")

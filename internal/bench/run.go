@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -53,7 +54,8 @@ type runner struct {
 func Run(ctx context.Context, options Options) (recording *Recording, err error) {
 	r := &runner{options: options, sequencers: map[string]bool{}}
 	r.recording = Recording{Format: recordingFormat, Part: options.Part, Settings: Settings{
-		Workload: options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
+		Transport: options.Connection.Transport,
+		Workload:  options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
 		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
 		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(), IsSearch: options.Search,
 	}}
@@ -99,7 +101,7 @@ func GetDefaultProcs(processCount int) int { return min(max(runtime.NumCPU()/pro
 func (r *runner) startNodes(ctx context.Context) (err error) {
 	options := &r.options
 	coordinator := options.Connection
-	coordinator.ExcludeFromLease, coordinator.VerdictHost = true, ""
+	coordinator.Transport, coordinator.ExcludeFromLease, coordinator.VerdictHost = TransportEmbedded, true, ""
 	if r.db, err = coordinator.open(ctx, "bench-"+strconv.Itoa(options.Part.Number), nil); err != nil {
 		return err
 	}
@@ -110,10 +112,15 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	if len(r.placement.nodeCPUs) > 0 {
 		procs = cmp.Or(options.NodeProcs, 1)
 	}
-	r.logf("starting %d node processes, GOMAXPROCS %d, seed %d", end-first, procs, options.Workload.Seed)
+	role, binary := devcluster.RoleNode, cmp.Or(options.OldBinary, options.Binary)
+	if options.Connection.isRemote() {
+		role, binary = clientProcessName, options.Binary
+	}
+	r.logf("starting %d %s processes, GOMAXPROCS %d, seed %d", end-first, role, procs, options.Workload.Seed)
 	workerCount := 0
 	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
-		Command:      []string{cmp.Or(options.OldBinary, options.Binary), WorkerCommand},
+		Command:      []string{binary, WorkerCommand},
+		Role:         role,
 		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
 		WorkerCount:  end - first,
 		FirstNumber:  first + 1,
@@ -124,6 +131,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 				Connection: options.Connection, Workload: options.Workload,
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
 			}
+			config.Connection.Endpoints = rotateEndpoints(options.Connection.Endpoints, first+workerCount)
 			workerCount++
 			if host := r.network[worker.Name]; host != nil {
 				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
@@ -218,7 +226,7 @@ func (r *runner) waitUntilStable(ctx context.Context) (*seqkv.ClusterStatus, err
 			}
 		}
 		status, err := r.getStatus(ctx)
-		needsStandby := r.cluster != nil && r.options.NodeCount > 1
+		needsStandby := r.cluster != nil && cmp.Or(r.options.APINodeCount, r.options.NodeCount) > 1
 		if err != nil || status.GetSequencer() != "" && (status.GetStandby() != "" || !needsStandby) {
 			return status, err
 		}
@@ -241,8 +249,8 @@ func (r *runner) checkProcesses() error {
 			return err
 		}
 	}
-	for _, store := range r.getStores() {
-		if err := describeExit(store.Name, store.GetChild()); err != nil {
+	for _, process := range slices.Concat(r.getStores(), r.getAPINodes()) {
+		if err := describeExit(process.Name, process.GetChild()); err != nil {
 			return err
 		}
 	}

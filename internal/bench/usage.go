@@ -23,6 +23,7 @@ const sampleInterval = 10 * time.Second
 
 // Roles in a Usage. Each store also appears under its name.
 const (
+	roleClients     = "clients"
 	roleNodes       = "nodes"
 	roleSequencer   = "sequencer"
 	roleStandby     = "standby"
@@ -114,7 +115,14 @@ func (r *runner) getRoles(ctx context.Context) []process {
 	status, _ := r.getStatus(statusContext)
 	processes := []process{{name: roleCoordinator, role: roleCoordinator, pid: os.Getpid()}}
 	for _, worker := range r.fleet.Workers {
-		processes = append(processes, process{name: worker.Name, role: getWorkerRole(status, worker.Name), pid: worker.GetChild().GetPID()})
+		role := getNodeRole(status, worker.Name)
+		if r.options.Connection.isRemote() {
+			role = roleClients
+		}
+		processes = append(processes, process{name: worker.Name, role: role, pid: worker.GetChild().GetPID()})
+	}
+	for _, node := range r.getAPINodes() {
+		processes = append(processes, process{name: node.Name, role: getNodeRole(status, node.Name), pid: node.GetPID()})
 	}
 	for _, store := range r.getStores() {
 		processes = append(processes, process{name: store.Name, role: roleStores, pid: store.GetPID()})
@@ -122,7 +130,7 @@ func (r *runner) getRoles(ctx context.Context) []process {
 	return processes
 }
 
-func getWorkerRole(status *seqkv.ClusterStatus, name string) string {
+func getNodeRole(status *seqkv.ClusterStatus, name string) string {
 	switch name {
 	case status.GetSequencer():
 		return roleSequencer

@@ -42,9 +42,19 @@ type Connection struct {
 	ExcludeFromLease bool   `json:"exclude_from_lease"`
 	TLSDirectory     string `json:"tls_directory"`
 	Insecure         bool   `json:"insecure"`
+	// Transport is one of Transports, or empty for TransportEmbedded. The others connect to Endpoints,
+	// with Token.
+	Transport string   `json:"transport,omitempty"`
+	Endpoints []string `json:"endpoints,omitempty"`
+	Token     string   `json:"token,omitempty"`
 }
 
 func (c *Connection) open(ctx context.Context, name string, onSequencing func(bool)) (*seqkv.DB, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if c.isRemote() {
+		return c.dial(ctx)
+	}
 	config := seqkv.Config{
 		Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: c.ExcludeFromLease,
 		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing,
@@ -52,8 +62,6 @@ func (c *Connection) open(ctx context.Context, name string, onSequencing func(bo
 	if c.VerdictHost != "" {
 		config.VerdictListenAddress = net.JoinHostPort(c.VerdictHost, "0")
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	db, err := seqkv.Open(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to stores %v: %w", c.StoreAddresses, err)
@@ -69,7 +77,7 @@ type workerConfig struct {
 	Workload                workload.Spec `json:"workload"`
 }
 
-// ServeWorker is the main function of a worker process: a game server that embeds a node.
+// ServeWorker is the main function of a worker process: a game server that embeds a node or calls one.
 func ServeWorker(ctx context.Context) error { return loadgen.ServeWorker(ctx, openWorker) }
 
 type worker struct {

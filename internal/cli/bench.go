@@ -48,7 +48,11 @@ check fails.`,
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.Names, ", "))
-	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes")
+	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes, or of client processes with --transport")
+	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded, strings.Join(bench.Transports, ", "))
+	apiNodes := flags.StringSlice("api-nodes", nil,
+		"number of 'seqkv node' processes that serve --transport (default 4), or their addresses in a running cluster")
+	flags.StringVar(&options.Connection.Token, "token", "", "bearer token for the addresses of --api-nodes; prefer SEQKV_TOKEN")
 	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000}, "offered transactions per second; several rates run in turn")
 	flags.Lookup("rate").DefValue = "2000"
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time per rate")
@@ -84,6 +88,11 @@ check fails.`,
 			options.Cluster.StoreCount = count
 		} else {
 			options.Connection.StoreAddresses = *stores
+		}
+		if count, err := strconv.Atoi(strings.Join(*apiNodes, ",")); err == nil {
+			options.APINodeCount = count
+		} else {
+			options.Connection.Endpoints = *apiNodes
 		}
 		if *startSeconds != 0 {
 			options.StartTime = time.Unix(*startSeconds, 0)

@@ -32,7 +32,7 @@ type Gateway struct {
 	Policy security.Policy
 
 	database   atomic.Pointer[Database]
-	callCounts [methodCount]atomic.Int32
+	callCounts [MethodCount]atomic.Int32
 	// bufferedBytes is the sum of all charges.
 	bufferedBytes atomic.Int64
 }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -20,7 +21,8 @@ const (
 	MethodLookupOutcome
 	MethodNewTransactionID
 	MethodGetStatus
-	methodCount
+	// MethodCount is the number of methods.
+	MethodCount
 )
 
 var (
@@ -32,7 +34,7 @@ var (
 	}, []string{"method", "reason"})
 )
 
-var methods = [methodCount]struct {
+var methods = [MethodCount]struct {
 	name string
 	role security.Role
 }{
@@ -48,6 +50,9 @@ var methods = [methodCount]struct {
 
 // String returns the name of m in seqkv.v1.KVService.
 func (m Method) String() string { return methods[m].name }
+
+// GetPath returns the URL path of m in gRPC and HTTP/JSON.
+func (m Method) GetPath() string { return "/" + seqkvv1connect.KVServiceName + "/" + m.String() }
 
 // CountError counts a failed call of m, and returns err classified. A Session counts its own errors, so
 // a codec calls this only for a request that does not reach one.

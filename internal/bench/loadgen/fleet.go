@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,8 +34,9 @@ type FleetOptions struct {
 	// Environment has NAME=VALUE entries that are added to each worker's environment.
 	Environment []string
 	WorkerCount int
-	// Workers are named node-N, with N from FirstNumber. Fleets with disjoint numbers and the same
-	// Seed draw independent transactions.
+	// Workers are named Role-N, by default node-N, with N from FirstNumber. Fleets with disjoint numbers
+	// and the same Seed draw independent transactions.
+	Role         devcluster.Role
 	FirstNumber  int
 	LogDirectory string
 	Seed         uint64
@@ -68,7 +70,7 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 		random:         rand.New(rand.NewPCG(options.Seed, uint64(options.FirstNumber))),
 	}
 	for index := range options.WorkerCount {
-		name := devcluster.GetProcessName(devcluster.RoleNode, options.FirstNumber+index)
+		name := devcluster.GetProcessName(cmp.Or(options.Role, devcluster.RoleNode), options.FirstNumber+index)
 		worker := &Worker{Name: name, Command: slices.Clone(options.Command), fleet: fleet}
 		options.Configure(worker)
 		fleet.Workers = append(fleet.Workers, worker)

@@ -1,25 +1,24 @@
-// Package client calls the network API of one or several nodes over gRPC.
+// Package client calls the network API of one or several nodes with failover between them.
 package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
-	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
+	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-type service = seqkvv1connect.KVServiceClient
-
 // Client has the same methods as an embedded node. It is safe for concurrent use.
 type Client struct {
-	endpoints []*endpoint
+	addresses []string
+	links     []Link
 	// preferredIndex is the endpoint that the next call tries first.
 	preferredIndex atomic.Int64
-	token          string
 	isClosed       atomic.Bool
 
 	// Cluster time is clockOffset plus the microseconds of monotonic time since startTime.
@@ -29,12 +28,18 @@ type Client struct {
 
 // Dial returns a Client once one endpoint has answered.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	endpoints, err := newEndpoints(config)
-	if err != nil {
+	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	c := &Client{endpoints: endpoints, token: config.Token, startTime: time.Now()}
-	message, err := call(ctx, c, callDial, service.NewTransactionID, &seqkvv1.NewTransactionIDRequest{})
+	if config.NewLink == nil {
+		config.NewLink = NewGRPCLink
+	}
+	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now()}
+	for _, address := range c.addresses {
+		c.links = append(c.links, config.NewLink(address, config))
+	}
+	request := &seqkvv1.NewTransactionIDRequest{}
+	message, err := call[seqkvv1.NewTransactionIDResponse](ctx, c, frontend.MethodNewTransactionID, request)
 	var id txn.ID
 	if err == nil {
 		id, err = convert.DecodeResponseID(message.TransactionId)
@@ -50,8 +55,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 // Close closes the connections. Calls in progress fail.
 func (c *Client) Close() error {
 	c.isClosed.Store(true)
-	for _, endpoint := range c.endpoints {
-		endpoint.close()
+	for _, link := range c.links {
+		link.Close()
 	}
 	return nil
 }
@@ -70,7 +75,7 @@ func (c *Client) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadRe
 	if err := txn.ValidateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	message, err := call(ctx, c, callQuery, service.Read, convert.EncodeReadRequest(request))
+	message, err := call[seqkvv1.ReadResponse](ctx, c, frontend.MethodRead, convert.EncodeReadRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +94,7 @@ func (c *Client) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanRe
 	if _, err := request.GetRange(); err != nil {
 		return nil, err
 	}
-	message, err := call(ctx, c, callQuery, service.Scan, convert.EncodeScanRequest(request))
+	message, err := call[seqkvv1.ScanResponse](ctx, c, frontend.MethodScan, convert.EncodeScanRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +106,7 @@ func (c *Client) Commit(ctx context.Context, transaction *txn.Transaction) (*txn
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}
-	message, err := call(ctx, c, callCommit, service.Commit, convert.EncodeTransaction(transaction))
+	message, err := call[seqkvv1.CommitResponse](ctx, c, frontend.MethodCommit, convert.EncodeTransaction(transaction))
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +115,8 @@ func (c *Client) Commit(ctx context.Context, transaction *txn.Transaction) (*txn
 
 // GetOutcome calls KVService.GetOutcome.
 func (c *Client) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
-	message, err := call(ctx, c, callQuery, service.GetOutcome, &seqkvv1.GetOutcomeRequest{TransactionId: id.String()})
+	request := &seqkvv1.GetOutcomeRequest{TransactionId: id.String()}
+	message, err := call[seqkvv1.GetOutcomeResponse](ctx, c, frontend.MethodGetOutcome, request)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +125,8 @@ func (c *Client) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error
 
 // LookupOutcome calls KVService.LookupOutcome. It returns nil, nil while id is undecided.
 func (c *Client) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
-	message, err := call(ctx, c, callQuery, service.LookupOutcome, &seqkvv1.LookupOutcomeRequest{TransactionId: id.String()})
+	request := &seqkvv1.LookupOutcomeRequest{TransactionId: id.String()}
+	message, err := call[seqkvv1.LookupOutcomeResponse](ctx, c, frontend.MethodLookupOutcome, request)
 	if err != nil || message.Outcome == nil {
 		return nil, err
 	}
@@ -128,6 +135,6 @@ func (c *Client) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, er
 
 // GetStatus calls KVService.GetStatus.
 func (c *Client) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error) {
-	message, err := call(ctx, c, callQuery, service.GetStatus, &seqkvv1.GetStatusRequest{})
+	message, err := call[seqkvv1.GetStatusResponse](ctx, c, frontend.MethodGetStatus, &seqkvv1.GetStatusRequest{})
 	return message.GetStatus(), err
 }

@@ -7,8 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -28,27 +27,18 @@ const (
 	maxRetryDelay = 50 * time.Millisecond
 )
 
-type callKind int
-
-const (
-	callQuery callKind = iota
-	callCommit
-	callDial
-)
-
 // call runs method on the preferred endpoint and moves to the next one after a failure of the node
 // or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
-func call[Request, Response any](
-	ctx context.Context, c *Client, kind callKind,
-	method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
-	message *Request,
-) (*Response, error) {
+func call[Response any, ResponsePointer interface {
+	*Response
+	convert.Message
+}](ctx context.Context, c *Client, method frontend.Method, request convert.Message) (*Response, error) {
 	startTime := time.Now()
 	attemptTimeout := firstAttemptTimeout
-	if len(c.endpoints) == 1 {
+	if len(c.links) == 1 {
 		attemptTimeout = callTimeout
 	}
-	endpointCount := int64(len(c.endpoints))
+	endpointCount := int64(len(c.links))
 	firstIndex := c.preferredIndex.Load()
 	mayBeEnqueued := false
 	for attempt := int64(0); ; attempt++ {
@@ -56,40 +46,33 @@ func call[Request, Response any](
 			return nil, txn.ErrCanceled.Withf("client is closed")
 		}
 		index := (firstIndex + attempt) % endpointCount
-		request := connect.NewRequest(message)
-		if c.token != "" {
-			request.Header().Set("Authorization", "Bearer "+c.token)
+		response, attemptStart := new(Response), time.Since(startTime)
+		err := c.links[index].Call(ctx, min(attemptTimeout, callTimeout-attemptStart), method, request, ResponsePointer(response))
+		if err == nil {
+			return response, nil
 		}
-		attemptCtx, cancel := context.WithTimeout(ctx, min(attemptTimeout, callTimeout-time.Since(startTime)))
-		connection := c.endpoints[index].selectConnection()
-		connection.callCount.Add(1)
-		response, err := method(connection.service, attemptCtx, request)
-		connection.callCount.Add(-1)
-		if attemptCtx.Err() != nil {
+		elapsed := time.Since(startTime)
+		if elapsed-attemptStart >= attemptTimeout {
 			attemptTimeout = min(2*attemptTimeout, callTimeout)
 		}
-		cancel()
-		if err == nil {
-			return response.Msg, nil
-		}
 
-		failure := convert.DecodeError(err)
-		if kind == callCommit && mayBeEnqueued && convert.IsRefusal(failure) && failure.Code != txn.CodeAlreadyExists {
+		failure := txn.AsError(err)
+		if method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(failure) && failure.Code != txn.CodeAlreadyExists {
 			// The refusal says nothing about the earlier attempt.
-			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.endpoints[index].address, failure.Message)
+			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
 		}
 		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded && failure.Code != txn.CodeCanceled {
 			return nil, failure
 		}
-		_, isConnectError := errors.AsType[*connectError](err)
+		_, isConnectError := errors.AsType[*ConnectError](err)
 		mayBeEnqueued = mayBeEnqueued || !isConnectError
 		c.preferredIndex.CompareAndSwap(index, (index+1)%endpointCount)
 
-		elapsed := time.Since(startTime)
 		isLastOfRound := (attempt+1)%endpointCount == 0
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-		if elapsed >= callTimeout-minAttemptTimeout || isLastOfRound && (isCertificateError || kind == callDial && elapsed >= dialRetryTimeout) {
-			return nil, failure.Withf("endpoint %s: %w", c.endpoints[index].address, failure.WithID(txn.ID{}))
+		isDialOver := method == frontend.MethodNewTransactionID && elapsed >= dialRetryTimeout
+		if elapsed >= callTimeout-minAttemptTimeout || isLastOfRound && (isCertificateError || isDialOver) {
+			return nil, failure.Withf("endpoint %s: %w", c.addresses[index], failure.WithID(txn.ID{}))
 		}
 		if isLastOfRound {
 			select {
@@ -98,7 +81,7 @@ func call[Request, Response any](
 			}
 		}
 		if ctx.Err() != nil {
-			return nil, txn.AsError(ctx.Err()).Withf("%w; endpoint %s: %s", ctx.Err(), c.endpoints[index].address, failure.Message)
+			return nil, txn.AsError(ctx.Err()).Withf("%w; endpoint %s: %s", ctx.Err(), c.addresses[index], failure.Message)
 		}
 	}
 }

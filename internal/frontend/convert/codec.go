@@ -6,6 +6,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// Message is a message of the network API, with its generated code.
+type Message interface {
+	SizeVT() int
+	MarshalVT() ([]byte, error)
+	MarshalToSizedBufferVT([]byte) (int, error)
+	// UnmarshalVTUnsafe makes the byte fields of the message alias its argument.
+	UnmarshalVTUnsafe([]byte) error
+}
+
 // ProtoCodec is a connect.Codec that uses generated code instead of reflection where a message has it.
 type ProtoCodec struct{}
 

@@ -32,21 +32,28 @@ func EncodeError(err error) *connect.Error {
 	return encoded
 }
 
-// DecodeError is the inverse of EncodeError. An error without a reason comes from the transport
-// or a proxy. It becomes ErrUnavailable, whatever its code, because it proves nothing about the outcome.
+// DecodeError is the inverse of EncodeError.
 func DecodeError(err error) *txn.Error {
 	encoded, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return txn.AsError(err)
 	}
-	reason := encoded.Meta().Get(reasonHeader)
-	if reason == "" {
-		return txn.ErrUnavailable.Withf("%w", encoded.Unwrap())
+	if decoded := DecodeStatus(txn.Code(encoded.Code()), encoded.Message(), encoded.Meta().Get); decoded != nil {
+		return decoded
 	}
-	decoded := &txn.Error{Code: txn.Code(encoded.Code()), Reason: reason}
-	decoded.TransactionID, _ = txn.ParseID(encoded.Meta().Get(transactionIDHeader))
+	return txn.ErrUnavailable.Withf("%w", encoded.Unwrap())
+}
+
+// DecodeStatus returns the error of a gRPC status, or nil if it has no reason. Such a status comes from
+// the transport or a proxy and, whatever its code, proves nothing about the outcome.
+func DecodeStatus(code txn.Code, message string, getMetadata func(name string) string) *txn.Error {
+	decoded := &txn.Error{Code: code, Reason: getMetadata(reasonHeader)}
+	if decoded.Reason == "" {
+		return nil
+	}
+	decoded.TransactionID, _ = txn.ParseID(getMetadata(transactionIDHeader))
 	// With an empty Message, Error returns the prefix that EncodeError added.
-	decoded.Message = strings.TrimPrefix(encoded.Message(), decoded.Error())
+	decoded.Message = strings.TrimPrefix(message, decoded.Error())
 	return decoded
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/security"
@@ -37,7 +36,7 @@ func encodeRefusal(method frontend.Method, err error) error {
 func registerMethod[Request, Response any](
 	s *Server, method frontend.Method, serve func(context.Context, *frontend.Session, *Request) (*Response, error),
 ) {
-	procedure := "/" + seqkvv1connect.KVServiceName + "/" + method.String()
+	procedure := method.GetPath()
 	options := connect.WithHandlerOptions(
 		withoutCompression,
 		// requestBody refuses a longer body first; this bounds what a gRPC length prefix can claim.

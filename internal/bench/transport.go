@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/frontend/client"
+	"github.com/seqkv/seqkv/internal/security"
+)
+
+// TransportEmbedded makes each worker a node.
+const TransportEmbedded = "embedded"
+
+const (
+	defaultAPINodeCount = 4
+	maxAPINodeCount     = 1000
+	// clientProcessName is the name of the workers of the other transports, before their number.
+	clientProcessName devcluster.Role = "client"
+)
+
+// transport is a protocol in which workers call "seqkv node" processes.
+type transport struct {
+	// getAddress returns where node serves the protocol.
+	getAddress func(node *devcluster.Process) string
+	// dial returns a client that prefers the first endpoint, and moves to the others when it fails.
+	dial func(context.Context, client.Config) (client.Backend, error)
+}
+
+var transports = map[string]transport{
+	"dial": {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
+		return client.Dial(ctx, config)
+	}},
+	"grpc": {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
+		config.NewLink = newStockLink
+		return client.Dial(ctx, config)
+	}},
+}
+
+// Transports has the values of Connection.Transport.
+var Transports = append([]string{TransportEmbedded}, slices.Sorted(maps.Keys(transports))...)
+
+func getAPIAddress(node *devcluster.Process) string { return node.Address }
+
+func (c *Connection) isRemote() bool { return c.Transport != "" && c.Transport != TransportEmbedded }
+
+func (c *Connection) dial(ctx context.Context) (*seqkv.DB, error) {
+	config := client.Config{Endpoints: c.Endpoints, Token: c.Token, Insecure: c.Insecure}
+	if c.TLSDirectory != "" {
+		authority, err := security.LoadAuthority(c.TLSDirectory)
+		if err != nil {
+			return nil, err
+		}
+		config.NewTLSConfig = authority.NewAPIClientConfig
+	}
+	backend, err := transports[c.Transport].dial(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to nodes %v: %w", c.Endpoints, err)
+	}
+	return client.NewDB(backend).(*seqkv.DB), nil
+}
+
+// rotateEndpoints returns the order in which the worker with index tries endpoints, so that workers
+// spread evenly.
+func rotateEndpoints(endpoints []string, index int) []string {
+	index %= max(len(endpoints), 1)
+	return slices.Concat(endpoints[index:], endpoints[:index])
+}
+
+// getAPINodes returns the "seqkv node" processes that the benchmark started.
+func (r *runner) getAPINodes() []*devcluster.Process {
+	if r.cluster == nil {
+		return nil
+	}
+	return r.cluster.Nodes
+}
+
+func (o *Options) normalizeTransport() error {
+	connection := &o.Connection
+	connection.Transport = cmp.Or(connection.Transport, TransportEmbedded)
+	hasEndpoints := len(connection.Endpoints) > 0
+	switch {
+	case !slices.Contains(Transports, connection.Transport):
+		return fmt.Errorf("--transport is %q, expected one of %s", connection.Transport, strings.Join(Transports, ", "))
+	case !connection.isRemote() && (hasEndpoints || o.APINodeCount != 0):
+		return errors.New("--api-nodes requires a --transport other than embedded")
+	case !connection.isRemote():
+	case o.APINodeCount < 0 || o.APINodeCount > maxAPINodeCount:
+		return fmt.Errorf("--api-nodes is %d, expected 1 to %d", o.APINodeCount, maxAPINodeCount)
+	case hasEndpoints != o.isExternal():
+		return fmt.Errorf("--transport %s needs addresses in both --stores and --api-nodes, or in neither", connection.Transport)
+	case o.HasPartition():
+		return errors.New("a partition event requires --transport embedded")
+	case !hasEndpoints:
+		o.APINodeCount = cmp.Or(o.APINodeCount, defaultAPINodeCount)
+	}
+	if o.APINodeCount == 1 && slices.ContainsFunc(o.Events, func(name string) bool { return name != eventOverload }) {
+		return errors.New("--api-nodes is 1, expected at least 2 with an --event other than overload")
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Config configures Dial.
+type Config struct {
+	// Endpoints are host:port addresses.
+	Endpoints []string
+	// NewTLSConfig, if set, returns the TLS configuration of each new connection.
+	NewTLSConfig func() *tls.Config
+	Token        string
+	// Insecure allows sending Token beyond loopback without TLS.
+	Insecure bool
+	// NewLink, if set, replaces the default protocol.
+	NewLink func(address string, config Config) Link
+}
+
+// Link carries calls to one node. It connects on demand, and is safe for concurrent use.
+type Link interface {
+	// Call sends request and fills response within timeout. It does not refer to either afterwards. The
+	// error has a *txn.Error if it is the node's answer, and a *ConnectError if nothing was sent.
+	Call(ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message) error
+	// Close fails the calls in progress.
+	Close()
+}
+
+// ConnectError is a failure to connect, after which no request has been sent.
+type ConnectError struct{ error }
+
+func (e *ConnectError) Unwrap() error { return e.error }
+
+func (c Config) validate() error {
+	if len(c.Endpoints) == 0 {
+		return txn.ErrInvalidArgument.Withf("at least one endpoint is required")
+	}
+	for _, address := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return txn.ErrInvalidArgument.Withf("endpoint is %q, expected host:port", address)
+		}
+		if c.Token != "" && c.NewTLSConfig == nil && !c.Insecure {
+			if err := security.CheckLoopback(address); err != nil {
+				return txn.ErrInvalidArgument.Withf("cannot send a token without TLS: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// dial connects to address, with TLS for protocol if c says so.
+func (c Config) dial(ctx context.Context, address, protocol string) (conn net.Conn, err error) {
+	dialer := &net.Dialer{Timeout: callTimeout}
+	if c.NewTLSConfig == nil {
+		conn, err = dialer.DialContext(ctx, "tcp", address)
+	} else {
+		config := c.NewTLSConfig()
+		config.NextProtos = []string{protocol}
+		conn, err = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
+	}
+	if err != nil {
+		return nil, &ConnectError{err}
+	}
+	return conn, nil
+}
