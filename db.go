@@ -59,7 +59,7 @@ func (db *DB) Commit(ctx context.Context, transaction *Transaction) (*Outcome, e
 func (db *DB) commitAdmitted(ctx context.Context, transaction *Transaction) (*Outcome, error) {
 	outcome, err := db.backend.Commit(ctx, transaction)
 	if err == nil {
-		return outcome, nil
+		return db.checkIdempotencyOutcome(ctx, transaction, outcome)
 	}
 	if classified := txn.AsError(err); convert.IsRefusal(classified) {
 		return nil, classified.WithID(transaction.ID)

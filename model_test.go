@@ -118,7 +118,7 @@ func (m *modelBackend) Commit(_ context.Context, transaction *Transaction) (*Out
 	if result := takeResult(&m.commitScript); result.err != nil {
 		return nil, result.err
 	} else if result.status != 0 {
-		return &Outcome{ID: transaction.ID, Status: result.status}, nil
+		return &Outcome{ID: transaction.ID, Status: result.status, Version: m.version}, nil
 	}
 	next := maps.Clone(m.state)
 	for _, mutation := range transaction.Mutations {
@@ -136,5 +136,5 @@ func (m *modelBackend) GetOutcome(_ context.Context, id ID) (*Outcome, error) {
 	if result.status == 0 {
 		return nil, cmp.Or(result.err, error(ErrUnavailable))
 	}
-	return &Outcome{ID: id, Status: result.status}, nil
+	return &Outcome{ID: id, Status: result.status, Version: m.version}, nil
 }

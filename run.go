@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
@@ -23,16 +25,22 @@ const (
 
 // TransactionOption is an option of [DB.RunTransaction].
 type TransactionOption struct {
-	idempotencyKey  []byte
-	maxAttempts     int
-	retryTimeout    time.Duration
-	hasRetryTimeout bool
+	idempotencyKey    []byte
+	maxAttempts       int
+	retryTimeout      time.Duration
+	hasRetryTimeout   bool
+	hasIdempotencyKey bool
 }
 
 // WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
 // Any later transaction with the same key has no effect and gets StatusDuplicate with the first
-// commit's version. An empty key is ignored.
-func WithIdempotencyKey(key []byte) TransactionOption { return TransactionOption{idempotencyKey: key} }
+// commit's version.
+//
+// The transaction fails with [ErrInvalidArgument] if key is nil or empty, if it holds anything but
+// a transaction ID, or if the transaction also writes it.
+func WithIdempotencyKey(key []byte) TransactionOption {
+	return TransactionOption{idempotencyKey: key, hasIdempotencyKey: true}
+}
 
 // WithMaxAttempts limits how often the transaction function runs; 1 turns retries off. By default
 // only the retry timeout limits it.
@@ -44,11 +52,14 @@ func WithRetryTimeout(timeout time.Duration) TransactionOption {
 	return TransactionOption{retryTimeout: timeout, hasRetryTimeout: true}
 }
 
-func mergeOptions(options []TransactionOption) TransactionOption {
+func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 	merged := TransactionOption{retryTimeout: defaultRetryTimeout}
 	for _, option := range options {
 		switch {
-		case len(option.idempotencyKey) > 0:
+		case option.hasIdempotencyKey:
+			if err := txn.ValidateIdempotencyKey(option.idempotencyKey); err != nil {
+				return merged, err
+			}
 			merged.idempotencyKey = option.idempotencyKey
 		case option.maxAttempts > 0:
 			merged.maxAttempts = option.maxAttempts
@@ -56,7 +67,7 @@ func mergeOptions(options []TransactionOption) TransactionOption {
 			merged.retryTimeout = option.retryTimeout
 		}
 	}
-	return merged
+	return merged, nil
 }
 
 // RunTransaction runs function and commits its writes as one serializable transaction.
@@ -76,6 +87,10 @@ func mergeOptions(options []TransactionOption) TransactionOption {
 // duplicate found by a read, and for a transaction without mutations, conditions or idempotency
 // key, which gets StatusCommitted with its read version.
 func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, options ...TransactionOption) (*Outcome, error) {
+	settings, err := mergeOptions(options)
+	if err != nil {
+		return nil, err
+	}
 	if db.node != nil {
 		ticket, err := db.node.Admit(ctx)
 		if err != nil {
@@ -83,7 +98,6 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 		}
 		defer ticket.Release()
 	}
-	settings := mergeOptions(options)
 	var firstLossTime time.Time
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
@@ -142,7 +156,9 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 			tx.mayBeInUse = true
 			return nil, readErr
 		}
-		tx.checkIdempotencyKey(response.Entries[0])
+		if tx.checkIdempotencyKey(response.Entries[0]); errors.Is(tx.err, ErrInvalidArgument) {
+			return nil, tx.err
+		}
 	}
 	switch {
 	case tx.localOutcome != nil && (tx.localOutcome.Status == StatusDuplicate || err == nil || errors.Is(err, tx.err)):
@@ -169,7 +185,10 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 		return outcome, err
 	}
 	tx.mayBeInUse = true
-	return tx.db.resolveOutcome(ctx, request.ID, err)
+	if outcome, err = tx.db.resolveOutcome(ctx, request.ID, err); err != nil {
+		return nil, err
+	}
+	return tx.db.checkIdempotencyOutcome(ctx, request, outcome)
 }
 
 // resolveOutcome queries the outcome of a commit that failed with unknownErr. A query is used

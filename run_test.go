@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// firstID is the value of an idempotency key that was committed.
+const firstID = "01900000-0000-7000-8000-000000000001"
+
 var errItemMissing = errors.New("item is missing")
 
 // runTrade moves the key "item" and returns how often the transaction function ran.
@@ -113,7 +116,7 @@ func TestContextEndsOutcomeQueries(t *testing.T) {
 }
 
 func TestFirstReadFindsDuplicate(t *testing.T) {
-	db, model := newModelDB("trade/1", "id")
+	db, model := newModelDB("trade/1", firstID)
 	outcome, _, err := runTrade(t.Context(), db, WithIdempotencyKey([]byte("trade/1")))
 	require.NoError(t, err)
 	require.Equal(t, &Outcome{Status: StatusDuplicate, Version: 7}, outcome)
@@ -126,7 +129,7 @@ func TestFirstReadFindsDuplicate(t *testing.T) {
 }
 
 func TestDuplicateIsFoundAfterOnlyScans(t *testing.T) {
-	db, _ := newModelDB("trade/1", "id")
+	db, _ := newModelDB("trade/1", firstID)
 	outcome, err := db.RunTransaction(t.Context(), func(tx *Txn) error {
 		_, err := tx.Scan(t.Context(), ScanRequest{Prefix: []byte("item/")})
 		require.NoError(t, err)
@@ -134,6 +137,36 @@ func TestDuplicateIsFoundAfterOnlyScans(t *testing.T) {
 	}, WithIdempotencyKey([]byte("trade/1")))
 	require.NoError(t, err)
 	require.Equal(t, StatusDuplicate, outcome.Status)
+}
+
+func TestOrdinaryDataIsFoundAfterOnlyScans(t *testing.T) {
+	db, _ := newModelDB("trade/1", "sword")
+	_, err := db.RunTransaction(t.Context(), func(tx *Txn) error {
+		_, err := tx.Scan(t.Context(), ScanRequest{Prefix: []byte("item/")})
+		return errors.Join(err, errItemMissing)
+	}, WithIdempotencyKey([]byte("trade/1")))
+	require.ErrorIs(t, err, ErrInvalidArgument)
+}
+
+// A sequencer of protocol version 3 answers StatusDuplicate whatever the key holds.
+func TestDuplicateVerdictIsVerified(t *testing.T) {
+	duplicate, unknown := scriptedResult{status: StatusDuplicate}, scriptedResult{err: ErrUnavailable}
+	for name, test := range map[string]struct {
+		value        string
+		commit, read scriptedResult
+		expectedErr  error
+	}{
+		"ID":                       {value: firstID, commit: duplicate},
+		"data":                     {value: "sword", commit: duplicate, expectedErr: ErrInvalidArgument},
+		"data after outcome query": {value: "sword", commit: unknown, expectedErr: ErrInvalidArgument},
+		"failed read":              {value: "sword", commit: unknown, read: unknown, expectedErr: ErrOutcomeUnknown},
+	} {
+		db, model := newModelDB("trade/1", test.value)
+		model.commitScript, model.readScript = []scriptedResult{test.commit}, []scriptedResult{test.read}
+		model.outcomeScript = []scriptedResult{duplicate}
+		_, err := db.RunTransaction(t.Context(), func(*Txn) error { return nil }, WithIdempotencyKey([]byte("trade/1")))
+		require.ErrorIs(t, err, test.expectedErr, name)
+	}
 }
 
 func TestIgnoredReadErrorPreventsCommit(t *testing.T) {

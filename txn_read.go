@@ -90,15 +90,6 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	return slices.Clip(response.Entries[:len(keys)]), nil
 }
 
-// checkIdempotencyKey decides the transaction as a duplicate if item exists. The key stays out of
-// the read set because the commit checks it again.
-func (tx *Txn) checkIdempotencyKey(item Item) {
-	tx.isIdempotencyKeyUnread = false
-	if item.Exists {
-		_ = tx.decideLocally(&Outcome{Status: StatusDuplicate, Version: item.Version})
-	}
-}
-
 func (tx *Txn) decideLocally(outcome *Outcome) error {
 	tx.localOutcome, tx.err = outcome, &OutcomeError{Outcome: outcome}
 	return tx.err

@@ -96,6 +96,8 @@ const (
 	FailureOverflow        = txn.FailureOverflow
 	FailureBelowMin        = txn.FailureBelowMin
 	FailureAboveMax        = txn.FailureAboveMax
+	// FailureIdempotencyKeyHasData appears only in outcome queries. The commit returns ErrInvalidArgument.
+	FailureIdempotencyKeyHasData = txn.FailureIdempotencyKeyHasData
 )
 
 // Limits.

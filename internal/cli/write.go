@@ -32,7 +32,10 @@ func (app *application) newMutationCommand(command *cobra.Command, parseMutation
 			return err
 		}
 		mutation.Key = []byte(arguments[0])
-		transaction := &seqkv.Transaction{IdempotencyKey: []byte(*idempotencyKey), Mutations: []seqkv.Mutation{mutation}}
+		transaction := &seqkv.Transaction{Mutations: []seqkv.Mutation{mutation}}
+		if command.Flags().Changed("idempotency-key") {
+			transaction.IdempotencyKey = []byte(*idempotencyKey)
+		}
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []seqkv.Condition{{Kind: seqkv.ConditionVersion, Key: mutation.Key, Version: *version}}
 		}

@@ -26,6 +26,8 @@ func (c Conflict) String() string {
 func (f Failure) String() string {
 	var problem string
 	switch f.Reason {
+	case FailureIdempotencyKeyHasData:
+		return fmt.Sprintf("idempotency_key %q holds ordinary data at version %d", f.Key, f.Version)
 	case FailureVersionMismatch:
 		problem = fmt.Sprintf("has version %d", f.Version)
 	case FailureKeyAbsent:

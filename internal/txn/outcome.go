@@ -89,10 +89,12 @@ const (
 	FailureOverflow
 	FailureBelowMin
 	FailureAboveMax
+	// FailureIdempotencyKeyHasData is the only failure of its outcome, and has no Index.
+	FailureIdempotencyKeyHasData
 )
 
 // IsAdd reports whether r is the failure of an add instead of a condition.
-func (r FailureReason) IsAdd() bool { return r >= FailureNotInteger }
+func (r FailureReason) IsAdd() bool { return r >= FailureNotInteger && r <= FailureAboveMax }
 
 // Failure is one failed condition or add.
 type Failure struct {

@@ -9,7 +9,8 @@ import (
 // Transaction is a self-contained commit request.
 type Transaction struct {
 	ID ID
-	// IdempotencyKey, if not empty, must be absent. The commit writes ID there, after Mutations.
+	// IdempotencyKey, if not nil, is a key that must be absent. The commit writes ID there. It must
+	// not be empty, and Mutations must not write it.
 	IdempotencyKey []byte
 	// ReadVersion is the snapshot of ReadKeys and ReadRanges. It is valid if HasReadVersion is set.
 	ReadVersion    uint64

@@ -19,8 +19,10 @@ func (t *Transaction) Validate() error {
 		return ErrInvalidArgument.Withf("read_keys and read_ranges require read_version")
 	}
 	size := len(t.IdempotencyKey)
-	if err := checkLength("key", t.IdempotencyKey, MaxKeyBytes); err != nil {
-		return ErrInvalidArgument.Withf("idempotency_key: %w", err)
+	if t.IdempotencyKey != nil {
+		if err := ValidateIdempotencyKey(t.IdempotencyKey); err != nil {
+			return err
+		}
 	}
 	for index, key := range t.ReadKeys {
 		if err := checkKey(key); err != nil {
@@ -45,6 +47,10 @@ func (t *Transaction) Validate() error {
 		mutation := &t.Mutations[index]
 		if err := mutation.validate(); err != nil {
 			return ErrInvalidArgument.Withf("mutations[%d]: %w", index, err)
+		}
+		if t.IdempotencyKey != nil && mutation.writesKey(t.IdempotencyKey) {
+			return ErrInvalidArgument.Withf("mutations[%d] writes idempotency_key %.64q, where the commit stores "+
+				"its transaction ID; use another idempotency key", index, t.IdempotencyKey)
 		}
 		size += len(mutation.Key) + len(mutation.Value) + len(mutation.End)
 	}

@@ -53,7 +53,7 @@ var statements = []statement{
 			return errRepeated
 		}
 		t.IdempotencyKey = arguments[0]
-		return nil
+		return txn.ValidateIdempotencyKey(t.IdempotencyKey)
 	}},
 	{"transaction-id UUID", func(t *txn.Transaction, arguments [][]byte) (err error) {
 		if !t.ID.IsZero() {

@@ -81,7 +81,9 @@ func TestParseErrorsNameLineAndCause(t *testing.T) {
 		require.ErrorContains(t, err, "line 3: ")
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := Parse([]byte("# put a b\n"))
+	_, err := Parse([]byte("put a b\nidempotency-key \"\""))
+	require.ErrorContains(t, err, "line 2: idempotency_key: key is empty")
+	_, err = Parse([]byte("# put a b\n"))
 	require.ErrorContains(t, err, "no mutation or condition")
 }
 

@@ -21,6 +21,10 @@ type ManagedPlan struct {
 // RunTransaction runs plan with DB.RunTransaction. It records the reads of each attempt, and the
 // commit that the attempt implies. An attempt that is followed by another must have no effect.
 func (c *Client) RunTransaction(ctx context.Context, plan ManagedPlan) {
+	options := []seqkv.TransactionOption{seqkv.WithMaxAttempts(maxManagedAttempts)}
+	if plan.IdempotencyKey != "" {
+		options = append(options, seqkv.WithIdempotencyKey([]byte(plan.IdempotencyKey)))
+	}
 	var commit *history.Operation
 	outcome, err := c.DB.RunTransaction(ctx, func(tx *seqkv.Txn) (err error) {
 		if commit != nil {
@@ -29,7 +33,7 @@ func (c *Client) RunTransaction(ctx context.Context, plan ManagedPlan) {
 		}
 		commit, err = c.runAttempt(ctx, tx, plan)
 		return err
-	}, seqkv.WithIdempotencyKey([]byte(plan.IdempotencyKey)), seqkv.WithMaxAttempts(maxManagedAttempts))
+	}, options...)
 	if commit == nil {
 		return
 	}

@@ -3,6 +3,7 @@ import { type Client, OutcomeUnknownError } from "./client.js";
 import { Status } from "./gen/seqkv/v1/kv.js";
 
 const MAX_ATTEMPTS = 20;
+const TRANSACTION_ID_PATTERN = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
 const MAX_BACKOFF_MS = 128;
 
 export interface Trade {
@@ -50,6 +51,9 @@ export async function runTrade(client: Client, trade: Trade): Promise<TradeResul
     const { entries, readVersion, transactionId } = await client.read([idempotencyKey, sellerKey]);
     const [receipt, item] = entries;
     if (receipt!.exists) {
+      if (!TRANSACTION_ID_PATTERN.test(receipt!.value.toString())) {
+        throw new Error(`idempotency key ${idempotencyKey} holds ordinary data`);
+      }
       return { kind: "duplicate", version: receipt!.version };
     }
     if (!item!.exists) {

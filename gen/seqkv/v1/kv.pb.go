@@ -156,6 +156,8 @@ const (
 	Failure_REASON_OVERFLOW    Failure_Reason = 6
 	Failure_REASON_BELOW_MIN   Failure_Reason = 7
 	Failure_REASON_ABOVE_MAX   Failure_Reason = 8
+	// The idempotency key holds ordinary data. Commit reports this as INVALID_ARGUMENT.
+	Failure_REASON_IDEMPOTENCY_KEY_HAS_DATA Failure_Reason = 9
 )
 
 // Enum value maps for Failure_Reason.
@@ -170,17 +172,19 @@ var (
 		6: "REASON_OVERFLOW",
 		7: "REASON_BELOW_MIN",
 		8: "REASON_ABOVE_MAX",
+		9: "REASON_IDEMPOTENCY_KEY_HAS_DATA",
 	}
 	Failure_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":      0,
-		"REASON_VERSION_MISMATCH": 1,
-		"REASON_KEY_ABSENT":       2,
-		"REASON_KEY_EXISTS":       3,
-		"REASON_VALUE_MISMATCH":   4,
-		"REASON_NOT_INTEGER":      5,
-		"REASON_OVERFLOW":         6,
-		"REASON_BELOW_MIN":        7,
-		"REASON_ABOVE_MAX":        8,
+		"REASON_UNSPECIFIED":              0,
+		"REASON_VERSION_MISMATCH":         1,
+		"REASON_KEY_ABSENT":               2,
+		"REASON_KEY_EXISTS":               3,
+		"REASON_VALUE_MISMATCH":           4,
+		"REASON_NOT_INTEGER":              5,
+		"REASON_OVERFLOW":                 6,
+		"REASON_BELOW_MIN":                7,
+		"REASON_ABOVE_MAX":                8,
+		"REASON_IDEMPOTENCY_KEY_HAS_DATA": 9,
 	}
 )
 
@@ -1025,8 +1029,9 @@ type CommitRequest struct {
 	// A UUIDv7. Required.
 	TransactionId string `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// A key that names the business operation. The commit writes transaction_id there. If the key
-	// exists, the outcome is STATUS_DUPLICATE.
-	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// holds a transaction ID, the outcome is STATUS_DUPLICATE. It is INVALID_ARGUMENT if the key is
+	// present but empty, holds any other value, or is written by mutations.
+	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	// The transaction conflicts if read_keys or read_ranges were written after read_version.
 	ReadVersion *uint64      `protobuf:"varint,3,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	ReadKeys    [][]byte     `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
@@ -2278,18 +2283,19 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x06delete\x18\x02 \x01(\v2\x10.seqkv.v1.DeleteH\x00R\x06delete\x124\n" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03addB\v\n" +
-	"\toperation\"\xce\x02\n" +
+	"\toperation\"\xe7\x02\n" +
 	"\rCommitRequest\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12&\n" +
-	"\fread_version\x18\x03 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1b\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
+	"\fread_version\x18\x03 \x01(\x04H\x01R\vreadVersion\x88\x01\x01\x12\x1b\n" +
 	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x120\n" +
 	"\vread_ranges\x18\x05 \x03(\v2\x0f.seqkv.v1.RangeR\n" +
 	"readRanges\x123\n" +
 	"\n" +
 	"conditions\x18\x06 \x03(\v2\x13.seqkv.v1.ConditionR\n" +
 	"conditions\x120\n" +
-	"\tmutations\x18\a \x03(\v2\x12.seqkv.v1.MutationR\tmutationsB\x0f\n" +
+	"\tmutations\x18\a \x03(\v2\x12.seqkv.v1.MutationR\tmutationsB\x12\n" +
+	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.seqkv.v1.OutcomeR\aoutcome\"\xc6\x02\n" +
@@ -2317,13 +2323,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_KEY_WRITTEN\x10\x01\x12\x18\n" +
 	"\x14REASON_RANGE_WRITTEN\x10\x02\x12\x1f\n" +
 	"\x1bREASON_READ_VERSION_TOO_OLD\x10\x03\x12!\n" +
-	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\xf7\x02\n" +
+	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\x9c\x03\n" +
 	"\aFailure\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.seqkv.v1.Failure.ReasonR\x06reason\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x03R\x06number\"\xdf\x01\n" +
+	"\x06number\x18\x05 \x01(\x03R\x06number\"\x84\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_VERSION_MISMATCH\x10\x01\x12\x15\n" +
@@ -2333,7 +2339,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_NOT_INTEGER\x10\x05\x12\x13\n" +
 	"\x0fREASON_OVERFLOW\x10\x06\x12\x14\n" +
 	"\x10REASON_BELOW_MIN\x10\a\x12\x14\n" +
-	"\x10REASON_ABOVE_MAX\x10\b\":\n" +
+	"\x10REASON_ABOVE_MAX\x10\b\x12#\n" +
+	"\x1fREASON_IDEMPOTENCY_KEY_HAS_DATA\x10\t\":\n" +
 	"\x11GetOutcomeRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"A\n" +
 	"\x12GetOutcomeResponse\x12+\n" +

@@ -1321,7 +1321,7 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 	if this.TransactionId != that.TransactionId {
 		return false
 	}
-	if string(this.IdempotencyKey) != string(that.IdempotencyKey) {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	if p, q := this.ReadVersion, that.ReadVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -2736,7 +2736,7 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.IdempotencyKey) > 0 {
+	if m.IdempotencyKey != nil {
 		i -= len(m.IdempotencyKey)
 		copy(dAtA[i:], m.IdempotencyKey)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
@@ -4056,8 +4056,8 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReadVersion != nil {

@@ -28,6 +28,8 @@ type Batch struct {
 	earlierOutcomes map[txn.ID]txn.Record
 	// requests is the outstanding prefetch.
 	requests []*pb.ReadRequest
+	// isSupplied is set while every operand has a value.
+	isSupplied bool
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte
@@ -46,6 +48,7 @@ func (b *Batch) reset() {
 	b.items, b.finishedSegments, b.operands = b.items[:0], b.finishedSegments[:0], b.operands[:0]
 	b.records, b.Verdicts, b.winners = b.records[:0], b.Verdicts[:0], b.winners[:0]
 	b.size, b.MalformedCount, b.Counts, b.requests = 0, 0, [txn.StatusExpired]int{}, nil
+	b.isSupplied = false
 }
 
 // Len returns the number of entries.
@@ -75,7 +78,7 @@ func (b *Batch) addOperands(it *item) {
 	t := &it.transaction
 	it.firstOperand = len(b.operands)
 	if key := t.IdempotencyKey; len(key) > 0 {
-		b.operands = append(b.operands, operand{key: key, hash: hashKey(key)})
+		b.operands = append(b.operands, operand{key: key, hash: hashKey(key), isIdempotencyKey: true})
 	}
 	for index := range t.Conditions {
 		key := t.Conditions[index].Key

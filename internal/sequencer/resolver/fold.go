@@ -17,8 +17,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	}
 	operandIndex := it.firstOperand
 	if len(t.IdempotencyKey) > 0 {
-		if current := r.getCurrentValue(b, operandIndex); current.exists() {
-			outcome.Status, outcome.Version = txn.StatusDuplicate, current.version
+		if !r.checkIdempotencyKey(b, operandIndex) {
 			return
 		}
 		operandIndex++

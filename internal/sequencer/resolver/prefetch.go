@@ -25,6 +25,9 @@ type operand struct {
 	// same key from the store share one.
 	source      int
 	isCacheable bool
+	// isIdempotencyKey is also set for the source of an idempotency key. class describes value.
+	isIdempotencyKey bool
+	class            valueClass
 }
 
 // Prepare ends the addition of entries to b and queues it for Resolve. It returns the reads whose
@@ -50,6 +53,10 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 // their outcomes are copied to b here or when they are resolved.
 func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	minSequence := r.sequence - uint64(len(r.unacknowledged))
+	if b.isSupplied && !r.hasExpiredOperand(b) {
+		b.requests = []*pb.ReadRequest{b.planFullValueRead(minSequence)}
+		return b.requests
+	}
 	b.requests = nil
 	for keys := range slices.Chunk(r.listMissingKeys(b), maxRequestElements) {
 		b.requests = append(b.requests, &pb.ReadRequest{Keys: keys, MinSequence: new(minSequence), Summarize: true})
@@ -57,6 +64,7 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	for ids := range slices.Chunk(r.listMissingIDs(b), maxRequestElements) {
 		b.requests = append(b.requests, &pb.ReadRequest{OutcomeIds: ids, MinSequence: new(minSequence)})
 	}
+	b.isSupplied = b.requests == nil
 	return b.requests
 }
 
@@ -66,12 +74,13 @@ func (r *Resolver) listMissingKeys(b *Batch) [][]byte {
 	size := 0
 	for index := range b.operands {
 		o := &b.operands[index]
-		o.source = index
+		o.source, o.class = index, classUnknown
 		if r.loadFromMemory(o) {
 			continue
 		}
 		if source, ok := r.operandByHash[o.hash]; ok && bytes.Equal(b.operands[source].key, o.key) {
 			o.source = source
+			b.operands[source].isIdempotencyKey = b.operands[source].isIdempotencyKey || o.isIdempotencyKey
 			continue
 		}
 		r.operandByHash[o.hash] = index
@@ -94,6 +103,9 @@ func (r *Resolver) loadFromMemory(o *operand) bool {
 	o.asOf = w.version
 	if position := w.find(o.hash, o.key, w.start); position != 0 {
 		o.value = w.overlay(o.hash, o.key, position, value{})
+		if o.isIdempotencyKey && w.isWinnerID(&o.value) {
+			o.class = classID
+		}
 		return true
 	}
 	if !o.isCacheable {
@@ -170,7 +182,7 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) error {
 		if result.Sequence < *request.MinSequence {
 			return txn.ErrMalformed.Withf("prefetch result has sequence %d, min_sequence is %d", result.Sequence, *request.MinSequence)
 		}
-		if err := r.supplyValues(b, fetched[:len(request.Keys)], result); err != nil {
+		if err := r.supplyValues(b, fetched[:len(request.Keys)], result, request.Summarize); err != nil {
 			return err
 		}
 		if err := b.supplyOutcomes(request.OutcomeIds, result.Outcomes); err != nil {
@@ -178,19 +190,23 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) error {
 		}
 		fetched = fetched[len(request.Keys):]
 	}
-	b.requests = nil
+	b.requests, b.isSupplied = nil, true
 	return nil
 }
 
-func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadResult) error {
+func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadResult, isSummarized bool) error {
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
 		version, summary := store.ReadValue(&reader)
+		class := classUnknown
+		if !isSummarized {
+			class, summary = classifyValue(summary), txn.AppendValueSummary(nil, summary)
+		}
 		if reader.Failed() || len(summary) > maxSummaryBytes {
 			return txn.ErrMalformed.Withf("prefetch result does not have %d value summaries", len(operandIndexes))
 		}
 		o := &b.operands[operandIndex]
-		o.value, o.asOf = newValue(version, summary), result.Version
+		o.value, o.asOf, o.class = newValue(version, summary), result.Version, class
 		if o.isCacheable {
 			r.addToCache(o)
 		}
@@ -214,9 +230,18 @@ func (b *Batch) supplyOutcomes(ids, outcomes [][]byte) error {
 	return nil
 }
 
-// IsStale reports whether the window has dropped writes that follow a value of the supplied batch
-// b, which must then be prefetched again.
+// IsStale reports whether the supplied batch b must be prefetched again: the window has dropped
+// writes that follow one of its values, or an idempotency key must be read in full.
 func (r *Resolver) IsStale(b *Batch) bool {
+	for index := range b.operands {
+		if o := &b.operands[index]; o.source == index && o.needsFullValue() {
+			return true
+		}
+	}
+	return r.hasExpiredOperand(b)
+}
+
+func (r *Resolver) hasExpiredOperand(b *Batch) bool {
 	for index := range b.operands {
 		if o := &b.operands[index]; o.source == index && o.asOf < r.window.floor {
 			return true

@@ -98,7 +98,11 @@ func (r *propertyRun) resolve() error {
 	b := r.prepared[0]
 	if r.holder.IsStale(b.Batch) {
 		b.requests = r.holder.PlanPrefetch(b.Batch)
-		r.store.Coverage["stale prefetch"]++
+		if len(b.requests) == 1 && len(b.requests[0].Keys) > 0 && !b.requests[0].Summarize {
+			r.store.Coverage["full value prefetch"]++
+		} else {
+			r.store.Coverage["stale prefetch"]++
+		}
 		return nil
 	}
 	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()}, r.getClusterTime()-propertyRetention.Microseconds())
@@ -194,14 +198,14 @@ func runProperty(seed uint64) (map[string]int, error) {
 // For random transactions, limits, pipeline depths, prefetch snapshots and failovers, the verdicts
 // and the state equal those of one-at-a-time execution.
 func TestPipelineEqualsSerialExecution(t *testing.T) {
-	expectedCases := []string{"stale prefetch", "skipped expired=true", "skipped expired=false"}
+	expectedCases := []string{"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false"}
 	for status := txn.StatusCommitted; status <= txn.StatusAborted; status++ {
 		expectedCases = append(expectedCases, status.String())
 	}
 	for reason := txn.ConflictKey; reason <= txn.ConflictFutureVersion; reason++ {
 		expectedCases = append(expectedCases, fmt.Sprintf("conflict %d", reason))
 	}
-	for reason := txn.FailureVersionMismatch; reason <= txn.FailureAboveMax; reason++ {
+	for reason := txn.FailureVersionMismatch; reason <= txn.FailureIdempotencyKeyHasData; reason++ {
 		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
 	}
 	sequencertest.RunSeeds(t, 200, expectedCases, runProperty)

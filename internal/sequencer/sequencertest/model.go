@@ -67,7 +67,14 @@ func (m *model) findConflict(t *txn.Transaction) (*txn.Conflict, txn.Range) {
 func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcome, maxFloor uint64) *txn.Outcome {
 	outcome := &txn.Outcome{ID: t.ID, Status: txn.StatusConflict}
 	if existing, exists := m.rows[string(t.IdempotencyKey)]; exists {
-		outcome.Status, outcome.Version = txn.StatusDuplicate, existing.version
+		if txn.IsIDText(existing.value) {
+			outcome.Status, outcome.Version = txn.StatusDuplicate, existing.version
+		} else {
+			outcome.Status = txn.StatusConditionFailed
+			outcome.Failures = []txn.Failure{
+				{Reason: txn.FailureIdempotencyKeyHasData, Key: t.IdempotencyKey, Version: existing.version},
+			}
+		}
 		return outcome
 	}
 	if actual.Conflict != nil && actual.Conflict.Reason == txn.ConflictTooOld && t.ReadVersion < maxFloor && len(t.ReadKeys)+len(t.ReadRanges) > 0 {

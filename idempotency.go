@@ -1,0 +1,43 @@
+package seqkv
+
+import (
+	"context"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// checkIdempotencyKey ends the attempt if item, its idempotency key, exists. The key stays out of
+// the read set because the commit checks it again.
+func (tx *Txn) checkIdempotencyKey(item Item) {
+	tx.isIdempotencyKeyUnread = false
+	switch {
+	case !item.Exists:
+	case txn.IsIDText(item.Value):
+		_ = tx.decideLocally(&Outcome{Status: StatusDuplicate, Version: item.Version})
+	default:
+		tx.localOutcome, tx.err = nil, txn.NewIdempotencyKeyDataError(item.Key)
+	}
+}
+
+// checkIdempotencyOutcome returns outcome, or an error if transaction got it because its idempotency
+// key holds ordinary data.
+func (db *DB) checkIdempotencyOutcome(
+	ctx context.Context, transaction *Transaction, outcome *Outcome,
+) (*Outcome, error) {
+	key := transaction.IdempotencyKey
+	hasData := len(outcome.Failures) > 0 && outcome.Failures[0].Reason == FailureIdempotencyKeyHasData
+	if outcome.Status == StatusDuplicate {
+		// A sequencer of protocol version 3 reports a duplicate for any value.
+		response, err := db.backend.Read(ctx, ReadRequest{Keys: [][]byte{key}})
+		if err != nil {
+			readErr := ErrUnavailable.Withf("cannot read idempotency_key: %v", err)
+			return nil, newUnknownOutcomeError(transaction.ID, readErr)
+		}
+		item := response.Entries[0]
+		hasData = item.Version == outcome.Version && !txn.IsIDText(item.Value)
+	}
+	if hasData {
+		return nil, txn.NewIdempotencyKeyDataError(key).WithID(transaction.ID)
+	}
+	return outcome, nil
+}
