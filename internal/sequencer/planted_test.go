@@ -40,7 +40,7 @@ var plantedBugs = []plantedBug{
 	{"verdict before commit", "machine", "machine/pipeline.go",
 		"m.environment.Commit(write)", "m.environment.Commit(write); m.environment.Publish(b.Verdicts)"},
 	{"batch in doubt counts as durable", "machine", "machine/pipeline.go", "if e.Err != nil {", "if false {"},
-	{"horizon follows a clock jump", "machine", "machine/pipeline.go", "if m.horizon != 0 {", "if false {"},
+	{"horizon follows a clock jump", "machine", "machine/horizon.go", "if h.value != 0 {", "if false {"},
 	{"takeover before the replay has caught up", "machine", "machine/follower.go", " && m.resolver.GetSequence() == state.Sequence", ""},
 	{"handoff abandons batches in flight", "machine", "machine/pipeline.go", "(m.resolvedCount == 0 ||", "(true ||"},
 	{"unconditional renewal", "machine", "machine/lease.go", "Renewal: slot.GetRenewal()", "Renewal: 0 * slot.GetRenewal()"},

@@ -41,8 +41,8 @@ type Log interface {
 	// Commit applies batch with ApplyBatch, atomically with its writes and outcomes. It does not
 	// block. Consecutive calls are applied in call order unless one of them fails. done is called
 	// exactly once and must not block; nil means that the batch is synced on a quorum. A batch may
-	// be sent again. The definite errors are txn.ErrFenced and txn.ErrBatchGap. A batch
-	// whose guard is not in the log gets txn.ErrFenced.
+	// be sent again. The definite errors are txn.ErrFenced, txn.ErrBatchGap and that of
+	// ValidateBatch. A batch whose guard is not in the log gets txn.ErrFenced.
 	Commit(batch *pb.Batch, done func(error))
 
 	// Read returns one result per request. The requests without version and min_sequence share

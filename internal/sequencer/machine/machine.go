@@ -66,10 +66,10 @@ type Machine struct {
 	// deadline is the earliest time that the current Step has found to wait for.
 	deadline time.Duration
 
-	leaseDuration    time.Duration
-	outcomeRetention time.Duration
-	partitionCount   int
-	isSharded        bool
+	leaseDuration  time.Duration
+	horizon        horizonTracker
+	partitionCount int
+	isSharded      bool
 
 	// resolver is nil before the claim, during a restore and after a failed replay.
 	resolver *resolver.Resolver
@@ -86,8 +86,9 @@ type Machine struct {
 func New(config Config, environment Environment, view *pb.View, now resolver.Time) *Machine {
 	m := &Machine{
 		config: config, environment: environment, now: now,
-		leaseDuration: defaultLeaseDuration, outcomeRetention: defaultOutcomeRetention, partitionCount: 1,
+		leaseDuration: defaultLeaseDuration, partitionCount: 1,
 	}
+	m.horizon.setRetention(defaultOutcomeRetention, now)
 	ViewEvent{View: view}.applyTo(m)
 	m.claim()
 	return m
@@ -179,7 +180,7 @@ func (e ViewEvent) applyTo(m *Machine) {
 		m.leaseDuration = time.Duration(duration) * time.Microsecond
 	}
 	if retention := e.View.GetOutcomeRetention(); retention > 0 {
-		m.outcomeRetention = time.Duration(retention) * time.Microsecond
+		m.horizon.setRetention(time.Duration(retention)*time.Microsecond, m.now)
 	}
 	m.isSharded = e.View.GetIsSharded()
 	m.partitionCount = max(m.partitionCount, len(e.View.GetLeaderAddresses()))

@@ -50,14 +50,11 @@ type pipeline struct {
 	isBacklogged bool
 	// maxEntries limits the next batch.
 	maxEntries int
-	// horizon was the retention horizon at the monotonic time horizonTime.
-	horizon     int64
-	horizonTime time.Duration
 }
 
 func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
-	m.horizon, m.horizonTime = m.acquiredState.Horizon, m.now.Monotonic
+	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
 	m.lastCut = m.now.Monotonic
 	m.maxEntries = m.config.Limits.BatchEntries
 	if m.acquiredState.Sequence == m.claimedSequence && m.now.Monotonic-m.claimTime > idleBatchInterval {
@@ -160,7 +157,7 @@ func (m *Machine) resolveBatch() {
 		return
 	}
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
-	write := m.resolver.Resolve(m.now, m.advanceHorizon())
+	write := m.resolver.Resolve(m.now, m.horizon.advance(m.now))
 	write.Epoch, write.Spans = m.epoch, b.spans
 	if m.isSharded {
 		write.WriteFilter = b.BuildWriteFilter()
@@ -169,18 +166,6 @@ func (m *Machine) resolveBatch() {
 	m.resolvedCount++
 	m.environment.Commit(write)
 	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
-}
-
-// advanceHorizon moves the horizon toward cluster time minus retention, by at most the monotonic
-// time that has passed. Only the first batch of a cluster sets it from cluster time alone.
-func (m *Machine) advanceHorizon() int64 {
-	target := m.now.Cluster - m.outcomeRetention.Microseconds()
-	elapsed := (m.now.Monotonic - m.horizonTime).Truncate(time.Microsecond)
-	if m.horizon != 0 {
-		target = min(target, m.horizon+elapsed.Microseconds())
-	}
-	m.horizon, m.horizonTime = max(m.horizon, target), m.horizonTime+elapsed
-	return m.horizon
 }
 
 func (e CommitEvent) applyTo(m *Machine) {

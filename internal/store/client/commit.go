@@ -35,7 +35,8 @@ type commitQueue struct {
 	isClosed     bool
 }
 
-// Commit implements store.Log. It retransmits until the batch is committed or fenced, or Close.
+// Commit implements store.Log. It retransmits until the batch is committed, fenced or found
+// invalid, or Close.
 func (l *Log) Commit(batch *pb.Batch, done func(error)) {
 	l.commitOnce.Do(func() {
 		l.startWriting()
@@ -74,7 +75,7 @@ func (l *Log) Commit(batch *pb.Batch, done func(error)) {
 
 func (q *commitQueue) startCommit(commitLink *link, commit *pendingCommit) {
 	commitLink.Start(wire.Frame{Type: store.TypeCommit, Body: commit.prefix}, commit.batch, func(_ wire.Frame, err error) {
-		if err != nil && !errors.Is(err, txn.ErrFenced) {
+		if err != nil && !errors.Is(err, txn.ErrFenced) && !errors.Is(err, txn.ErrInvalidArgument) {
 			commitLink.Close()
 			return
 		}

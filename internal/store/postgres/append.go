@@ -57,6 +57,10 @@ func (g *Gateway) getQueueDepth() uint64 {
 
 // Commit implements store.Log.
 func (g *Gateway) Commit(batch *pb.Batch, done func(error)) {
+	if err := store.ValidateBatch(batch); err != nil {
+		go done(err)
+		return
+	}
 	g.batches.add(pendingBatch{batch, marshal(batch), done}, func(pendingBytes int64) error {
 		if pendingBytes > maxPendingBytes {
 			return txn.ErrUnavailable.Withf("%d bytes of batches are waiting for PostgreSQL, limit is %d", pendingBytes, maxPendingBytes)

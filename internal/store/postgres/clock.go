@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,23 +18,6 @@ const (
 	peerTimeQuery = `SELECT coalesce(max(cluster_time), 0) FROM members WHERE name <> $1`
 )
 
-// clock is cluster time. It runs on the local monotonic clock and is advanced to any later time
-// that another gateway has stored, so all gateways follow the fastest one.
-type clock struct {
-	start time.Time
-	// base is the cluster time at start.
-	base atomic.Int64
-}
-
-func (c *clock) getTime() int64 { return c.base.Load() + time.Since(c.start).Microseconds() }
-
-func (c *clock) advance(observed int64) {
-	proposed := observed - time.Since(c.start).Microseconds()
-	for base := c.base.Load(); proposed > base && !c.base.CompareAndSwap(base, proposed); {
-		base = c.base.Load()
-	}
-}
-
 // startClock takes the time from a running gateway. Only if there is none does it read the wall
 // clock, and even then cluster time does not fall behind a stored time.
 func (g *Gateway) startClock(ctx context.Context, s *session) error {
@@ -49,7 +31,7 @@ func (g *Gateway) startClock(ctx context.Context, s *session) error {
 		if latest == 0 {
 			break
 		}
-		g.clock.advance(latest)
+		g.clock.Observe(latest)
 		if first != 0 && latest != first {
 			return nil
 		}
@@ -77,6 +59,6 @@ func (g *Gateway) seedClock(ctx context.Context, s *session, peerTime int64) err
 		// The only other gateway has left meanwhile.
 		return g.seedClock(ctx, s, 0)
 	}
-	g.clock.advance(stored)
+	g.clock.Observe(stored)
 	return nil
 }

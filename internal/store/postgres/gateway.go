@@ -26,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -56,7 +57,7 @@ type Config struct {
 	LeaseDuration, OutcomeRetention time.Duration
 	// IgnoredSettings is a subset of IgnorableSettings.
 	IgnoredSettings []string
-	// WallClock defaults to time.Now. It is read only if no other gateway is running.
+	// WallClock defaults to time.Now. It sets cluster time only if no other gateway is running.
 	WallClock func() time.Time
 
 	// timing is replaced by tests.
@@ -82,7 +83,7 @@ type Gateway struct {
 	config    Config
 	database  *database
 	clusterID string
-	clock     clock
+	clock     clustertime.Clock
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -134,8 +135,8 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config: config, database: &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
-		clock: clock{start: time.Now()}, failureLog: rate.Sometimes{Interval: logInterval},
-		entries: waitQueue[pendingEntry]{wake: make(chan struct{}, 1)}, batches: waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
+		failureLog: rate.Sometimes{Interval: logInterval},
+		entries:    waitQueue[pendingEntry]{wake: make(chan struct{}, 1)}, batches: waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
 		rounds:     roundRequests{barrier: newBarrier(), wake: make(chan struct{}, 1)},
 		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1), heartbeatRequested: make(chan struct{}, 1),
 	}
@@ -200,7 +201,7 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	g.head.Store(head)
 	g.replica.Store(newReplica(flushed.state))
-	g.clock.advance(head.time)
+	g.clock.Observe(head.time)
 	return g.startClock(ctx, s)
 }
 
@@ -212,7 +213,7 @@ func (g *Gateway) GetClusterID() string { return g.clusterID }
 func (g *Gateway) Context() context.Context { return g.ctx }
 
 // Now implements store.Log.
-func (g *Gateway) Now() int64 { return g.clock.getTime() }
+func (g *Gateway) Now() int64 { return g.clock.Now() }
 
 // CheckReady implements store.Backend.
 func (g *Gateway) CheckReady() error {

@@ -113,6 +113,8 @@ func TestOpen(t *testing.T) {
 			config.WallClock = func() time.Time { return time.Now().Add(jump) }
 			joined := openGateway(t, config, "joined")
 			require.InDelta(t, time.Now().UnixMicro(), joined.Now(), float64(time.Minute.Microseconds()), "jump %s", jump)
+			warnings := joined.GetStatus(t.Context()).Warnings
+			require.Contains(t, fmt.Sprint(warnings), `the wall clock of store "joined"`)
 			require.NoError(t, joined.Close())
 		}
 		require.NoError(t, running.Close())
@@ -128,8 +130,9 @@ func TestOpen(t *testing.T) {
 		searches.Add(2)
 		var times [2]int64
 		for index := range times {
+			finishSearch := sync.OnceFunc(searches.Done)
 			config.WallClock = func() time.Time {
-				searches.Done()
+				finishSearch()
 				searches.Wait()
 				return time.Now().Add(time.Duration(index) * time.Hour)
 			}

@@ -106,7 +106,8 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 	if err != nil {
 		return err
 	}
-	g.clock.advance(slices.Max(times))
+	g.clock.Observe(slices.Max(times))
+	g.clock.Adjust(g.config.WallClock())
 	for index, member := range next.members {
 		// Ages are relative to the newest heartbeat, so that a slow commit does not age all of them.
 		if age := time.Duration(slices.Max(times)-times[index]) * time.Microsecond; age > memberTimeout {
@@ -181,5 +182,6 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 	if known.checkpoint.state != nil && known.standbyNames == "" {
 		status.Warnings = append(status.Warnings, standbySetting+" is empty: commits are durable on one PostgreSQL server only")
 	}
+	status.Warnings = append(status.Warnings, g.clock.GetWarnings(g.config.Name)...)
 	return status
 }

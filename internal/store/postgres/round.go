@@ -175,7 +175,7 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 // publishRecords adds the result of a confirmed round.
 func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
 	g.database.setPrimary(s.server)
-	g.clock.advance(head.time)
+	g.clock.Observe(head.time)
 	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()
 	}

@@ -1,0 +1,134 @@
+// Package clustertime is the clock that the processes of a store share. See journal/cluster-time.md.
+package clustertime
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+)
+
+const (
+	// slewDivisor limits a correction to this fraction of the elapsed time.
+	slewDivisor = 10
+	// maxLead is how far cluster time may be ahead of the wall clock before it is slowed.
+	maxLead = time.Second
+	// maxOffset is the distance from the wall clock above which the status has a warning.
+	maxOffset = 30 * time.Second
+)
+
+var offsetGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+	Name: "seqkv_store_clock_offset_seconds", Help: "Cluster time minus the wall clock of this store.",
+})
+
+// Clock is cluster time, in Unix microseconds. It runs on the monotonic clock and never goes back.
+//
+// Each process passes the times of its peers to Observe, so all follow the clock that is furthest
+// ahead. A wall clock can only slow its own Clock, and later undo that. It therefore changes cluster
+// time only if the wall clocks of all processes agree, and never makes it gain on elapsed time.
+//
+// The zero Clock is not running. All methods are safe for concurrent use.
+type Clock struct {
+	mutex sync.Mutex
+	// line.startTime is zero while the clock is not running.
+	line timeLine
+	// wallOffset is cluster time minus the wall clock at the last call of Adjust.
+	wallOffset atomic.Int64
+	// readMonotonic replaces time.Now in tests.
+	readMonotonic func() time.Time
+}
+
+// timeLine maps monotonic time to cluster time.
+type timeLine struct {
+	// Cluster time was startTime at start.
+	start     time.Time
+	startTime int64
+	// correction is added gradually, as slewDivisor allows.
+	correction int64
+	// maxStartTime is what startTime would be if the clock had never been slowed.
+	maxStartTime int64
+}
+
+// moveTo returns the same line with instant as its start.
+func (l *timeLine) moveTo(instant time.Time) timeLine {
+	elapsed := max(instant.Sub(l.start).Microseconds(), 0)
+	applied := max(min(l.correction, elapsed/slewDivisor), -elapsed/slewDivisor)
+	return timeLine{
+		start: l.start.Add(time.Duration(elapsed) * time.Microsecond), startTime: l.startTime + elapsed + applied,
+		correction: l.correction - applied, maxStartTime: l.maxStartTime + elapsed,
+	}
+}
+
+func (c *Clock) getInstant() time.Time {
+	if c.readMonotonic != nil {
+		return c.readMonotonic()
+	}
+	return time.Now()
+}
+
+// IsRunning reports whether Observe has started the clock.
+func (c *Clock) IsRunning() bool { return c.Now() != 0 }
+
+// Now returns zero while the clock is not running.
+func (c *Clock) Now() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getLine().startTime
+}
+
+// getLine returns c.line as of now. It requires c.mutex.
+func (c *Clock) getLine() timeLine {
+	if c.line.startTime == 0 {
+		return timeLine{start: c.getInstant()}
+	}
+	return c.line.moveTo(c.getInstant())
+}
+
+// Observe starts the clock at clusterTime or advances it to there. It ignores zero.
+func (c *Clock) Observe(clusterTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if next := c.getLine(); clusterTime > next.startTime {
+		next.startTime, next.maxStartTime = clusterTime, max(next.maxStartTime, clusterTime)
+		next.correction = min(next.correction, next.maxStartTime-next.startTime)
+		c.line = next
+	}
+}
+
+// Adjust compares the clock with wallTime, and slows it while it is ahead. The caller calls it
+// periodically.
+func (c *Clock) Adjust(wallTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.line = c.getLine()
+	if c.line.startTime == 0 {
+		return
+	}
+	offset := c.line.startTime - wallTime.UnixMicro()
+	c.wallOffset.Store(offset)
+	offsetGauge.Set(float64(offset) / 1e6)
+	c.line.correction = min(maxLead.Microseconds()-offset, c.line.maxStartTime-c.line.startTime)
+}
+
+// GetWarnings returns a warning for the status of storeName if the clock was far from its wall clock
+// at the last call of Adjust.
+func (c *Clock) GetWarnings(storeName string) []string {
+	// A time.Duration holds only 292 years.
+	const maxMicroseconds = int64(200 * 365 * 24 * time.Hour / time.Microsecond)
+	offset := time.Duration(max(min(c.wallOffset.Load(), maxMicroseconds), -maxMicroseconds)) * time.Microsecond
+	switch {
+	case offset > maxOffset:
+		return []string{fmt.Sprintf("cluster time is %s ahead of the wall clock of store %q; "+
+			"it runs %d%% slower while it is ahead of the wall clocks of all stores",
+			offset.Round(time.Second), storeName, 100/slewDivisor)}
+	case offset < -maxOffset:
+		return []string{fmt.Sprintf("cluster time is %s behind the wall clock of store %q; "+
+			"if that clock is right, stop all stores and start them again", -offset.Round(time.Second), storeName)}
+	default:
+		return nil
+	}
+}

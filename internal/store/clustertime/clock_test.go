@@ -1,0 +1,87 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testCluster is three clocks on one simulated monotonic clock.
+type testCluster struct {
+	t *testing.T
+	// now is the monotonic clock and the true time.
+	now         time.Time
+	clocks      [3]Clock
+	wallOffsets [3]time.Duration
+}
+
+func newTestCluster(t *testing.T, initialOffset time.Duration) *testCluster {
+	c := &testCluster{t: t, now: time.Unix(1_800_000_000, 0)}
+	for index := range c.clocks {
+		c.clocks[index].readMonotonic = func() time.Time { return c.now }
+		c.clocks[index].Observe(c.now.Add(initialOffset).UnixMicro())
+	}
+	return c
+}
+
+// runFor checks in each step that no clock goes back or changes its rate by more than a tenth.
+func (c *testCluster) runFor(duration time.Duration) {
+	const step = time.Second
+	for range duration / step {
+		before := c.clocks[0].Now()
+		c.now = c.now.Add(step)
+		for index := range c.clocks {
+			for peer := range c.clocks {
+				c.clocks[index].Observe(c.clocks[peer].Now())
+			}
+			c.clocks[index].Adjust(c.now.Add(c.wallOffsets[index]))
+		}
+		require.InDelta(c.t, step.Microseconds(), c.clocks[0].Now()-before, float64(step.Microseconds()/slewDivisor))
+	}
+}
+
+func (c *testCluster) getOffset() time.Duration { return time.UnixMicro(c.clocks[0].Now()).Sub(c.now) }
+
+func TestClockThatStartedAheadIsReportedAndConverges(t *testing.T) {
+	c := newTestCluster(t, time.Hour)
+	c.runFor(time.Second)
+	require.Contains(t, c.clocks[0].GetWarnings("a")[0], `1h0m0s ahead of the wall clock of store "a"`)
+	c.runFor(11 * time.Hour)
+	require.Equal(t, maxLead, c.getOffset())
+	require.Empty(t, c.clocks[0].GetWarnings("a"))
+}
+
+func TestClockThatStartedBehindIsReportedAndDoesNotGain(t *testing.T) {
+	c := newTestCluster(t, -time.Hour)
+	c.runFor(time.Hour)
+	require.Contains(t, c.clocks[0].GetWarnings("a")[0], "1h0m0s behind")
+	require.Equal(t, -time.Hour, c.getOffset())
+}
+
+func TestWrongWallClocksOfSomeStoresHaveNoEffect(t *testing.T) {
+	c := newTestCluster(t, 0)
+	for _, offsets := range [][3]time.Duration{{-time.Hour, -time.Hour, 0}, {time.Hour, time.Hour, time.Hour}} {
+		c.wallOffsets = offsets
+		c.runFor(time.Hour)
+		require.Zero(t, c.getOffset())
+	}
+}
+
+func TestTimeLostToWrongWallClocksIsRecovered(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.wallOffsets = [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
+	c.runFor(time.Hour)
+	require.Less(t, c.getOffset(), -5*time.Minute)
+	c.wallOffsets = [3]time.Duration{}
+	c.runFor(2 * time.Hour)
+	require.Zero(t, c.getOffset())
+}
+
+func TestZeroDoesNotStartTheClock(t *testing.T) {
+	var clock Clock
+	clock.Observe(0)
+	clock.Adjust(time.Now())
+	require.False(t, clock.IsRunning())
+	require.Zero(t, clock.Now())
+}
