@@ -3,49 +3,47 @@ package bundled
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"sync"
-	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/feed"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/router"
+	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// Backend is one process of the bundled store.
+// Backend is one process of the bundled store. It creates the parts, connects them and stops them.
 type Backend struct {
-	config        Config
-	name          string
-	directoryLock io.Closer
-	ctx           context.Context
-	cancel        context.CancelCauseFunc
-	tasks         sync.WaitGroup
-	closeOnce     func() error
-
-	clock clock
-	views viewPublisher
-	// offeredTopology is the newest known. It becomes topology once it is in the identity file.
-	offeredTopology, topology atomic.Pointer[clusterpb.Topology]
-	routing                   atomic.Pointer[routing]
-	replicas                  [store.MaxPartitions]atomic.Pointer[replica]
-	// data is nil while the storage engine is being opened or replaced.
-	data                   atomic.Pointer[dataStore]
-	isStopping, isDiskFull atomic.Bool
+	config Config
+	name   string
+	ctx    context.Context
+	// cancel stops the backend. It has no effect on one that is stopping already.
+	cancel    context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	closeOnce func() error
 
 	monitorSignal, placementSignal chan struct{}
-	subscribers                    subscriberSet
 
-	enqueuer      enqueuer
-	control       proposer
-	barriers      remoteBarriers
-	peerReadCount atomic.Int32
-	copyLimiter   *rate.Limiter
+	directory  *datadir.Directory
+	clock      *membership.Clock
+	cluster    *membership.Tracker
+	replicas   *partition.Set
+	enqueuer   *partition.Enqueuer
+	commitLog  *partition.CommitLog
+	barrier    *barrier.Quorum
+	feed       *feed.Feed
+	shards     *shard.Manager
+	router     *router.Router
+	controller *admin.Controller
 }
 
 var _ store.Backend = (*Backend)(nil)
@@ -54,30 +52,66 @@ var _ store.Backend = (*Backend)(nil)
 // not wait for peers. An empty directory waits until Initialize runs or a peer knows its cluster.
 func Open(config Config) (*Backend, error) {
 	config.applyDefaults()
-	b := &Backend{
-		config: config, name: config.Endpoint.Name, clock: clock{start: time.Now()},
-		monitorSignal: make(chan struct{}, 1), placementSignal: make(chan struct{}, 1),
-		subscribers: subscriberSet{topologyVersions: make(map[*wire.Conn]uint64)},
-		copyLimiter: rate.NewLimiter(rate.Limit(config.CopyRate), maxCopyBurstBytes),
-	}
-	b.closeOnce = sync.OnceValue(b.close)
-	b.views.changed = make(chan struct{})
-	b.routing.Store(&routing{local: &clusterpb.Report{Name: b.name, Address: config.Address, Health: "starting"}})
-	b.control = proposer{link: linkControl, selectLeader: func() leader { return b.routing.Load().getLeader(0) }}
-	b.enqueuer.proposer = proposer{link: linkEnqueue, selectLeader: func() leader { return b.routing.Load().queueLeader }}
-	b.enqueuer.maxPendingBytes = config.getPendingBytes()
-	if err := b.openDirectory(); err != nil {
+	directory, stored, err := datadir.Open(config.FS, config.Dir, config.Endpoint.Name)
+	if err != nil {
 		return nil, err
 	}
+	b := &Backend{
+		config: config, name: config.Endpoint.Name, directory: directory, clock: membership.NewClock(),
+		monitorSignal: make(chan struct{}, 1), placementSignal: make(chan struct{}, 1),
+	}
+	b.closeOnce = sync.OnceValue(b.close)
 	b.ctx, b.cancel = context.WithCancelCause(context.Background())
-	if err := b.placeReplicas(); err != nil {
+	b.createParts()
+	if stored != nil {
+		b.cluster.OfferTopology(stored)
+		b.cluster.AdoptTopology(stored)
+	}
+	if err := b.replicas.Place(b.ctx, stored); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
-	config.Endpoint.Handle(serviceName, b.serveConnection)
-	for _, task := range []func(){b.runMonitor, b.runPlacement, b.runStorage, b.runTruncation, b.runController} {
-		b.tasks.Go(task)
-	}
+	config.Endpoint.Handle(transport.ServiceName, b.serveConnection)
+	b.tasks.Go(b.runMonitor)
+	b.tasks.Go(b.runPlacement)
+	b.tasks.Go(func() { b.cancel(b.shards.Run(b.ctx)) })
+	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx) })
+	b.tasks.Go(func() { b.controller.Run(b.ctx) })
 	return b, nil
+}
+
+// createParts creates each part after those that it depends on. It starts no goroutine.
+func (b *Backend) createParts() {
+	config := &b.config
+	wakeMonitor := func() { wakeup.Notify(b.monitorSignal) }
+	b.cluster = membership.NewTracker(membership.Config{
+		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers, Clock: b.clock,
+		OnChange: wakeMonitor, OnTopologyOffered: func() { wakeup.Notify(b.placementSignal) },
+	})
+	b.replicas = partition.NewSet(partition.Config{
+		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers,
+		Directory: b.directory, Clock: b.clock, Cluster: b.cluster,
+		GetCacheBytes: config.getLogCacheBytes, LogRetentionBytes: config.LogRetentionBytes,
+		MinLogAge: config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
+		OnChange: wakeMonitor, OnFailure: b.cancel,
+	})
+	b.enqueuer = partition.NewEnqueuer(b.cluster.GetView, b.replicas, config.getPendingBytes())
+	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
+	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas)
+	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas)
+	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
+	b.shards = shard.NewManager(shard.Config{
+		Name: b.name, Directory: b.directory,
+		MemoryBytes: config.getStorageBytes(), LogRetentionBytes: config.LogRetentionBytes,
+		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
+	})
+	b.router = router.New(router.Config{
+		Address: config.Address, Cluster: b.cluster, Barrier: b.barrier,
+		Replicas: b.replicas, Shards: b.shards, Exports: exports,
+	})
+	b.controller = admin.NewController(admin.ControllerConfig{
+		Endpoint: config.Endpoint, Cluster: b.cluster, Replicas: b.replicas,
+		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
+	})
 }
 
 // Context ends when the backend closes or fails. After a failure, which is its cause, the process
@@ -86,94 +120,65 @@ func (b *Backend) Context() context.Context { return b.ctx }
 
 // Now implements store.Log.
 func (b *Backend) Now() int64 {
-	if now := b.clock.now(); now != 0 {
+	if now := b.clock.Now(); now != 0 {
 		return now
 	}
 	return b.config.WallClock().UnixMicro()
 }
 
 // Enqueue implements store.Backend.
-func (b *Backend) Enqueue(entry txn.Entry, done func(error)) {
-	routing := b.routing.Load()
-	refusal := routing.transactionRefusal
-	if entry.IsQuery() {
-		refusal = routing.queryRefusal
-	}
-	if refusal != nil {
-		refusedEnqueues.Inc()
-		done(refusal)
-		return
-	}
-	b.enqueuer.enqueue(entry, done)
-}
+func (b *Backend) Enqueue(entry txn.Entry, done func(error)) { b.enqueuer.Enqueue(entry, done) }
 
 // Commit implements store.Log.
-func (b *Backend) Commit(batch *pb.Batch, done func(error)) {
-	b.control.submit(newMessageRecord(recordBatch, batch), func(_ *pb.State, err error) { done(err) })
-}
+func (b *Backend) Commit(batch *pb.Batch, done func(error)) { b.commitLog.CommitBatch(batch, done) }
 
 // Update implements store.Log.
 func (b *Backend) Update(ctx context.Context, update *pb.Update) (*pb.State, error) {
-	state, err := b.commitRecord(ctx, newMessageRecord(recordUpdate, update))
-	b.views.offerState(state)
+	state, err := b.commitLog.CommitUpdate(ctx, update)
+	b.cluster.OfferState(state)
 	return state, err
 }
 
-// commitRecord appends data to partition 0 and waits for its result.
-func (b *Backend) commitRecord(ctx context.Context, data record) (*pb.State, error) {
-	var state *pb.State
-	result := make(chan error, 1)
-	b.control.submit(data, func(resultState *pb.State, err error) {
-		state = resultState
-		result <- err
+// Drain implements store.Log.
+func (b *Backend) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
+	return b.feed.Drain(ctx, request, emit)
+}
+
+// Follow implements store.Log.
+func (b *Backend) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
+	return b.feed.Follow(ctx, request, emit)
+}
+
+// Read implements store.Log.
+func (b *Backend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	return b.router.Read(ctx, requests)
+}
+
+// Backup implements store.Backend.
+func (b *Backend) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
+	return b.router.Backup(ctx, emit)
+}
+
+// Watch implements store.Backend. The first view waits until the process has joined its cluster.
+func (b *Backend) Watch(ctx context.Context, emit func(*pb.View)) {
+	b.cluster.Watch(ctx, func(view *pb.View) {
+		view.LeaseDuration = b.config.LeaseDuration.Microseconds()
+		view.OutcomeRetention = b.config.OutcomeRetention.Microseconds()
+		emit(view)
 	})
-	select {
-	case err := <-result:
-		return state, err
-	case <-ctx.Done():
-		return nil, txn.AsError(ctx.Err())
-	}
 }
 
-// getReplica returns nil if this process has no replica of partition.
-func (b *Backend) getReplica(partition uint32) *replica {
-	if partition >= store.MaxPartitions {
-		return nil
-	}
-	return b.replicas[partition].Load()
-}
-
-func (b *Backend) requireReplica(partition uint32) (*replica, error) {
-	if local := b.getReplica(partition); local != nil {
-		return local, nil
-	}
-	return nil, txn.ErrUnavailable.Withf("store %q has no replica of partition %d", b.name, partition)
-}
-
-func (b *Backend) getReplicas() []*replica {
-	var replicas []*replica
-	for index := range b.replicas {
-		if local := b.replicas[index].Load(); local != nil {
-			replicas = append(replicas, local)
-		}
-	}
-	return replicas
-}
-
-// fail stops the backend. It has no effect on one that is stopping already.
-func (b *Backend) fail(format string, arguments ...any) { b.cancel(fmt.Errorf(format, arguments...)) }
+// Checkpoint makes the applied batches durable in storage, which shortens the next start.
+func (b *Backend) Checkpoint(ctx context.Context) error { return b.shards.Checkpoint(ctx) }
 
 // Close implements store.Backend. It makes no storage checkpoint, and may be called again.
 func (b *Backend) Close() error { return b.closeOnce() }
 
 func (b *Backend) close() error {
-	b.cancel(errClosed)
+	b.cancel(waitlist.ErrClosed)
 	b.tasks.Wait()
-	b.enqueuer.proposer.close()
-	b.control.close()
-	var err error
-	for _, local := range b.getReplicas() {
-		err = errors.Join(err, local.close())
-	}
-	return errors.Join(err, b.directoryLock.Close())
+	b.cluster.Wait()
+	b.enqueuer.Close()
+	b.commitLog.Close()
+	return errors.Join(b.replicas.Close(), b.directory.Close())
 }

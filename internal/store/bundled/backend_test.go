@@ -10,13 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/shard"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, layout{processCount: 1, replicaCount: 1})
+	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1})
 	backend := c.processes[0].Backend
 	enqueue := func(entry txn.Entry) error {
 		return storetest.WaitForCallback(func(done func(error)) { backend.Enqueue(entry, done) })
@@ -40,12 +43,12 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 		// Admission follows the queue at the next pass of the monitor.
 		depth := backend.GetStatus(t.Context()).QueueDepth
 		c.waitUntil(func() error {
-			if backend.routing.Load().queueDepth < depth {
+			if backend.enqueuer.GetAdmission().QueueDepth < depth {
 				return errors.New("the monitor has not measured the queue")
 			}
 			return nil
 		})
-		if backend.routing.Load().transactionRefusal == nil {
+		if backend.enqueuer.GetAdmission().TransactionRefusal == nil {
 			return errors.New("transactions are still accepted")
 		}
 		return nil
@@ -53,7 +56,7 @@ func TestQueueDepthIsLimitedWithAllowanceForQueries(t *testing.T) {
 	require.ErrorIs(t, enqueue(entry), txn.ErrOverloaded)
 	// An enqueue that timed out may be in the queue too, but a refused one is not.
 	depth := backend.GetStatus(t.Context()).QueueDepth
-	require.GreaterOrEqual(t, depth, max(acceptedCount.Load(), maxQueueDepth))
+	require.GreaterOrEqual(t, depth, max(acceptedCount.Load(), partition.MaxQueueDepth))
 	require.LessOrEqual(t, depth, acceptedCount.Load()+unknownCount.Load())
 	require.NoError(t, enqueue(txn.EncodeQuery(txn.NewID(backend.Now()), 1)))
 }
@@ -96,12 +99,18 @@ func TestPartialRestoreIsNotReadable(t *testing.T) {
 		state, err := w.GetBackend(0).Update(c.newContext(), &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
 		require.NoError(t, err)
 		dump := &pb.Dump{Rows: []*pb.Row{{Key: []byte("a"), Version: 1}}, RestoreTime: 1}
-		require.NoError(t, w.Commit(w.GetBackend(0), &pb.Batch{Epoch: state.Epoch, Sequence: 1, FirstVersion: 1, LastVersion: 9, Restore: dump}))
+		require.NoError(
+			t,
+			w.Commit(
+				w.GetBackend(0),
+				&pb.Batch{Epoch: state.Epoch, Sequence: 1, FirstVersion: 1, LastVersion: 9, Restore: dump},
+			),
+		)
 		for _, backend := range w.Backends {
 			w.Read(backend, &pb.ReadRequest{})
 			c.waitUntil(func() error {
 				result := backend.Read(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest("a")})[0]
-				if require.NotNil(t, result.Error); result.Error.Message != errRestoring.Message {
+				if require.NotNil(t, result.Error); result.Error.Message != shard.ErrRestoring.Message {
 					return errors.New(result.Error.Message)
 				}
 				return nil
@@ -110,7 +119,7 @@ func TestPartialRestoreIsNotReadable(t *testing.T) {
 	})
 }
 
-func TestCutOffProcessRefusesReads(t *testing.T) {
+func TestProcessWithoutQuorumRefusesReads(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultLayout)
 	c.startWorkload().applyBatches(1)
@@ -118,11 +127,15 @@ func TestCutOffProcessRefusesReads(t *testing.T) {
 	c.stop(c.processes[2])
 	backend := c.processes[0].Backend
 	c.waitUntil(func() error {
-		if !backend.routing.Load().isCutOff || backend.CheckReady() == nil {
+		if !backend.cluster.GetView().IsQuorumUnreachable || backend.CheckReady() == nil {
 			return errors.New("the process has not noticed")
 		}
 		return nil
 	})
-	require.Equal(t, errCutOff.Message, backend.Read(t.Context(), []*pb.ReadRequest{{}})[0].Error.GetMessage())
+	require.Equal(
+		t,
+		barrier.ErrQuorumUnreachable.Message,
+		backend.Read(t.Context(), []*pb.ReadRequest{{}})[0].Error.GetMessage(),
+	)
 	require.Equal(t, "unreachable", backend.GetStatus(t.Context()).Members[1].Health)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -16,8 +18,8 @@ func (c *testCluster) startSpare() *testProcess {
 	process := c.addProcess()
 	c.start(process)
 	c.waitUntil(func() error {
-		if process.routing.Load().topology == nil {
-			return errNotInitialized
+		if process.cluster.GetView().Topology == nil {
+			return membership.ErrNotInitialized
 		}
 		return nil
 	})
@@ -27,7 +29,7 @@ func (c *testCluster) startSpare() *testProcess {
 func countCopies(placements []*clusterpb.Placement) map[string]int {
 	counts := make(map[string]int)
 	for _, placement := range placements {
-		for _, name := range getHolders(placement) {
+		for _, name := range topology.GetHolders(placement) {
 			counts[name]++
 		}
 	}
@@ -41,21 +43,21 @@ func TestGrowAndShrinkUnderWrites(t *testing.T) {
 	w.applyBatches(50)
 	spare := c.startSpare()
 	require.ErrorContains(t, spare.CheckReady(), "seqkv cluster add")
-	topology := w.change(&clusterpb.ChangeRequest{
+	layout := w.change(&clusterpb.ChangeRequest{
 		AddAddresses: []string{spare.config.Address, c.startSpare().config.Address, c.startSpare().config.Address},
 		SplitKeys:    [][]byte{[]byte("g50"), []byte("m"), []byte("t")},
 	})
-	require.Len(t, topology.Shards, 4)
+	require.Len(t, layout.Shards, 4)
 	w.checkAll()
 
-	topology = w.change(&clusterpb.ChangeRequest{Rebalance: true})
-	for name, count := range countCopies(getShardPlacements(topology)) {
+	layout = w.change(&clusterpb.ChangeRequest{Rebalance: true})
+	for name, count := range countCopies(topology.GetShardPlacements(layout)) {
 		require.Equal(t, 2, count, name)
 	}
 	w.checkAll()
 
-	topology = w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-1", "store-2", "store-3"}})
-	require.Len(t, topology.Processes, 3)
+	layout = w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-1", "store-2", "store-3"}})
+	require.Len(t, layout.Processes, 3)
 	for _, process := range c.processes[:3] {
 		c.stop(process)
 	}
@@ -71,22 +73,22 @@ func TestLostProcessIsRebuiltOnOthers(t *testing.T) {
 	// store-3 is a member of both partitions.
 	lost := c.processes[2]
 	c.stop(lost)
-	topology := w.applyUntilSettled(1)
+	layout := w.applyUntilSettled(1)
 	w.applyUntil(func() error {
-		if topology = c.processes[0].topology.Load(); countCopies(getPlacements(topology))[lost.name] > 0 {
+		if layout = c.processes[0].cluster.GetTopology(); countCopies(topology.GetPlacements(layout))[lost.name] > 0 {
 			return errors.New("the lost process still has copies")
 		}
 		return nil
 	})
-	c.waitUntilSettled(topology.Version)
+	c.waitUntilSettled(layout.Version)
 	w.checkAll()
 
 	c.start(lost)
-	c.waitUntilSettled(topology.Version)
+	c.waitUntilSettled(layout.Version)
 	w.checkAll()
-	require.Empty(t, lost.getReplicas())
+	require.Empty(t, lost.replicas.GetReplicas())
 	w.change(&clusterpb.ChangeRequest{Rebalance: true})
-	require.NotEmpty(t, lost.data.Load().holdings.Load().served)
+	require.NotEmpty(t, lost.shards.GetStore().GetExtents())
 	w.checkAll()
 }
 
@@ -95,14 +97,23 @@ func TestFiveReplicasSurviveTwoLosses(t *testing.T) {
 	c := startCluster(t, defaultLayout)
 	w := c.startWorkload()
 	w.applyBatches(5)
-	w.change(&clusterpb.ChangeRequest{AddAddresses: []string{c.startSpare().config.Address, c.startSpare().config.Address}, ReplicaCount: 5})
+	w.change(
+		&clusterpb.ChangeRequest{
+			AddAddresses: []string{c.startSpare().config.Address, c.startSpare().config.Address},
+			ReplicaCount: 5,
+		},
+	)
 	c.stop(c.processes[1])
 	c.stop(c.processes[2])
 	w.applyBatches(5)
 	w.checkAll()
 
-	topology := w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-2", "store-3"}, ReplicaCount: 3})
-	require.ElementsMatch(t, []string{"store-1", "store-4", "store-5"}, getHolders(topology.Partitions[0].Placement))
+	layout := w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-2", "store-3"}, ReplicaCount: 3})
+	require.ElementsMatch(
+		t,
+		[]string{"store-1", "store-4", "store-5"},
+		topology.GetHolders(layout.Partitions[0].Placement),
+	)
 	w.checkAll()
 }
 
@@ -114,7 +125,9 @@ func TestReplaceLostProcess(t *testing.T) {
 	c.stop(c.processes[2])
 	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}})
 	require.ErrorIs(t, err, txn.ErrInvalidArgument)
-	w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}, AddAddresses: []string{c.startSpare().config.Address}})
+	w.change(
+		&clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}, AddAddresses: []string{c.startSpare().config.Address}},
+	)
 	c.stop(c.processes[0])
 	w.applyBatches(5)
 	w.checkAll()
@@ -122,40 +135,50 @@ func TestReplaceLostProcess(t *testing.T) {
 
 func TestDedicatedLogProcessesGetNothingElse(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, layout{processCount: 6, hasDedicatedLog: true, splitKeys: []string{"m"}})
+	c := startCluster(t, clusterShape{processCount: 6, hasDedicatedLog: true, splitKeys: []string{"m"}})
 	w := c.startWorkload()
 	w.applyBatches(5)
 	require.Zero(t, w.State.Cursors[0])
-	topology := w.change(&clusterpb.ChangeRequest{RemoveNames: []string{"store-1"}, AddAddresses: []string{c.startSpare().config.Address}, Rebalance: true})
-	require.ElementsMatch(t, []string{"store-2", "store-3", "store-7"}, topology.Partitions[0].Placement.Members)
-	require.Equal(t, map[string]int{"store-4": 3, "store-5": 3, "store-6": 3}, countCopies(getPlacements(topology)[1:]))
+	layout := w.change(
+		&clusterpb.ChangeRequest{
+			RemoveNames:  []string{"store-1"},
+			AddAddresses: []string{c.startSpare().config.Address},
+			Rebalance:    true,
+		},
+	)
+	require.ElementsMatch(t, []string{"store-2", "store-3", "store-7"}, layout.Partitions[0].Placement.Members)
+	require.Equal(
+		t,
+		map[string]int{"store-4": 3, "store-5": 3, "store-6": 3},
+		countCopies(topology.GetPlacements(layout)[1:]),
+	)
 	c.stop(c.processes[0])
 	w.checkAll()
 }
 
 func TestAddPartitions(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, layout{processCount: 4, partitionCount: 1})
+	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 1})
 	c.startWorkload().applyBatches(2)
 	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{PartitionCount: 3})
 	require.NoError(t, err)
 	c.waitUntilSettled(version)
 	for _, process := range c.processes {
 		c.waitUntil(func() error {
-			if process.routing.Load().getLeader(2).name == "" {
-				return errNoLeader
+			if process.cluster.GetView().GetLeader(2).Name == "" {
+				return membership.ErrNoLeader
 			}
 			return nil
 		})
 	}
-	require.Len(t, c.findLeader(2).topology.Load().Partitions, 3)
+	require.Len(t, c.findLeader(2).cluster.GetTopology().Partitions, 3)
 }
 
 func TestInitializeIsExplicitAndIdempotent(t *testing.T) {
 	t.Parallel()
 	c := startEmptyCluster(t, defaultLayout)
 	c.waitUntil(func() error {
-		if health := c.processes[0].GetStatus(t.Context()).Members[0].Health; health != errNotInitialized.Message {
+		if health := c.processes[0].GetStatus(t.Context()).Members[0].Health; health != membership.ErrNotInitialized.Message {
 			return errors.New(health)
 		}
 		return nil

@@ -15,15 +15,17 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const testPollInterval = 10 * time.Millisecond
 
-// layout is the shape of a test cluster.
-type layout struct {
+// clusterShape is the shape of a test cluster.
+type clusterShape struct {
 	processCount                 int
 	replicaCount, partitionCount uint32
 	splitKeys                    []string
@@ -32,8 +34,8 @@ type layout struct {
 }
 
 var (
-	defaultLayout = layout{processCount: 3}
-	shardedLayout = layout{processCount: 5, partitionCount: 2, splitKeys: []string{"c", "g", "k", "p"}}
+	defaultLayout = clusterShape{processCount: 3}
+	shardedLayout = clusterShape{processCount: 5, partitionCount: 2, splitKeys: []string{"c", "g", "k", "p"}}
 )
 
 // testProcess is a store process inside the test, with real sockets.
@@ -46,33 +48,36 @@ type testProcess struct {
 
 type testCluster struct {
 	t         *testing.T
-	layout    layout
+	shape     clusterShape
 	processes []*testProcess
 	addresses []string
-	operator  *Operator
+	operator  *admin.Operator
 }
 
 // startEmptyCluster starts processes that are not initialized.
-func startEmptyCluster(t *testing.T, shape layout) *testCluster {
-	c := &testCluster{t: t, layout: shape}
+func startEmptyCluster(t *testing.T, shape clusterShape) *testCluster {
+	c := &testCluster{t: t, shape: shape}
 	for range shape.processCount {
 		c.addresses = append(c.addresses, c.addProcess().config.Address)
 	}
 	for _, process := range c.processes {
 		c.start(process)
 	}
-	c.operator = NewOperator(&wire.Endpoint{Name: "operator"}, c.addresses)
+	c.operator = admin.NewOperator(&wire.Endpoint{Name: "operator"}, c.addresses)
 	return c
 }
 
-func startCluster(t *testing.T, shape layout) *testCluster {
+func startCluster(t *testing.T, shape clusterShape) *testCluster {
 	c := startEmptyCluster(t, shape)
 	var splitKeys [][]byte
 	for _, key := range shape.splitKeys {
 		splitKeys = append(splitKeys, []byte(key))
 	}
 	isNew, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{
-		ReplicaCount: shape.replicaCount, PartitionCount: shape.partitionCount, SplitKeys: splitKeys, HasDedicatedLog: shape.hasDedicatedLog,
+		ReplicaCount:    shape.replicaCount,
+		PartitionCount:  shape.partitionCount,
+		SplitKeys:       splitKeys,
+		HasDedicatedLog: shape.hasDedicatedLog,
 	})
 	require.NoError(t, err)
 	require.True(t, isNew)
@@ -92,10 +97,17 @@ func (c *testCluster) addProcess() *testProcess {
 	require.NoError(c.t, err)
 	c.t.Cleanup(port.Release)
 	name := fmt.Sprintf("store-%d", len(c.processes)+1)
-	process := &testProcess{config: Config{Address: port.Address, Dir: filepath.Join("data", name), FS: vfs.NewCrashableMem(), MemoryBytes: MinMemoryBytes}}
+	process := &testProcess{
+		config: Config{
+			Address:     port.Address,
+			Dir:         filepath.Join("data", name),
+			FS:          vfs.NewCrashableMem(),
+			MemoryBytes: MinMemoryBytes,
+		},
+	}
 	process.config.Endpoint = &wire.Endpoint{Name: name}
-	if c.layout.configure != nil {
-		c.layout.configure(&process.config)
+	if c.shape.configure != nil {
+		c.shape.configure(&process.config)
 	}
 	c.processes = append(c.processes, process)
 	c.t.Cleanup(func() { c.stop(process) })
@@ -129,7 +141,10 @@ func (c *testCluster) stop(process *testProcess) {
 }
 
 func (c *testCluster) getRunning() []*testProcess {
-	return slices.DeleteFunc(slices.Clone(c.processes), func(process *testProcess) bool { return process.stopServing == nil })
+	return slices.DeleteFunc(
+		slices.Clone(c.processes),
+		func(process *testProcess) bool { return process.stopServing == nil },
+	)
 }
 
 func (c *testCluster) getBackends() (backends []store.Backend) {
@@ -154,11 +169,11 @@ func (c *testCluster) waitUntil(check func() error) {
 // waitUntilSettled waits until no move is pending and every running member is ready.
 func (c *testCluster) waitUntilSettled(version uint64) {
 	c.t.Helper()
-	require.NoError(c.t, c.operator.WaitUntilSettled(c.newContext(), version, func(Progress) {}))
+	require.NoError(c.t, c.operator.WaitUntilSettled(c.newContext(), version, func(topology.Progress) {}))
 	description, err := c.operator.Describe(c.newContext())
 	require.NoError(c.t, err)
 	for _, process := range c.getRunning() {
-		if findProcess(description.Topology, process.name) != nil {
+		if topology.FindProcess(description.Topology, process.name) != nil {
 			c.waitUntil(process.CheckReady)
 		}
 	}

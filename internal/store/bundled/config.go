@@ -21,8 +21,8 @@ const (
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
-	defaultMinLogAge       = txn.SnapshotAge + time.Second
-	defaultCheckpointBytes = 4 << 20
+	defaultMinLogAge            = txn.SnapshotAge + time.Second
+	defaultTruncationPointBytes = 4 << 20
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
@@ -52,10 +52,10 @@ type Config struct {
 	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.
 	RebuildDelay time.Duration
 
-	// minLogAge is the age below which records are never truncated, and checkpointBytes the
+	// minLogAge is the age below which records are never truncated, and truncationPointBytes the
 	// distance between possible truncation points.
-	minLogAge       time.Duration
-	checkpointBytes uint64
+	minLogAge            time.Duration
+	truncationPointBytes uint64
 }
 
 func (c *Config) applyDefaults() {
@@ -72,7 +72,7 @@ func (c *Config) applyDefaults() {
 	c.CopyRate = cmp.Or(c.CopyRate, DefaultCopyRate)
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
 	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)
-	c.checkpointBytes = cmp.Or(c.checkpointBytes, defaultCheckpointBytes)
+	c.truncationPointBytes = cmp.Or(c.truncationPointBytes, defaultTruncationPointBytes)
 }
 
 // The memory budget: what the shares below leave is headroom for the garbage collector and for

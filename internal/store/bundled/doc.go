@@ -4,7 +4,7 @@
 // and the topology, which assigns partitions and shards to processes. The default layout is one
 // partition and one shard on three processes.
 //
-// A Raft state machine (replica) only indexes its log. Storage (dataStore) is a consumer: from its
+// A Raft state machine (replica) only indexes its log. Storage (shard.Store) is a consumer: from its
 // own durable sequence it joins committed batches with the queue entries that they refer to, which
 // it reads from local replicas or streams from other processes.
 //

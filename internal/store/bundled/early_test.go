@@ -60,9 +60,12 @@ func TestBatchOverLostEntriesIsRefused(t *testing.T) {
 	// A drain that resumes with the lost guard gets no newer one, which would hide the loss.
 	leader = c.findLeader(0)
 	for range 20 {
-		position, _ := leader.getReplica(0).measureQueue(0)
+		position, _ := leader.replicas.GetReplica(0).MeasureQueue(0)
 		go leader.Enqueue(txn.EncodeEntry(&w.NewLoser().Transaction, 1), func(error) {})
-		require.Nil(t, drainChunk(t, leader.Backend, &pb.DrainRequest{Start: position, IsEarly: true, Guard: chunk.Guard}).Guard)
+		require.Nil(
+			t,
+			drainChunk(t, leader.Backend, &pb.DrainRequest{Start: position, IsEarly: true, Guard: chunk.Guard}).Guard,
+		)
 	}
 	require.NoError(t, w.Commit(w.Backends[0], batch))
 }
@@ -73,16 +76,8 @@ func TestGuardSurvivesLeaderChange(t *testing.T) {
 	w.Acquire()
 	batch := w.Prepare(w.NewWinner(storetest.Put("key", "value")))
 	leader := c.findLeader(0)
-	status := leader.getReplica(0).log.GetStatus()
+	status := leader.replicas.GetReplica(0).Log.GetStatus()
 	batch.Guard = &pb.Guard{Index: status.CommitIndex, Term: status.Leader.Term}
 	c.stop(leader)
 	require.NoError(t, w.Commit(c.getBackends()[0], batch))
-}
-
-// A store that speaks only up to version 2 ignores guards, and may become the leader.
-func TestEarlyDrainRequiresClusterVersion3(t *testing.T) {
-	for version, expectedCount := range map[uint32]int{2: 0, 3: 1} {
-		r := &replica{state: &pb.State{ClusterVersion: version}, proposed: []proposedRecord{{logIndex: 1, term: 1}}}
-		require.Len(t, r.getEarlyRecords(), expectedCount, "cluster version %d", version)
-	}
 }

@@ -13,7 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -41,10 +46,16 @@ func (w *workload) applyBatches(count int) {
 		decisions := []*storetest.Decision{w.NewLoser(storetest.Put(w.newKey(), "lost"))}
 		for range 20 {
 			value := strings.Repeat(w.newKey(), 1+w.random.IntN(400))
-			decisions = append(decisions, w.NewWinner(storetest.Put(w.newKey(), value), storetest.Delete(w.newKey()), storetest.Put(w.newKey(), value)))
+			decisions = append(
+				decisions,
+				w.NewWinner(storetest.Put(w.newKey(), value), storetest.Delete(w.newKey()), storetest.Put(w.newKey(), value)),
+			)
 		}
 		start := w.newKey()
-		decisions = append(decisions, w.NewWinner(storetest.DeleteRange(start, start[:2]+"~"), storetest.Add(start[:1]+"~count", 1)))
+		decisions = append(
+			decisions,
+			w.NewWinner(storetest.DeleteRange(start, start[:2]+"~"), storetest.Add(start[:1]+"~count", 1)),
+		)
 		w.Apply(decisions...)
 	}
 }
@@ -66,20 +77,20 @@ func (w *workload) change(request *clusterpb.ChangeRequest) *clusterpb.Topology 
 	return w.applyUntilSettled(version)
 }
 
-func (w *workload) applyUntilSettled(version uint64) (topology *clusterpb.Topology) {
+func (w *workload) applyUntilSettled(version uint64) (layout *clusterpb.Topology) {
 	c := w.cluster
 	w.applyUntil(func() error {
 		description, err := c.operator.Describe(c.newContext())
 		if err != nil || description.Topology.GetVersion() < version {
 			return fmt.Errorf("topology version is %d: %w", description.GetTopology().GetVersion(), err)
 		}
-		if topology = description.Topology; len(ComputeProgress(description).Pending) > 0 {
-			return fmt.Errorf("pending: %q", ComputeProgress(description).Pending)
+		if layout = description.Topology; len(topology.ComputeProgress(description).Pending) > 0 {
+			return fmt.Errorf("pending: %q", topology.ComputeProgress(description).Pending)
 		}
 		return nil
 	})
 	c.waitUntilSettled(version)
-	return topology
+	return layout
 }
 
 // checkAll checks reads through every process, and then each engine by itself, because a read
@@ -91,23 +102,34 @@ func (w *workload) checkAll() {
 	w.CheckOutcomes()
 	for _, process := range c.getRunning() {
 		var expected []storetest.Row
-		var held extentSet
-		for _, shard := range process.topology.Load().Shards {
-			if isMember(shard.Placement, process.name) {
-				held, expected = append(held, shard.Extent), append(expected, w.GetModel().Scan(string(shard.Extent.Start), string(shard.Extent.End), false)...)
+		var held topology.ExtentSet
+		for _, assignment := range process.cluster.GetTopology().Shards {
+			if topology.IsMember(assignment.Placement, process.name) {
+				held, expected = append(
+					held,
+					assignment.Extent,
+				), append(
+					expected,
+					w.GetModel().Scan(string(assignment.Extent.Start), string(assignment.Extent.End), false)...)
 			}
 		}
-		engine := process.data.Load().engine
+		engine := process.shards.GetStore().GetEngine()
 		require.NoError(c.t, engine.WaitForSequence(c.newContext(), w.State.Sequence))
 		c.waitUntil(func() error {
 			dump, err := engine.ReadRowPage(txn.Range{}, 1<<30)
 			if actual := storetest.ConvertRows(dump.GetRows()); err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
-				return fmt.Errorf("%s has %d rows that differ from the %d expected: %w", process.name, len(actual), len(expected), err)
+				return fmt.Errorf(
+					"%s has %d rows that differ from the %d expected: %w",
+					process.name,
+					len(actual),
+					len(expected),
+					err,
+				)
 			}
 			return nil
 		})
 		for id, record := range w.Records {
-			if held.containsID(id[:]) {
+			if held.ContainsID(id[:]) {
 				require.Equal(c.t, [][]byte{record}, engine.Read(storetest.NewOutcomeRequest(id)).Outcomes, process.name)
 			}
 		}
@@ -121,31 +143,31 @@ func (c *testCluster) cutPower(process *testProcess) {
 	process.config.FS = synced
 }
 
-func (c *testCluster) findLeader(partition uint32) (found *testProcess) {
+func (c *testCluster) findLeader(partitionID uint32) (found *testProcess) {
 	c.waitUntil(func() error {
 		for _, process := range c.getRunning() {
-			if process.routing.Load().getLeader(partition).replica != nil {
+			if process.cluster.GetView().GetLeader(partitionID).IsLocal {
 				found = process
 				return nil
 			}
 		}
-		return errNoLeader
+		return membership.ErrNoLeader
 	})
 	return found
 }
 
 func useShortLog(config *Config) {
-	config.minLogAge, config.checkpointBytes, config.LogRetentionBytes = time.Millisecond, 16<<10, 256<<10
+	config.minLogAge, config.truncationPointBytes, config.LogRetentionBytes = time.Millisecond, 16<<10, 256<<10
 }
 
-func withConfig(shape layout, configure func(*Config)) layout {
+func withConfig(shape clusterShape, configure func(*Config)) clusterShape {
 	shape.configure = configure
 	return shape
 }
 
 func runOnBothLayouts(t *testing.T, configure func(*Config), test func(*testing.T, *testCluster, *workload)) {
 	t.Parallel()
-	for name, shape := range map[string]layout{"default": defaultLayout, "sharded": shardedLayout} {
+	for name, shape := range map[string]clusterShape{"default": defaultLayout, "sharded": shardedLayout} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, withConfig(shape, configure))
@@ -174,7 +196,7 @@ func TestPowerLossOfAllProcessesKeepsCommitsAndQueuedEntries(t *testing.T) {
 
 // checkTruncated returns an error until process has truncated the batch after sequence.
 func checkTruncated(process *testProcess, sequence uint64) error {
-	if start := process.getReplica(0).getStart(clusterpb.StreamRequest_KIND_BATCHES); start <= sequence {
+	if start := process.replicas.GetReplica(0).GetStart(clusterpb.StreamRequest_KIND_BATCHES); start <= sequence {
 		return fmt.Errorf("%s still has the batches after %d", process.name, start)
 	}
 	return nil
@@ -207,24 +229,26 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 	w := c.startWorkload()
 	w.applyBatches(5)
 	for _, process := range c.processes {
-		require.NoError(t, process.data.Load().engine.WaitForSequence(c.newContext(), w.State.Sequence))
-		time.Sleep(2 * truncationInterval)
+		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
+		time.Sleep(2 * partition.TruncationInterval)
 		require.NoError(t, process.Checkpoint(c.newContext()))
 	}
 	c.waitUntil(func() error { return checkTruncated(c.processes[0], 0) })
 	absent, sequence := c.processes[2], w.State.Sequence
 	c.stop(absent)
 	w.applyBatches(20)
-	time.Sleep(2 * truncationInterval)
+	time.Sleep(2 * partition.TruncationInterval)
 	for _, process := range c.getRunning() {
 		require.NoError(t, process.Checkpoint(c.newContext()))
 	}
-	time.Sleep(4 * truncationInterval)
+	time.Sleep(4 * partition.TruncationInterval)
 	require.Error(t, checkTruncated(c.processes[0], sequence))
 
 	c.start(absent)
 	c.waitUntilSettled(1)
-	require.Zero(t, absent.data.Load().holdings.Load().fromVersion, "the copy was imported instead of replayed")
+	for _, extent := range absent.shards.GetStore().GetExtents() {
+		require.Zero(t, extent.FromVersion, "the copy was imported instead of replayed")
+	}
 	w.checkAll()
 }
 
@@ -232,18 +256,18 @@ func TestDamagedDirectoryIsRebuilt(t *testing.T) {
 	damages := map[string]func(*testing.T, *Config){
 		"empty disk": func(_ *testing.T, config *Config) { config.FS = vfs.NewCrashableMem() },
 		"no storage": func(t *testing.T, config *Config) {
-			require.NoError(t, config.FS.RemoveAll(config.FS.PathJoin(config.Dir, storageDirectoryName)))
+			require.NoError(t, config.FS.RemoveAll(config.FS.PathJoin(config.Dir, datadir.StorageDirectoryName)))
 		},
 		"no log": func(t *testing.T, config *Config) {
 			require.NoError(t, config.FS.RemoveAll(config.FS.PathJoin(config.Dir, "log-0")))
 		},
-		"corrupt identity": func(t *testing.T, config *Config) { overwriteFile(t, config, identityFileName) },
+		"corrupt identity": func(t *testing.T, config *Config) { overwriteFile(t, config, datadir.IdentityFileName) },
 		"corrupt tables": func(t *testing.T, config *Config) {
-			names, err := config.FS.List(config.FS.PathJoin(config.Dir, storageDirectoryName))
+			names, err := config.FS.List(config.FS.PathJoin(config.Dir, datadir.StorageDirectoryName))
 			require.NoError(t, err)
 			for _, name := range names {
 				if strings.HasSuffix(name, ".sst") {
-					overwriteFile(t, config, config.FS.PathJoin(storageDirectoryName, name))
+					overwriteFile(t, config, config.FS.PathJoin(datadir.StorageDirectoryName, name))
 				}
 			}
 		},
@@ -284,7 +308,10 @@ func TestCommitsStayInOrderAcrossLeaderChanges(t *testing.T) {
 	ctx := c.newContext()
 	go func() {
 		for index := 0; ctx.Err() == nil && transferCount.Load() < 5; index++ {
-			if log := c.processes[index%3].getReplica(0).log; log.GetLeader().IsLocal && log.TransferLeadership(ctx, "") == nil {
+			if log := c.processes[index%3].replicas.GetReplica(
+				0,
+			).Log; log.GetLeader().IsLocal &&
+				log.TransferLeadership(ctx, "") == nil {
 				transferCount.Add(1)
 			}
 			time.Sleep(testPollInterval)
@@ -309,8 +336,8 @@ func TestRollingRestart(t *testing.T) {
 		for _, process := range c.processes {
 			w.applyBatches(2)
 			require.NoError(t, process.PrepareShutdown(c.newContext()))
-			for _, local := range process.getReplicas() {
-				require.False(t, local.log.GetLeader().IsLocal)
+			for _, local := range process.replicas.GetReplicas() {
+				require.False(t, local.Log.GetLeader().IsLocal)
 			}
 			c.stop(process)
 			w.applyBatches(2)
@@ -323,7 +350,7 @@ func TestRollingRestart(t *testing.T) {
 
 func TestFailedPartitionDelaysOnlyItsOwnEntries(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, layout{processCount: 6, partitionCount: 2})
+	c := startCluster(t, clusterShape{processCount: 6, partitionCount: 2})
 	w := c.startWorkload()
 	w.applyBatches(2)
 	cursor := w.State.Cursors[1]
@@ -360,7 +387,7 @@ func TestRecoveryOverride(t *testing.T) {
 		return nil
 	})
 	require.NotNil(t, c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{}})[0].Error)
-	require.NoError(t, NewOperator(&wire.Endpoint{}, c.addresses[:2]).ForceRecovery(c.newContext()))
+	require.NoError(t, admin.NewOperator(&wire.Endpoint{}, c.addresses[:2]).ForceRecovery(c.newContext()))
 	w.applyBatches(2)
 	c.waitUntil(c.processes[0].CheckReady)
 	c.waitUntil(c.processes[1].CheckReady)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 )
 
 func listFiles(t *testing.T, config *Config, directoryName string) []string {
@@ -18,7 +20,7 @@ func listFiles(t *testing.T, config *Config, directoryName string) []string {
 // checkQuarantineCount returns an error unless process has set aside expected storage directories.
 func checkQuarantineCount(t *testing.T, process *testProcess, expected int) error {
 	names := slices.DeleteFunc(listFiles(t, &process.config, ""), func(name string) bool {
-		return !strings.HasPrefix(name, quarantinePrefix)
+		return !strings.HasPrefix(name, datadir.QuarantinePrefix)
 	})
 	if len(names) != expected {
 		return fmt.Errorf("%s has set aside %q, expected %d directories", process.config.Dir, names, expected)
@@ -34,16 +36,16 @@ func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
 	for _, process := range c.processes {
 		c.stop(process)
 	}
-	expected := slices.DeleteFunc(listFiles(t, &damaged.config, storageDirectoryName), func(name string) bool {
+	expected := slices.DeleteFunc(listFiles(t, &damaged.config, datadir.StorageDirectoryName), func(name string) bool {
 		return !strings.HasSuffix(name, ".sst")
 	})
 	for _, name := range expected {
-		overwriteFile(t, &damaged.config, damaged.config.FS.PathJoin(storageDirectoryName, name))
+		overwriteFile(t, &damaged.config, damaged.config.FS.PathJoin(datadir.StorageDirectoryName, name))
 	}
 
 	c.start(damaged)
 	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 1) })
-	require.Subset(t, listFiles(t, &damaged.config, quarantinePrefix+"1"), expected)
+	require.Subset(t, listFiles(t, &damaged.config, datadir.QuarantinePrefix+"1"), expected)
 
 	c.start(c.processes[1])
 	c.start(c.processes[2])

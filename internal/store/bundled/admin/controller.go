@@ -1,0 +1,204 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	controllerInterval = 100 * time.Millisecond
+	// changeTimeout limits an operator's request, but not the moves that it starts.
+	changeTimeout = 20 * time.Second
+	joinTimeout   = 5 * time.Second
+)
+
+// Cluster is the knowledge of the cluster that a controller reads and adds to.
+type Cluster interface {
+	GetView() *membership.View
+	GetOfferedTopology() *clusterpb.Topology
+	OfferTopology(layout *clusterpb.Topology) bool
+}
+
+// ControllerConfig has the dependencies of a controller.
+type ControllerConfig struct {
+	Endpoint *wire.Endpoint
+	Cluster  Cluster
+	Replicas partition.Source
+	// CommitTopology returns partition.ErrTopologyChanged if another topology has the same version.
+	CommitTopology func(ctx context.Context, layout *clusterpb.Topology) error
+	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.
+	RebuildDelay time.Duration
+}
+
+// Controller commits new topologies: those that an Operator requests, and those that follow from reports.
+type Controller struct {
+	config ControllerConfig
+}
+
+// NewController returns a controller that is not running.
+func NewController(config ControllerConfig) *Controller { return &Controller{config: config} }
+
+// Run completes moves and replaces lost processes while this one leads partition 0, until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	lastSeen := make(map[string]time.Time)
+	for wakeup.Sleep(ctx, controllerInterval) {
+		view := c.config.Cluster.GetView()
+		if !view.GetLeader(0).IsLocal {
+			clear(lastSeen)
+			continue
+		}
+		for _, process := range view.Topology.Processes {
+			if view.IsLive(process.Name) || lastSeen[process.Name].IsZero() {
+				lastSeen[process.Name] = time.Now()
+			}
+		}
+		next := view.Topology.CloneVT()
+		topology.PlanProgress(next, view.Reports)
+		topology.AssignMembers(
+			next,
+			view.IsLive,
+			func(name string) bool { return time.Since(lastSeen[name]) > c.config.RebuildDelay },
+		)
+		if next.EqualVT(view.Topology) {
+			continue
+		}
+		if err := c.commitTopology(
+			ctx,
+			next,
+		); err != nil && !errors.Is(err, partition.ErrTopologyChanged) &&
+			ctx.Err() == nil {
+			slog.Warn("cannot change topology", "version", next.Version, "error", err)
+		}
+	}
+}
+
+// commitTopology raises the version of topology and commits it, unless that version exists.
+func (c *Controller) commitTopology(ctx context.Context, layout *clusterpb.Topology) error {
+	layout.Version++
+	if err := topology.Validate(layout); err != nil {
+		return err
+	}
+	if err := c.config.CommitTopology(ctx, layout); err != nil {
+		return err
+	}
+	c.config.Cluster.OfferTopology(layout)
+	return nil
+}
+
+// describeProcesses returns the names and advertised addresses of the processes at addresses, and
+// the topology of one of them that has any.
+func (c *Controller) describeProcesses(
+	ctx context.Context,
+	addresses []string,
+) (processes []*clusterpb.Process, layout *clusterpb.Topology, err error) {
+	for _, address := range addresses {
+		description, err := NewOperator(c.config.Endpoint, []string{address}).Describe(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		if description.Topology != nil {
+			layout = description.Topology
+		}
+		processes = append(
+			processes,
+			&clusterpb.Process{Name: description.Reports[0].Name, Address: description.Reports[0].Address},
+		)
+	}
+	return processes, layout, nil
+}
+
+// ServeInit answers Operator.Initialize. It blocks for up to changeTimeout.
+func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.InitRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	processes, existing, err := c.describeProcesses(ctx, request.Addresses)
+	if err != nil {
+		return err
+	}
+	layout, err := topology.PlanCluster(uuid.NewString(), processes, &request)
+	if err != nil {
+		return err
+	}
+	local := c.config.Replicas.GetReplica(0)
+	if existing == nil && local != nil {
+		snapshot := codec.Encode(&clusterpb.Snapshot{Topology: layout, State: &pb.State{ClusterVersion: wire.MaxVersion}})
+		if err := local.Log.Bootstrap(
+			ctx,
+			topology.GetAddresses(layout, layout.Partitions[0].Placement.Members),
+			snapshot,
+		); err != nil {
+			return err
+		}
+	}
+	conn.Reply(frame, &clusterpb.InitResult{IsNew: existing == nil}, nil)
+	return nil
+}
+
+// awaitJoiner returns the process at address, which may have just started, once it knows the cluster.
+func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterpb.Process, error) {
+	for start := time.Now(); ; {
+		processes, layout, err := c.describeProcesses(ctx, []string{address})
+		if err == nil && layout != nil {
+			return processes[0], nil
+		} else if err == nil {
+			err = txn.ErrUnavailable.Withf(
+				"store at %s has not found the cluster; its --peers must name a running store",
+				address,
+			)
+		}
+		if !transport.IsRetryable(err) || time.Since(start) > joinTimeout || !wakeup.Sleep(ctx, membership.TickInterval) {
+			return nil, err
+		}
+	}
+}
+
+// ServeChange answers Operator.Change. It blocks for up to changeTimeout.
+func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.ChangeRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	var added []*clusterpb.Process
+	for _, address := range request.AddAddresses {
+		process, err := c.awaitJoiner(ctx, address)
+		if err != nil {
+			return err
+		}
+		added = append(added, process)
+	}
+	for {
+		next := c.config.Cluster.GetOfferedTopology().CloneVT()
+		if next == nil {
+			return membership.ErrNotInitialized
+		}
+		if err := topology.PlanChange(next, added, &request, c.config.Cluster.GetView().IsLive); err != nil {
+			return err
+		}
+		err := c.commitTopology(ctx, next)
+		if !errors.Is(err, partition.ErrTopologyChanged) || !wakeup.Sleep(ctx, membership.TickInterval) {
+			conn.Reply(frame, next, err)
+			return nil
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	describeTimeout  = 2 * time.Second
+	progressInterval = 50 * time.Millisecond
+)
+
+// Operator sends administrative requests to store processes.
+type Operator struct {
+	endpoint  *wire.Endpoint
+	addresses []string
+}
+
+// NewOperator returns an Operator that uses the first of addresses that accepts a connection.
+func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
+	return &Operator{endpoint: endpoint, addresses: addresses}
+}
+
+func (o *Operator) call(
+	ctx context.Context,
+	timeout time.Duration,
+	frameType wire.Type,
+	request wire.Message,
+	response wire.Unmarshaler,
+) error {
+	var dialErrors error
+	for _, address := range o.addresses {
+		conn, err := o.endpoint.Dial(ctx, address, transport.ServiceName)
+		if err != nil {
+			dialErrors = errors.Join(dialErrors, err)
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		err = wire.NewCaller(conn, nil).Call(ctx, frameType, request, response)
+		cancel()
+		conn.Close()
+		return err
+	}
+	if errors.Is(dialErrors, txn.ErrIncompatible) {
+		return dialErrors
+	}
+	return txn.ErrUnavailable.Withf("cannot reach a store at %q: %v", o.addresses, dialErrors)
+}
+
+// Initialize turns the running, empty processes at the operator's addresses into a cluster. It
+// retries while one is unreachable, until ctx ends. If they have a cluster already, it changes
+// nothing and returns false.
+func (o *Operator) Initialize(ctx context.Context, layout *clusterpb.InitRequest) (bool, error) {
+	request := layout.CloneVT()
+	request.Addresses = o.addresses
+	// The first process is a member of partition 0.
+	first := NewOperator(o.endpoint, o.addresses[:min(len(o.addresses), 1)])
+	var lastErr error
+	for {
+		var result clusterpb.InitResult
+		err := first.call(ctx, changeTimeout, transport.TypeInit, request, &result)
+		if ctx.Err() != nil && lastErr != nil {
+			return false, lastErr
+		}
+		if lastErr = err; !transport.IsRetryable(err) || !wakeup.Sleep(ctx, progressInterval) {
+			return result.IsNew, err
+		}
+	}
+}
+
+// Change commits a change of the topology and returns its version. The moves continue afterwards.
+func (o *Operator) Change(ctx context.Context, request *clusterpb.ChangeRequest) (uint64, error) {
+	var layout clusterpb.Topology
+	err := o.call(ctx, changeTimeout, transport.TypeChange, request, &layout)
+	return layout.Version, err
+}
+
+// Describe returns one process's view of the cluster.
+func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error) {
+	description := &clusterpb.Description{}
+	if err := o.call(ctx, describeTimeout, transport.TypeDescribe, nil, description); err != nil {
+		return nil, err
+	}
+	if len(description.Reports) == 0 || (description.Topology != nil && topology.Validate(description.Topology) != nil) {
+		return nil, txn.ErrMalformed.Withf("description of the cluster has no report or an invalid topology")
+	}
+	return description, nil
+}
+
+// ForceRecovery makes the recovering replicas of every process at the operator's addresses stop
+// waiting for peers that do not answer.
+func (o *Operator) ForceRecovery(ctx context.Context) error {
+	results := make(chan error, len(o.addresses))
+	for _, address := range o.addresses {
+		go func() {
+			results <- NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout, transport.TypeRecover, nil, nil)
+		}()
+	}
+	var err error
+	for range o.addresses {
+		err = errors.Join(err, <-results)
+	}
+	return err
+}
+
+// WaitUntilSettled returns once the topology has reached version and nothing is pending. It calls
+// onProgress after each poll.
+func (o *Operator) WaitUntilSettled(ctx context.Context, version uint64, onProgress func(topology.Progress)) error {
+	var lastErr error
+	for {
+		description, err := o.Describe(ctx)
+		if err == nil && description.Topology.GetVersion() >= max(version, 1) {
+			progress := topology.ComputeProgress(description)
+			if onProgress(progress); len(progress.Pending) == 0 {
+				return nil
+			}
+			err = errors.New(progress.Pending[0])
+		}
+		if ctx.Err() == nil {
+			lastErr = err
+		}
+		if !wakeup.Sleep(ctx, progressInterval) {
+			return txn.AsError(
+				ctx.Err(),
+			).Withf(
+				"stopped waiting for topology version %d: %v",
+				version,
+				errors.Join(ctx.Err(), lastErr),
+			)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package barrier
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxBarrierRounds limits the barriers that a process without a replica of partition 0 has in
+	// flight. Further reads share the next one.
+	maxBarrierRounds = 2
+	// barrierAttemptTimeout is the time after which such a barrier is sent to another replica.
+	barrierAttemptTimeout = 200 * time.Millisecond
+	barrierRetryDelay     = 4 * time.Millisecond
+)
+
+// Quorum is the Barrier that asks a quorum of partition 0: through the read index of
+// the local replica if that is current, and otherwise through peers.
+type Quorum struct {
+	ctx      context.Context
+	getView  func() *membership.View
+	replicas partition.Source
+
+	// mutex guards the coalescing of the rounds that are sent to peers.
+	mutex         sync.Mutex
+	next          *Round
+	inFlightCount int
+}
+
+// NewQuorum returns a Quorum whose requests to peers fail once ctx ends.
+func NewQuorum(ctx context.Context, getView func() *membership.View, replicas partition.Source) *Quorum {
+	return &Quorum{ctx: ctx, getView: getView, replicas: replicas}
+}
+
+// Start implements Barrier.
+func (b *Quorum) Start() (*Round, error) {
+	if b.getView().IsQuorumUnreachable {
+		return nil, ErrQuorumUnreachable
+	}
+	local := b.replicas.GetReplica(0)
+	if local == nil || (!local.IsCurrent() && !local.Log.GetLeader().IsLocal) {
+		return b.joinRemoteBarrier(), nil
+	}
+	round := newRound()
+	local.RequestHead(round.finish)
+	return round, nil
+}
+
+func (b *Quorum) joinRemoteBarrier() *Round {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next == nil {
+		b.next = newRound()
+		if b.inFlightCount < maxBarrierRounds {
+			b.inFlightCount++
+			go b.runRemoteBarriers()
+		}
+	}
+	return b.next
+}
+
+func (b *Quorum) runRemoteBarriers() {
+	for {
+		b.mutex.Lock()
+		round := b.next
+		b.next = nil
+		if round == nil {
+			b.inFlightCount--
+			b.mutex.Unlock()
+			return
+		}
+		b.mutex.Unlock()
+		round.finish(b.fetchRemoteHead())
+	}
+}
+
+// fetchRemoteHead tries probeQuorum. It then has the leader of partition 0 make the barrier, and
+// after a failure the other replicas in turn.
+func (b *Quorum) fetchRemoteHead() (partition.Head, error) {
+	if result, isValid := b.probeQuorum(); isValid {
+		return result, nil
+	}
+	var err error = membership.ErrNoLeader
+	for attempt, start := 0, time.Now(); time.Since(start) < transport.ReadTimeout; attempt++ {
+		view := b.getView()
+		source := view.GetLeader(0).Peer
+		if sources := view.FindSources(0); (source == nil || attempt%2 == 1) && len(sources) > 0 {
+			source = sources[attempt/2%len(sources)]
+		}
+		if caller := source.GetLink(membership.LinkControl); caller != nil {
+			ctx, cancel := context.WithTimeout(b.ctx, barrierAttemptTimeout)
+			var result clusterpb.Head
+			err = caller.Call(ctx, transport.TypeBarrier, nil, &result)
+			cancel()
+			if err == nil {
+				return partition.Head{Sequence: result.Sequence, Version: result.Version}, nil
+			}
+		}
+		if !wakeup.Sleep(b.ctx, barrierRetryDelay) {
+			break
+		}
+	}
+	return partition.Head{}, txn.ErrUnavailable.Withf(
+		"no replica of the commit log answered within %s: %v",
+		transport.ReadTimeout,
+		err,
+	)
+}
+
+// ServeBarrier answers a peer's transport.TypeBarrier request from the read index of the local replica.
+func (b *Quorum) ServeBarrier(conn *wire.Conn, frame wire.Frame) error {
+	local, err := b.replicas.RequireReplica(0)
+	if err != nil {
+		return err
+	}
+	local.RequestHead(func(result partition.Head, err error) {
+		conn.Reply(frame, &clusterpb.Head{Sequence: result.Sequence, Version: result.Version}, err)
+	})
+	return nil
+}

@@ -1,0 +1,123 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// The entries of a data directory. The log of partition N is in "log-N".
+const (
+	lockFileName         = "LOCK"
+	IdentityFileName     = "identity"
+	StorageDirectoryName = "storage"
+)
+
+// minFreeDiskBytes is the free space below which the disk counts as full. It lets storage make a
+// checkpoint, after which the log can be truncated.
+const minFreeDiskBytes = 256 << 20
+
+// Directory is the locked data directory of one store process.
+type Directory struct {
+	FS              vfs.FS
+	path, storeName string
+	lock            io.Closer
+	isDiskFull      atomic.Bool
+}
+
+// Open creates and locks the directory at path for the store with storeName. It returns the
+// topology in the identity file, or nil if that file is absent or damaged.
+func Open(fileSystem vfs.FS, path, storeName string) (*Directory, *clusterpb.Topology, error) {
+	if err := createDirectory(fileSystem, filepath.Clean(path)); err != nil {
+		return nil, nil, fmt.Errorf("cannot create data directory %q: %w", path, err)
+	}
+	d := &Directory{FS: fileSystem, path: path, storeName: storeName}
+	var err error
+	if d.lock, err = fileSystem.Lock(d.getPath(lockFileName)); err != nil {
+		return nil, nil, fmt.Errorf("cannot lock data directory %q, which another process may be using: %w", path, err)
+	}
+	identity, err := d.readIdentity()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return d, nil, nil
+	case errors.Is(err, txn.ErrMalformed):
+		slog.Warn("ignoring damaged identity file; the log or a peer has the topology", "error", err)
+		return d, nil, nil
+	case err == nil && identity.Name != storeName:
+		err = fmt.Errorf("data directory %q belongs to store %q, not %q", path, identity.Name, storeName)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, d.Close())
+	}
+	return d, identity.Topology, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// MeasureUsage updates the result of IsFull.
+func (d *Directory) MeasureUsage() {
+	if usage, err := d.FS.GetDiskUsage(d.path); err == nil {
+		d.isDiskFull.Store(usage.AvailBytes < minFreeDiskBytes)
+	}
+}
+
+// IsFull reports whether the last measurement found less than minFreeDiskBytes. It does no I/O.
+func (d *Directory) IsFull() bool { return d.isDiskFull.Load() }
+
+func (d *Directory) getPath(name string) string { return d.FS.PathJoin(d.path, name) }
+
+func (d *Directory) GetStoragePath() string { return d.getPath(StorageDirectoryName) }
+
+func (d *Directory) GetLogPath(partition uint32) string {
+	return d.getPath(fmt.Sprintf("log-%d", partition))
+}
+
+// Remove deletes path so that a crash cannot leave a part of it under that name.
+func (d *Directory) Remove(path string) error {
+	removed := path + ".removed"
+	if err := d.FS.RemoveAll(removed); err != nil {
+		return err
+	}
+	if err := d.FS.Rename(path, removed); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := syncDirectory(d.FS, d.path); err != nil {
+		return err
+	}
+	return d.FS.RemoveAll(removed)
+}
+
+// createDirectory creates path and its missing parents so that they survive a power loss.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,82 @@
+package feed
+
+import (
+	"context"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// Cluster tells a Feed which partitions exist and which peers have them.
+type Cluster interface {
+	GetView() *membership.View
+	GetTopology() *clusterpb.Topology
+}
+
+// Feed reads the partitions from local replicas or from peers, and serves the local ones to peers.
+type Feed struct {
+	ctx      context.Context
+	endpoint *wire.Endpoint
+	cluster  Cluster
+	replicas partition.Source
+}
+
+// New returns a Feed whose readers and streams fail once ctx ends.
+func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source) *Feed {
+	return &Feed{ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas}
+}
+
+// NewBatchReader returns a reader of the committed batches after afterSequence. The caller closes it.
+func (f *Feed) NewBatchReader(afterSequence uint64) *Reader {
+	return f.newReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_BATCHES, Start: afterSequence})
+}
+
+// Drain implements store.Log.
+func (f *Feed) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
+	if layout := f.cluster.GetTopology(); layout != nil && int(request.Partition) >= len(layout.Partitions) {
+		return txn.ErrUnavailable.Withf(
+			"partition is %d, but this process knows %d partitions",
+			request.Partition,
+			len(layout.Partitions),
+		)
+	}
+	reader := f.newReader(
+		&clusterpb.StreamRequest{
+			Kind:      clusterpb.StreamRequest_KIND_SUMMARIES,
+			Partition: request.Partition,
+			Start:     request.Start,
+		},
+	)
+	defer reader.Close()
+	if request.IsEarly && request.Partition == 0 {
+		reader.early = partition.NewEarlyDrain(request.Guard)
+	}
+	for {
+		chunk, err := reader.readChunk(ctx)
+		if err == nil {
+			err = emit(chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Follow implements store.Log.
+func (f *Feed) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
+	reader := f.NewBatchReader(request.AfterSequence)
+	defer reader.Close()
+	for {
+		batches, err := reader.ReadBatches(ctx)
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = emit(&batches[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	// streamTimeout is the silence after which a reader moves to another replica. It spans two heartbeats.
+	streamTimeout = 250 * time.Millisecond
+	// entryTimeout, plus entryTimeoutRoundTrips round trips, replaces streamTimeout for storage,
+	// which asks only for entries that are known to exist.
+	entryTimeout           = 30 * time.Millisecond
+	entryTimeoutRoundTrips = 15
+	// maxTimeoutDoublings limits the growth of either timeout while no replica meets it.
+	maxTimeoutDoublings = 4
+	streamRetryDelay    = 5 * time.Millisecond
+)
+
+// Reader reads the entries or the batches of one partition from the local replica if that is
+// usable, and otherwise from a peer. It has no goroutine: the socket buffers what is not yet read.
+type Reader struct {
+	feed *Feed
+	// request.Start is the next position.
+	request   *clusterpb.StreamRequest
+	transform transformFunc
+	// early is nil unless the reader may return entries before they are durable.
+	early *partition.EarlyDrain
+
+	// stream is nil unless it is open to source.
+	stream *transport.Stream
+	source *membership.Peer
+	// failureCount counts all failed attempts, and recentFailureCount those since the last chunk.
+	failureCount, recentFailureCount int
+	// truncatedAt names the replicas that no longer have the next position.
+	truncatedAt []string
+}
+
+func (f *Feed) newReader(request *clusterpb.StreamRequest) *Reader {
+	reader := &Reader{feed: f, request: request}
+	// Filtering only saves network bytes, so local entries are passed whole.
+	if request.Kind != clusterpb.StreamRequest_KIND_ENTRIES {
+		reader.transform = newTransform(request)
+	}
+	return reader
+}
+
+// readChunk returns at least one element. It retries until ctx ends, and returns txn.ErrTruncated
+// if no reachable replica has the next position.
+func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
+	for ctx.Err() == nil && r.feed.ctx.Err() == nil {
+		var chunk *pb.Chunk
+		var err error
+		sourceName := r.feed.endpoint.Name
+		switch local := r.selectSource(); {
+		case local != nil:
+			r.Close()
+			if r.early != nil {
+				chunk, err = r.early.AwaitChunk(ctx, local, r.request.Start)
+			} else {
+				chunk, err = local.AwaitChunk(ctx, r.request.Kind, r.request.Start)
+			}
+			if err == nil {
+				err = transformChunk(chunk, r.transform)
+			}
+		case r.source != nil:
+			sourceName = r.source.GetName()
+			chunk, err = r.receiveChunk(ctx)
+		case len(r.truncatedAt) > 0:
+			return nil, txn.ErrTruncated.Withf(
+				"position %d of partition %d was truncated by %q",
+				r.request.Start,
+				r.request.Partition,
+				r.truncatedAt,
+			)
+		default:
+			wakeup.Sleep(ctx, streamRetryDelay)
+		}
+		switch {
+		case err == nil && len(chunk.GetEntries()) > 0:
+			r.request.Start += uint64(len(chunk.Entries))
+			r.truncatedAt, r.recentFailureCount = nil, 0
+			return chunk, nil
+		case errors.Is(err, txn.ErrMalformed):
+			return nil, err
+		case errors.Is(err, txn.ErrTruncated):
+			r.truncatedAt = append(r.truncatedAt, sourceName)
+			r.Close()
+		case err != nil:
+			r.Close()
+			if r.failureCount, r.recentFailureCount = r.failureCount+1, r.recentFailureCount+1; r.recentFailureCount > 1 {
+				wakeup.Sleep(ctx, streamRetryDelay)
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, txn.AsError(ctx.Err())
+	}
+	return nil, waitlist.ErrClosed
+}
+
+// selectSource returns the local replica if it is the best source. Otherwise it sets r.source,
+// unless there is none.
+func (r *Reader) selectSource() *partition.Replica {
+	f, request := r.feed, r.request
+	local := f.replicas.GetReplica(request.Partition)
+	if slices.Contains(r.truncatedAt, f.endpoint.Name) {
+		local = nil
+	}
+	isCurrent := local != nil && local.IsCurrent()
+	if r.stream != nil {
+		if isCurrent && local.GetStart(request.Kind) <= request.Start {
+			return local
+		}
+		return nil
+	}
+	if isCurrent || (local != nil && local.GetEnd(request.Kind) > request.Start) {
+		return local
+	}
+	candidates := slices.DeleteFunc(
+		f.cluster.GetView().FindSources(request.Partition),
+		func(candidate *membership.Peer) bool {
+			return slices.Contains(r.truncatedAt, candidate.GetName())
+		},
+	)
+	if len(candidates) == 0 {
+		return local
+	}
+	now := time.Now()
+	if trusted := slices.DeleteFunc(
+		slices.Clone(candidates),
+		func(candidate *membership.Peer) bool { return candidate.IsSuspect(now) },
+	); len(
+		trusted,
+	) > 0 {
+		candidates = trusted
+	}
+	r.source = candidates[r.failureCount%len(candidates)]
+	return nil
+}
+
+// receiveChunk returns the next frame from r.source, to which it connects if necessary.
+func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) {
+	request, timeout := r.request, streamTimeout
+	if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+		roundTrip := r.source.GetRoundTrip()
+		timeout, request.Interval = min(
+			entryTimeout+entryTimeoutRoundTrips*roundTrip,
+			streamTimeout,
+		), min(
+			roundTrip*3/2,
+			maxEntryInterval,
+		).Microseconds()
+	}
+	timeout <<= min(r.recentFailureCount, maxTimeoutDoublings)
+	start := time.Now()
+	if r.stream == nil {
+		r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, r.source.Address, 2*timeout, transport.TypeStream, request)
+	}
+	chunk = &pb.Chunk{}
+	if err == nil {
+		err = r.stream.Receive(chunk, timeout)
+	}
+	if err == nil && chunk.Start != request.Start {
+		return nil, txn.ErrMalformed.Withf(
+			"%q sent position %d of partition %d, expected %d",
+			r.source.GetName(),
+			chunk.Start,
+			request.Partition,
+			request.Start,
+		)
+	}
+	if err != nil && time.Since(start) >= timeout {
+		r.source.MarkSuspect()
+	}
+	return chunk, err
+}
+
+// Close ends the stream from a peer. The reader stays usable.
+func (r *Reader) Close() {
+	if r.stream != nil {
+		r.stream.Close()
+	}
+	r.stream, r.source = nil, nil
+}
+
+// ReadBatches returns at least one batch. It retries until ctx ends, and returns txn.ErrTruncated if
+// no reachable replica has the next one.
+func (r *Reader) ReadBatches(ctx context.Context) ([]pb.Batch, error) {
+	chunk, err := r.readChunk(ctx)
+	if err != nil {
+		return nil, err
+	}
+	batches := make([]pb.Batch, len(chunk.Entries))
+	for index, element := range chunk.Entries {
+		if err := batches[index].UnmarshalVTUnsafe(element); err != nil {
+			return nil, txn.ErrMalformed.Withf("batch %d is malformed: %w", chunk.Start+uint64(index)+1, err)
+		}
+	}
+	return batches, nil
+}

@@ -1,0 +1,94 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxEntryInterval limits the time for which a source collects entries for storage. An entry is
+	// not needed until its batch arrives, two round trips later, and fewer chunks save packets.
+	maxEntryInterval = 4 * time.Millisecond
+	// maxSourceStaleness is how long a replica that is not current keeps serving an idle stream.
+	maxSourceStaleness = 3 * membership.TickInterval
+)
+
+// transformFunc appends the form in which a stream carries entry.
+type transformFunc func(buffer []byte, entry txn.Entry) ([]byte, error)
+
+// newTransform returns nil if the stream carries elements as they are in the log.
+func newTransform(request *clusterpb.StreamRequest) transformFunc {
+	switch request.Kind {
+	case clusterpb.StreamRequest_KIND_SUMMARIES:
+		return new(txn.Summarizer).AppendSummary
+	case clusterpb.StreamRequest_KIND_ENTRIES:
+		return (&entryFilter{extents: request.Extents}).appendFiltered
+	default:
+		return nil
+	}
+}
+
+// transformChunk replaces the entries of chunk, which may be nil, with slices of one new buffer.
+func transformChunk(chunk *pb.Chunk, transform transformFunc) (err error) {
+	if chunk == nil || transform == nil {
+		return nil
+	}
+	byteCount := 0
+	for _, entry := range chunk.Entries {
+		byteCount += len(entry)
+	}
+	buffer := make([]byte, 0, min(byteCount, byteCount/2+512))
+	for index, entry := range chunk.Entries {
+		start := len(buffer)
+		if buffer, err = transform(buffer, entry); err != nil {
+			return err
+		}
+		chunk.Entries[index] = buffer[start:len(buffer):len(buffer)]
+	}
+	return nil
+}
+
+// ServeStream sends chunks of a local replica until that is no longer current or conn closes.
+func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.StreamRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	local, err := f.replicas.RequireReplica(request.Partition)
+	if err != nil {
+		return err
+	}
+	transform := newTransform(&request)
+	for position := request.Start; ; {
+		chunk, err := local.AwaitChunk(conn.Context(), request.Kind, position)
+		if err == nil {
+			err = transformChunk(chunk, transform)
+		}
+		switch {
+		case err != nil:
+			return err
+		case chunk != nil:
+			position += uint64(len(chunk.Entries))
+			if request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
+				chunk.Times = nil
+			}
+		case local.WasCurrentWithin(maxSourceStaleness):
+			chunk = &pb.Chunk{Partition: request.Partition, Start: position}
+		default:
+			return waitlist.ErrTimeout
+		}
+		conn.Send(wire.Frame{Type: wire.TypeReply}, chunk)
+		if err := conn.WaitWritable(f.ctx); err != nil {
+			return err
+		}
+		if len(chunk.Entries) > 0 && local.GetEnd(request.Kind) <= position {
+			time.Sleep(min(time.Duration(request.Interval)*time.Microsecond, maxEntryInterval))
+		}
+	}
+}

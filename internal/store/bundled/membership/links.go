@@ -1,0 +1,109 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// ConnectPeers keeps links to the processes of topology. The seeds are used only while
+// no other is reachable, because they may be other addresses of the same processes. The links
+// close when ctx ends.
+func (t *Tracker) ConnectPeers(ctx context.Context, layout *clusterpb.Topology) {
+	var addresses []string
+	hasLivePeer := false
+	for _, process := range layout.GetProcesses() {
+		if process.Name != t.name {
+			addresses = append(addresses, process.Address)
+			hasLivePeer = hasLivePeer || (t.peers[process.Address] != nil && t.peers[process.Address].isLive())
+		}
+	}
+	if !hasLivePeer {
+		addresses = append(addresses, t.config.Seeds...)
+	}
+	for _, address := range addresses {
+		if t.peers[address] == nil && address != t.config.Address {
+			t.peers[address] = t.startPeer(ctx, address)
+		}
+	}
+	for address, p := range t.peers {
+		if !slices.Contains(addresses, address) {
+			p.stop()
+			delete(t.peers, address)
+		}
+	}
+}
+
+func (t *Tracker) startPeer(ctx context.Context, address string) *Peer {
+	ctx, stop := context.WithCancel(ctx)
+	p := &Peer{Address: address, stop: stop}
+	t.tasks.Go(func() {
+		for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
+			delay = redialDelay
+			if err := t.connectPeer(ctx, p); errors.Is(err, txn.ErrIncompatible) {
+				slog.Warn("store peer is incompatible", "address", address, "error", err)
+				delay = refusalRedialDelay
+			}
+		}
+	})
+	return p
+}
+
+// connectPeer returns when a link fails or the peer is silent.
+func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var links [linkCount]*wire.Caller
+	dialDuration := transport.DialTimeout
+	for kind := range links {
+		start := time.Now()
+		conn, err := transport.Dial(ctx, t.config.Endpoint, p.Address, transport.DialTimeout)
+		if err != nil {
+			return err
+		}
+		dialDuration = min(dialDuration, time.Since(start))
+		defer conn.Close()
+		context.AfterFunc(conn.Context(), cancel)
+		links[kind] = wire.NewCaller(conn, func(frame wire.Frame) { t.receiveReport(p, conn, frame) })
+	}
+	p.SetRoundTrip(dialDuration / 2)
+	p.links.Store(&links)
+	defer t.config.OnChange()
+	defer p.links.Store(nil)
+	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
+	// Two checks in a row, because after a pause of this process the reports are still unread.
+	for silentCount := 0; silentCount < 2 && wakeup.Sleep(ctx, linkTimeout/4); silentCount++ {
+		if links[LinkControl].GetSilence() < linkTimeout*3/4 {
+			silentCount = -1
+		}
+	}
+	return nil
+}
+
+func (t *Tracker) receiveReport(p *Peer, conn *wire.Conn, frame wire.Frame) {
+	report := &clusterpb.Report{}
+	if frame.Type != transport.TypeReport || conn.Parse(frame, report) != nil {
+		conn.Close()
+		return
+	}
+	// The handshake cannot compare cluster IDs that were not known at the time.
+	if report.Topology != nil && !t.OfferTopology(report.Topology) {
+		conn.Close()
+		return
+	}
+	t.config.Clock.Observe(report.Time)
+	t.OfferState(report.State)
+	wasLive, previous := p.isLive(), p.report.Load()
+	p.SetReport(report)
+	if !wasLive || affectsRouting(previous.Report, report) {
+		t.config.OnChange()
+	}
+}

@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// reportInterval is the age of the last report at which the next pass sends another.
+const reportInterval = 90 * time.Millisecond
+
+// maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
+const maxReportBacklogBytes = 64 << 10
+
+// PublishReport sends report to the subscribers if reportInterval has passed or a change cannot wait.
+func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
+	previous := t.lastReport
+	if (GetHealth(report) == HealthReady) != (GetHealth(previous) == HealthReady) {
+		slog.Info("store health changed", "health", report.Health)
+	}
+	isChanged := affectsRouting(previous, report) || report.Health != previous.Health ||
+		report.TopologyVersion != previous.TopologyVersion ||
+		report.State.GetUpdateCount() != previous.State.GetUpdateCount()
+	if isChanged || now.Sub(t.lastReportTime) >= reportInterval {
+		report := report.CloneVT()
+		report.Time = t.config.Clock.Now()
+		t.subscribers.broadcast(report, layout)
+		t.lastReport, t.lastReportTime = report, now
+	}
+}
+
+// Subscribe makes conn receive this process's reports until unsubscribe.
+func (t *Tracker) Subscribe(conn *wire.Conn) {
+	t.subscribers.add(conn)
+	t.config.OnChange()
+}
+
+// Unsubscribe accepts a conn that has not subscribed.
+func (t *Tracker) Unsubscribe(conn *wire.Conn) { t.subscribers.remove(conn) }
+
+// affectsRouting reports whether next differs from previous in a way that cannot wait for a tick.
+func affectsRouting(previous, next *clusterpb.Report) bool {
+	if previous.IsStopping != next.IsStopping || len(previous.Replicas) != len(next.Replicas) {
+		return true
+	}
+	for index, replica := range next.Replicas {
+		if old := previous.Replicas[index]; old.Term != replica.Term || old.Role != replica.Role {
+			return true
+		}
+	}
+	return false
+}
+
+// subscriberSet is the connections that receive this process's reports.
+type subscriberSet struct {
+	mutex sync.Mutex
+	// topologyVersions has the last version sent on each connection.
+	topologyVersions map[*wire.Conn]uint64
+}
+
+func (s *subscriberSet) add(conn *wire.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.topologyVersions[conn] = 0
+}
+
+func (s *subscriberSet) remove(conn *wire.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.topologyVersions, conn)
+}
+
+func (s *subscriberSet) broadcast(report *clusterpb.Report, layout *clusterpb.Topology) {
+	frame := wire.Frame{Type: transport.TypeReport, Body: codec.AppendMessage(nil, report)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for conn, version := range s.topologyVersions {
+		switch {
+		case conn.GetBacklogBytes() > maxReportBacklogBytes:
+		case version == layout.GetVersion():
+			conn.Send(frame, nil)
+		default:
+			// Concatenated protobuf messages are merged.
+			conn.Send(frame, &clusterpb.Report{Topology: layout})
+			s.topologyVersions[conn] = layout.GetVersion()
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+)
+
+// DescribeMember returns the status of the process with name.
+func (v *View) DescribeMember(name, address string) *pb.Member {
+	member := &pb.Member{Name: name, Address: address, Role: "storage", Health: healthUnready.String()}
+	if v.Topology != nil && topology.IsHolder(v.Topology.Partitions[0].Placement, name) {
+		member.Role = "follower"
+	}
+	report := v.Reports[name]
+	if name == v.Local.Name {
+		report = v.Local
+	}
+	if report != nil {
+		member.Health, member.Sequence, member.Build, member.MaxVersion = report.Health, report.AppliedSequence, report.Build, report.MaxVersion
+	}
+	if replica := topology.FindReplicaReport(report, 0); replica != nil {
+		member.Role = replica.Role
+	}
+	return member
+}
+
+// GetWarnings describes the partitions without a leader and the shards that lack copies. It requires a topology.
+func (v *View) GetWarnings() (warnings []string) {
+	for _, leader := range v.Leaders {
+		if !v.IsLive(leader.Name) {
+			warnings = append(warnings, fmt.Sprintf("partition %d has no reachable leader", leader.Partition))
+		}
+	}
+	for _, shard := range v.Topology.Shards {
+		if count := len(
+			v.FindCopies(topology.GetHolders(shard.Placement), shard.Extent),
+		); count < int(
+			v.Topology.ReplicaCount,
+		) {
+			warnings = append(
+				warnings,
+				fmt.Sprintf("shard %.64q has %d of %d copies", shard.Extent.Start, count, v.Topology.ReplicaCount),
+			)
+		}
+	}
+	return warnings
+}
+
+// IsNeededForRebuild reports whether this process has the only usable copy of a shard while a live
+// member is still building its own.
+func (v *View) IsNeededForRebuild() bool {
+	for _, shard := range v.Topology.GetShards() {
+		isBuilding := false
+		isUsable := func(name string) bool {
+			report := v.Reports[name]
+			if report == nil || report.IsStopping || report == v.Local {
+				return false
+			}
+			isComplete := topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying
+			isBuilding = isBuilding || (!isComplete && topology.IsMember(shard.Placement, name))
+			return isComplete
+		}
+		if topology.FindExtent(v.Local.Extents, shard.Extent) != nil && v.Local.Lag != LagReplaying &&
+			!slices.ContainsFunc(topology.GetHolders(shard.Placement), isUsable) &&
+			isBuilding {
+			return true
+		}
+	}
+	return false
+}

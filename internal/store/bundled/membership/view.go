@@ -1,0 +1,206 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// ErrNoLeader means that a request found no leader of its partition.
+var ErrNoLeader = txn.ErrUnavailable.Withf("no leader is reachable")
+
+// Leader is the leader of a partition in one term. At most one of IsLocal and Peer is set.
+type Leader struct {
+	Partition uint32
+	term      uint64
+	Name      string
+	IsLocal   bool
+	Peer      *Peer
+}
+
+// View is an immutable summary of the topology and the latest reports.
+type View struct {
+	// Topology is nil before initialization.
+	Topology *clusterpb.Topology
+	Local    *clusterpb.Report
+	// Rank is the index of this process in the topology.
+	Rank int
+	// Reports has the live processes, and LastReports also those that were live before. Both
+	// include this process.
+	Reports, LastReports map[string]*clusterpb.Report
+	Peers                map[string]*Peer
+
+	Leaders []Leader
+	// IsQuorumUnreachable reports that neither the leader nor a quorum of partition 0 is live.
+	IsQuorumUnreachable bool
+	// QueueLeader gets the entries of this process.
+	QueueLeader Leader
+
+	// IsSharded reports that the topology has more processes for shards than copies of a shard.
+	IsSharded bool
+}
+
+// BuildView combines topology, this process's report and the latest reports of the peers.
+// GetKnownLeader returns the leader that the local replica of a partition knows, or the zero value.
+func (t *Tracker) BuildView(
+	layout *clusterpb.Topology,
+	local *clusterpb.Report,
+	getKnownLeader func(partition uint32) consensus.Leader,
+) *View {
+	v := &View{
+		Topology: layout, Local: local, Peers: make(map[string]*Peer),
+		Reports: map[string]*clusterpb.Report{t.name: local}, LastReports: map[string]*clusterpb.Report{t.name: local},
+	}
+	if layout == nil {
+		return v
+	}
+	shardProcessCount := 0
+	for index, process := range layout.Processes {
+		if !process.IsLogOnly {
+			shardProcessCount++
+		}
+		p := t.peers[process.Address]
+		if process.Name == t.name {
+			v.Rank = index
+		} else if p != nil && p.GetName() == process.Name {
+			v.Peers[process.Name], v.LastReports[process.Name] = p, p.report.Load().Report
+			if p.isLive() {
+				v.Reports[process.Name] = v.LastReports[process.Name]
+			}
+		}
+	}
+	v.IsSharded = shardProcessCount > int(layout.ReplicaCount)
+	for index := range layout.Partitions {
+		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
+	}
+	v.QueueLeader = v.selectQueueLeader()
+	silent := slices.DeleteFunc(slices.Clone(layout.Partitions[0].Placement.Members), v.IsLive)
+	v.IsQuorumUnreachable = !v.IsLive(v.Leaders[0].Name) && len(silent) >= topology.GetQuorum(layout)
+	return v
+}
+
+// IsLive reports whether name is this process or a peer that was live when v was built.
+func (v *View) IsLive(name string) bool { return v.Reports[name] != nil }
+
+// GetLeader returns a leader without a name if none is known.
+func (v *View) GetLeader(partition uint32) Leader {
+	if int(partition) < len(v.Leaders) {
+		return v.Leaders[partition]
+	}
+	return Leader{}
+}
+
+// findLeader returns the leader of the highest term among known and the reports of live peers.
+func (v *View) findLeader(partition uint32, known consensus.Leader) Leader {
+	found := Leader{
+		Partition: partition,
+		term:      known.Term,
+		Name:      known.Name,
+		IsLocal:   known.IsLocal,
+		Peer:      v.Peers[known.Name],
+	}
+	for _, name := range topology.GetHolders(v.Topology.Partitions[partition].Placement) {
+		replica := topology.FindReplicaReport(v.Reports[name], partition)
+		isNewer := replica.GetTerm() > found.term || (replica.GetTerm() == found.term && found.Name == "")
+		if name != v.Local.Name && replica.GetRole() == string(consensus.RoleLeader) && isNewer {
+			found = Leader{Partition: partition, term: replica.Term, Name: name, Peer: v.Peers[name]}
+		}
+	}
+	return found
+}
+
+// selectQueueLeader prefers a partition that this process leads, which saves a copy of each entry
+// on the network. The other processes are spread evenly over the partitions that have a live leader.
+func (v *View) selectQueueLeader() Leader {
+	var usable []Leader
+	for index, candidate := range v.Leaders {
+		report := v.Reports[candidate.Name]
+		if report != nil && !report.IsDiskFull && v.Topology.Partitions[index].IsCreated &&
+			!topology.FindProcess(v.Topology, candidate.Name).GetIsLogOnly() {
+			if candidate.IsLocal {
+				return candidate
+			}
+			usable = append(usable, candidate)
+		}
+	}
+	if len(usable) == 0 {
+		// With a dedicated log, entries wait for another partition to get a leader.
+		if len(v.Leaders) > 1 && slices.ContainsFunc(v.Topology.Processes, (*clusterpb.Process).GetIsLogOnly) {
+			return Leader{}
+		}
+		return v.Leaders[0]
+	}
+	return usable[v.Rank*len(usable)/len(v.Topology.Processes)]
+}
+
+// FindSources returns the live peers with a current replica of partition, starting with the one
+// in the read group of this process, so that readers are spread over them. While there is none, it
+// returns those with any replica, which may still have what a committed batch refers to.
+func (v *View) FindSources(partition uint32) []*Peer {
+	if int(partition) >= len(v.Leaders) {
+		return nil
+	}
+	var sources, others []*Peer
+	for _, name := range topology.GetHolders(v.Topology.Partitions[partition].Placement) {
+		switch p, replica := v.Peers[name], topology.FindReplicaReport(v.Reports[name], partition); {
+		case p.GetLink(LinkControl) == nil || replica == nil:
+		case replica.IsCurrent:
+			sources = append(sources, p)
+		default:
+			others = append(others, p)
+		}
+	}
+	if len(sources) == 0 {
+		sources = others
+	}
+	first := slices.IndexFunc(sources, func(source *Peer) bool { return v.IsInReadGroup(source.GetName()) })
+	if first < 0 {
+		first = v.Rank % max(len(sources), 1)
+	}
+	return slices.Concat(sources[first:], sources[:first])
+}
+
+// IsInReadGroup reports whether name is one of every ReplicaCount-th process from this one. The
+// initial placements are consecutive processes, so such a group has a copy of everything. Reading
+// from it leaves each process with a third of the peers, and their messages share more packets.
+func (v *View) IsInReadGroup(name string) bool {
+	rank := slices.IndexFunc(v.Topology.Processes, func(process *clusterpb.Process) bool { return process.Name == name })
+	return (rank-v.Rank)%int(v.Topology.ReplicaCount) == 0
+}
+
+// FindCopies returns the reports of those of names that are live and have a copy of extent.
+func (v *View) FindCopies(names []string, extent *clusterpb.Extent) (reports []*clusterpb.Report) {
+	for _, name := range names {
+		if report := v.Reports[name]; topology.FindExtent(report.GetExtents(), extent) != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// getAddresses returns the addresses of a view.
+func (v *View) getAddresses() (storeAddresses, leaderAddresses []string) {
+	for _, process := range v.Topology.GetProcesses() {
+		if !process.IsRemoving && !process.IsLogOnly {
+			storeAddresses = append(storeAddresses, process.Address)
+		}
+	}
+	for _, leader := range v.Leaders {
+		leaderAddresses = append(leaderAddresses, topology.FindProcess(v.Topology, leader.Name).GetAddress())
+	}
+	return storeAddresses, leaderAddresses
+}
+
+// Describe returns the topology and the reports of the live processes, starting with this one.
+func (v *View) Describe() *clusterpb.Description {
+	description := &clusterpb.Description{Topology: v.Topology, Reports: []*clusterpb.Report{v.Local}}
+	for _, process := range v.Topology.GetProcesses() {
+		if report := v.Reports[process.Name]; report != nil && report != v.Local {
+			description.Reports = append(description.Reports, report)
+		}
+	}
+	return description
+}

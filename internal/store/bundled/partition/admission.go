@@ -1,0 +1,87 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// MaxQueueDepth and maxQueueBytes limit the entries that no batch has consumed, over all
+	// partitions. They hold two seconds at 60,000 tx/s, which the sequencer drains in about one.
+	MaxQueueDepth = 120_000
+	maxQueueBytes = 512 << 20
+	// queryAllowance is the further depth that outcome queries may use.
+	queryAllowance = 30_000
+	// maxStorageLag is the lag of a majority of a shard's copies at which transactions are refused.
+	maxStorageLag = 2 * time.Second
+)
+
+// Admission is an immutable decision on which entries the queue accepts.
+type Admission struct {
+	// QueueDepth is the number of entries in all partitions that no batch has consumed.
+	QueueDepth uint64
+	// If not nil, the answers to enqueues.
+	TransactionRefusal, queryRefusal error
+}
+
+// decideAdmission derives the decision from the reports in view.
+func decideAdmission(view *membership.View) *Admission {
+	a := &Admission{}
+	if view.Topology == nil {
+		return a
+	}
+	var queueBytes uint64
+	for _, leader := range view.Leaders {
+		replica := topology.FindReplicaReport(view.Reports[leader.Name], leader.Partition)
+		a.QueueDepth, queueBytes = a.QueueDepth+replica.GetQueueDepth(), queueBytes+replica.GetQueueBytes()
+	}
+	if a.QueueDepth >= MaxQueueDepth || queueBytes >= maxQueueBytes {
+		a.TransactionRefusal = txn.ErrOverloaded.Withf(
+			"queue has %d entries of %d bytes, limits are %d and %d; the request was not enqueued",
+			a.QueueDepth,
+			queueBytes,
+			MaxQueueDepth,
+			maxQueueBytes,
+		)
+		if a.QueueDepth >= MaxQueueDepth+queryAllowance {
+			a.queryRefusal = a.TransactionRefusal
+		}
+	}
+	for _, shard := range view.Topology.Shards {
+		if lag := getMajorityLag(view, shard); lag > maxStorageLag {
+			a.TransactionRefusal = txn.ErrOverloaded.Withf(
+				"storage is %s behind the log, limit is %s; the request was not enqueued",
+				lag,
+				maxStorageLag,
+			)
+		}
+	}
+	for _, placement := range append(topology.GetShardPlacements(view.Topology), view.Topology.Partitions[0].Placement) {
+		full := slices.DeleteFunc(
+			slices.Clone(placement.Members),
+			func(name string) bool { return !view.Reports[name].GetIsDiskFull() },
+		)
+		if len(placement.Members)-len(full) < topology.GetQuorum(view.Topology) {
+			a.TransactionRefusal = txn.ErrDiskFull.Withf("the disks of stores %q are full; the request was not enqueued", full)
+		}
+	}
+	return a
+}
+
+// getMajorityLag returns the lag that a majority of the copies of shard achieves, or all of them if
+// there are fewer. A copy that is replaying after a restart does not count.
+func getMajorityLag(view *membership.View, shard *clusterpb.Shard) time.Duration {
+	lags := []int64{0}
+	for _, report := range view.FindCopies(topology.GetHolders(shard.Placement), shard.Extent) {
+		if report.Lag != membership.LagReplaying {
+			lags = append(lags, report.Lag)
+		}
+	}
+	slices.Sort(lags)
+	return time.Duration(lags[min(topology.GetQuorum(view.Topology), len(lags)-1)]) * time.Microsecond
+}

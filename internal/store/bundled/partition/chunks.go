@@ -1,0 +1,120 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// maxLogReadBytes limits one read of the log, in which entries and batches are interleaved.
+	maxLogReadBytes = 2 * store.MaxChunkBytes
+	// chunkWaitTimeout limits one wait for a chunk. It is the heartbeat interval of an idle stream.
+	chunkWaitTimeout = 50 * time.Millisecond
+)
+
+func (r *Replica) getIndex(kind clusterpb.StreamRequest_Kind) *recordIndex {
+	if kind == clusterpb.StreamRequest_KIND_BATCHES {
+		return &r.batches
+	}
+	return &r.entries
+}
+
+// GetStart returns the first position of kind that is not truncated.
+func (r *Replica) GetStart(kind clusterpb.StreamRequest_Kind) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getIndex(kind).start
+}
+
+// GetEnd returns the position after the last applied element of kind.
+func (r *Replica) GetEnd(kind clusterpb.StreamRequest_Kind) uint64 {
+	return r.getIndex(kind).published.GetValue()
+}
+
+// AwaitChunk is readChunk, but waits up to chunkWaitTimeout for the element at position.
+func (r *Replica) AwaitChunk(
+	ctx context.Context,
+	kind clusterpb.StreamRequest_Kind,
+	position uint64,
+) (*pb.Chunk, error) {
+	index := r.getIndex(kind)
+	if err := index.published.WaitFor(ctx, position+1, chunkWaitTimeout); err != nil {
+		if waitlist.IsTimeout(err) {
+			return nil, nil
+		}
+		return nil, err
+	}
+	return r.readChunk(index, position)
+}
+
+// readChunk returns the elements of index from position, which alias the log, or nil if there are
+// none yet.
+func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, error) {
+	r.mutex.Lock()
+	start, refs := index.start, index.findChunk(position)
+	r.mutex.Unlock()
+	if position < start {
+		return nil, txn.ErrTruncated.Withf(
+			"position %d of partition %d was truncated, the first is %d",
+			position,
+			r.partition,
+			start,
+		)
+	}
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	last := refs[len(refs)-1]
+	entries, err := r.Log.ReadEntries(refs[0].logIndex, last.logIndex+1, maxLogReadBytes)
+	if err != nil {
+		return nil, err
+	}
+	builder := r.newChunkBuilder(position, last.end)
+	for _, ref := range refs {
+		offset := ref.logIndex - refs[0].logIndex
+		if offset >= uint64(len(entries)) {
+			break
+		}
+		builder.addRecord(entries[offset].Data, ref.start, ref.time)
+	}
+	return builder.chunk, nil
+}
+
+// chunkBuilder collects the elements of consecutive records, up to the limits of a chunk.
+type chunkBuilder struct {
+	chunk     *pb.Chunk
+	byteCount int
+}
+
+func (r *Replica) newChunkBuilder(position, end uint64) chunkBuilder {
+	capacity := min(end-position, store.MaxChunkEntries)
+	return chunkBuilder{
+		chunk: &pb.Chunk{
+			Partition: r.partition,
+			Start:     position,
+			Entries:   make([][]byte, 0, capacity),
+			Times:     make([]int64, 0, capacity),
+		},
+	}
+}
+
+func (b *chunkBuilder) isFull() bool {
+	return len(b.chunk.Entries) >= store.MaxChunkEntries || b.byteCount >= store.MaxChunkBytes
+}
+
+// addRecord adds the elements of data, whose first has position start, that belong to the chunk.
+func (b *chunkBuilder) addRecord(data record, start uint64, clusterTime int64) {
+	chunk, elements := b.chunk, data.getElements()
+	for next := start; next < start+uint64(data.getCount()) && !b.isFull(); next++ {
+		if element := elements.ReadBytes(); next >= chunk.Start {
+			chunk.Entries, chunk.Times = append(chunk.Entries, element), append(chunk.Times, clusterTime)
+			b.byteCount += len(element)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package partition
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// maxBlockBytes is the size after which no further entry is added to a block.
+	maxBlockBytes = 256 << 10
+	// A block is sent at once while fewer than maxPartialBlocks are in flight, and otherwise
+	// collects entries. Full blocks are sent up to maxFullBlocks, which bounds the bytes that
+	// precede a batch or a lease renewal in the log.
+	maxPartialBlocks = 3
+	maxFullBlocks    = 8
+	// queryAllowanceBytes is the pending size that queries may use beyond the limit.
+	queryAllowanceBytes = 1 << 20
+)
+
+// block is the entries of one record.
+type block struct {
+	data      record
+	callbacks []func(error)
+	deadline  time.Time
+}
+
+func (b *block) isFull() bool {
+	return len(b.data) >= maxBlockBytes || len(b.callbacks) >= store.MaxChunkEntries
+}
+
+// Enqueuer coalesces the entries of this process into records. It has no goroutine and no timer.
+type Enqueuer struct {
+	proposer        proposer
+	maxPendingBytes int
+	admission       atomic.Pointer[Admission]
+
+	mutex sync.Mutex
+	// waiting are the blocks that are not sent yet. All but the last are full.
+	waiting       []*block
+	inFlightCount int
+	pendingBytes  int
+	// The size of the last block sent predicts that of the next.
+	lastBytes, lastCount int
+}
+
+// NewEnqueuer returns an enqueuer that follows the queue leader in the result of GetView.
+// maxPendingBytes limits the entries that are accepted but not yet durable.
+func NewEnqueuer(getView func() *membership.View, replicas Source, maxPendingBytes int) *Enqueuer {
+	selectLeader := func() membership.Leader { return getView().QueueLeader }
+	e := &Enqueuer{
+		proposer:        proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
+		maxPendingBytes: maxPendingBytes,
+	}
+	e.admission.Store(&Admission{})
+	return e
+}
+
+// UpdateAdmission decides from view which further entries are refused.
+func (e *Enqueuer) UpdateAdmission(view *membership.View) {
+	decision := decideAdmission(view)
+	e.admission.Store(decision)
+	queueDepth.Set(float64(decision.QueueDepth))
+}
+
+// GetAdmission returns the current decision. It is never nil.
+func (e *Enqueuer) GetAdmission() *Admission { return e.admission.Load() }
+
+// Tick follows a change of the leader and fails the entries that have timed out. Call it after each view.
+func (e *Enqueuer) Tick(now time.Time) { e.proposer.tick(now) }
+
+// Close fails all current and future entries.
+func (e *Enqueuer) Close() { e.proposer.close() }
+
+// Enqueue calls done once entry is durable, refused or in doubt. It does not block.
+func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
+	decision := e.GetAdmission()
+	limit, refusal := e.maxPendingBytes, decision.TransactionRefusal
+	if entry.IsQuery() {
+		limit, refusal = limit+queryAllowanceBytes, decision.queryRefusal
+	}
+	if refusal != nil {
+		refusedEnqueues.Inc()
+		done(refusal)
+		return
+	}
+	e.mutex.Lock()
+	if e.pendingBytes >= limit {
+		e.mutex.Unlock()
+		refusedEnqueues.Inc()
+		done(
+			txn.ErrOverloaded.Withf(
+				"store has reached its limit of %d bytes that wait for the log; the request was not enqueued",
+				limit,
+			),
+		)
+		return
+	}
+	if len(e.waiting) == 0 || e.waiting[len(e.waiting)-1].isFull() {
+		byteCount, entryCount := len(entry)+8, 1
+		if e.inFlightCount >= maxPartialBlocks {
+			byteCount, entryCount = max(byteCount, min(e.lastBytes, maxBlockBytes)), max(entryCount, e.lastCount)
+		}
+		e.waiting = append(e.waiting, &block{
+			data: newRecord(
+				recordEntries,
+				byteCount,
+			),
+			callbacks: make([]func(error), 0, entryCount),
+			deadline:  time.Now().Add(proposalTimeout),
+		})
+		e.pendingBytes += recordHeaderBytes
+	}
+	open := e.waiting[len(e.waiting)-1]
+	e.pendingBytes -= len(open.data)
+	open.data, open.callbacks = open.data.appendElement(entry), append(open.callbacks, done)
+	e.pendingBytes += len(open.data)
+	e.sendAndUnlock()
+}
+
+// sendAndUnlock sends the blocks that the window allows and releases e.mutex.
+func (e *Enqueuer) sendAndUnlock() {
+	hasSent := false
+	for len(e.waiting) > 0 && (e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
+		next := e.waiting[0]
+		e.waiting[0], e.waiting = nil, e.waiting[1:]
+		e.inFlightCount++
+		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
+		e.proposer.add(next.data, next.deadline, func(_ *pb.State, err error) { e.complete(next, err) })
+		hasSent = true
+	}
+	e.mutex.Unlock()
+	if hasSent {
+		e.proposer.dispatch()
+	}
+}
+
+func (e *Enqueuer) complete(finished *block, err error) {
+	e.mutex.Lock()
+	e.inFlightCount--
+	e.pendingBytes -= len(finished.data)
+	e.sendAndUnlock()
+	if err == nil {
+		enqueuedEntries.Add(float64(len(finished.callbacks)))
+		enqueueDuration.Observe((proposalTimeout - time.Until(finished.deadline)).Seconds())
+	}
+	for _, done := range finished.callbacks {
+		done(err)
+	}
+}

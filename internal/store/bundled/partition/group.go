@@ -1,0 +1,104 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	// membershipRetryDelay follows a failed attempt to change a Raft group.
+	membershipRetryDelay = 250 * time.Millisecond
+	// membershipTimeout limits one attempt to change a Raft group.
+	membershipTimeout = 5 * time.Second
+	// leaderReturnDelay is how long the first member of a partition must be ready before it gets
+	// the leadership back.
+	leaderReturnDelay = 5 * time.Second
+)
+
+// manageGroup makes the Raft group follow the topology until ctx ends.
+func (r *Replica) manageGroup(ctx context.Context) {
+	stop := context.AfterFunc(r.Log.Context(), func() {
+		if ctx.Err() == nil && r.Log.GetStatus().Role != consensus.RoleRemoved {
+			r.config.OnFailure(fmt.Errorf("replica of partition %d stopped: %w", r.partition, context.Cause(r.Log.Context())))
+		}
+	})
+	defer stop()
+	firstMemberDownAt := time.Now()
+	for wakeup.Sleep(ctx, membership.TickInterval) {
+		view := r.config.Cluster.GetView()
+		if int(r.partition) >= len(view.Topology.GetPartitions()) || r.config.Cluster.IsStopping() {
+			continue
+		}
+		group := view.Topology.Partitions[r.partition]
+		firstMember := group.Placement.Members[0]
+		if report := view.Reports[firstMember]; membership.GetHealth(report) != membership.HealthReady ||
+			!r.Log.GetLeader().IsLocal {
+			firstMemberDownAt = time.Now()
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
+		var err error
+		switch status := r.Log.GetStatus(); {
+		case !group.IsCreated && firstMember == r.config.Endpoint.Name && status.Role == consensus.RoleUninitialized:
+			err = r.Log.Bootstrap(
+				attemptCtx,
+				topology.GetAddresses(view.Topology, group.Placement.Members),
+				codec.Encode(&clusterpb.Snapshot{}),
+			)
+		case status.Role != consensus.RoleLeader:
+		case !isSettled(status, group.Placement):
+			err = r.changeMembership(attemptCtx, view, status)
+		case r.partition != 0 && firstMember != r.config.Endpoint.Name && time.Since(firstMemberDownAt) > leaderReturnDelay:
+			// The first members are spread over the processes, and a leader carries the most bytes.
+			firstMemberDownAt = time.Now()
+			err = r.Log.TransferLeadership(attemptCtx, firstMember)
+		}
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			slog.Info("cannot change Raft group yet", "partition", r.partition, "error", err)
+			wakeup.Sleep(ctx, membershipRetryDelay)
+		}
+	}
+}
+
+func isVoter(status consensus.Status, name string) bool {
+	return slices.ContainsFunc(
+		status.Members,
+		func(member consensus.MemberStatus) bool { return member.Name == name && !member.IsLearner },
+	)
+}
+
+// isSettled reports whether the group consists of exactly the members of placement, as voters.
+func isSettled(status consensus.Status, placement *clusterpb.Placement) bool {
+	return len(status.Members) == len(placement.Members) &&
+		!slices.ContainsFunc(placement.Members, func(name string) bool { return !isVoter(status, name) })
+}
+
+// changeMembership takes one step toward the placement. Additions come first.
+func (r *Replica) changeMembership(ctx context.Context, view *membership.View, status consensus.Status) error {
+	placement := view.Topology.Partitions[r.partition].Placement
+	for _, name := range placement.Members {
+		if isVoter(status, name) {
+			continue
+		}
+		if topology.FindReplicaReport(view.Reports[name], r.partition) == nil {
+			return nil
+		}
+		return r.Log.AddMember(ctx, name, topology.FindProcess(view.Topology, name).Address)
+	}
+	for _, member := range status.Members {
+		if !topology.IsMember(placement, member.Name) && member.Name != r.config.Endpoint.Name {
+			return r.Log.RemoveMember(ctx, member.Name)
+		}
+	}
+	return r.Log.TransferLeadership(ctx, "")
+}

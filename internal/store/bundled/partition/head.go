@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+)
+
+// Head is the last batch of a snapshot.
+type Head struct {
+	Sequence, Version uint64
+}
+
+// RequestHead calls done with a batch at or after every batch acknowledged before the call.
+func (r *Replica) RequestHead(done func(Head, error)) {
+	r.Log.RequestReadIndex(func(logIndex uint64, err error) {
+		if err != nil {
+			done(Head{}, err)
+			return
+		}
+		r.NotifyHead(logIndex, done)
+	})
+}
+
+// NotifyHead calls done with the last batch at or below logIndex, once that index is applied.
+func (r *Replica) NotifyHead(logIndex uint64, done func(Head, error)) {
+	r.applied.NotifyAt(logIndex, transport.ReadTimeout, func(err error) { done(r.GetHead(logIndex), err) })
+}
+
+// GetHead returns the last batch at or below logIndex, or a later one if that was truncated.
+func (r *Replica) GetHead(logIndex uint64) Head {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if count := r.batches.countThrough(logIndex); count > 0 {
+		return Head{Sequence: r.batches.refs[count-1].end, Version: r.batches.refs[count-1].version}
+	}
+	return Head{Sequence: r.state.GetSequence(), Version: r.state.GetVersion()}
+}
+
+// GetAppliedTerm returns the term of the last applied entry.
+func (r *Replica) GetAppliedTerm() uint64 { return r.appliedTerm.Load() }

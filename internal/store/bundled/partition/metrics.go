@@ -1,0 +1,16 @@
+package partition
+
+import (
+	"github.com/seqkv/seqkv/internal/metrics"
+)
+
+var (
+	enqueuedEntries = metrics.NewCounter("seqkv_store_enqueued_entries_total",
+		"Entries that this process made durable in the queue.")
+	refusedEnqueues = metrics.NewCounter("seqkv_store_refused_enqueues_total",
+		"Enqueues refused because of overload or a full disk.")
+	queueDepth = metrics.NewGauge("seqkv_store_queue_depth",
+		"Entries in all partitions that no batch has consumed.")
+	enqueueDuration = metrics.NewDurationHistogram("seqkv_store_enqueue_duration_seconds",
+		"Time until the first entry of a record is durable.")
+)

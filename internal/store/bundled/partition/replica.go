@@ -1,0 +1,274 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// recordOverheadBytes is the weight of a record beyond its data, so that a log of small
+	// records is truncated too.
+	recordOverheadBytes = 128
+	// electionGrace is how long a replica that is no longer current stays preferred over its peers.
+	// It covers an election, during which no replica is current.
+	electionGrace = time.Second
+)
+
+var (
+	errLeadershipLost  = txn.ErrUnavailable.Withf("leadership changed before the record committed")
+	errClockNotRunning = txn.ErrUnavailable.Withf("cluster time is not known yet")
+	// ErrTopologyChanged refuses a topology that does not follow the committed one.
+	ErrTopologyChanged = txn.ErrFenced.Withf("topology was changed concurrently")
+)
+
+// resultFunc receives the result of a record. state is set for an update only.
+type resultFunc func(state *pb.State, err error)
+
+// proposedRecord is a record that this replica appended as the leader.
+type proposedRecord struct {
+	logIndex, term uint64
+	data           record
+	done           resultFunc
+	state          *pb.State
+	err            error
+}
+
+// Replica is the state machine of one partition on this process.
+type Replica struct {
+	config    *Config
+	partition uint32
+	// Log is set before the replica is visible to anything but its consensus.StateMachine methods.
+	Log *consensus.Log
+	// stop ends the goroutine that manages the membership.
+	stop context.CancelFunc
+
+	applied waitlist.List
+	// appliedTerm is the term of the last applied entry.
+	appliedTerm atomic.Uint64
+	// lastCurrent is when Set.Report last saw the replica ready, or nil.
+	lastCurrent atomic.Pointer[time.Time]
+
+	mutex            sync.Mutex
+	entries, batches recordIndex
+	state            *pb.State
+	topology         *clusterpb.Topology
+	time             int64
+	proposed         []proposedRecord
+	// lastApplied is the log index that entries and batches reflect.
+	lastApplied uint64
+	// earlyEnd is the position after the last entry that an early drain can read.
+	earlyEnd waitlist.List
+	// logBytes is the total weight of the applied records, from an arbitrary origin.
+	logBytes uint64
+	// truncationPoints are the possible truncation points. The first is the current one.
+	truncationPoints []truncationPoint
+}
+
+// WasCurrentWithin reports whether the replica had a leader, and had caught up with it, recently.
+func (r *Replica) WasCurrentWithin(duration time.Duration) bool {
+	last := r.lastCurrent.Load()
+	return last != nil && time.Since(*last) < duration
+}
+
+// IsCurrent is WasCurrentWithin for the duration of an election.
+func (r *Replica) IsCurrent() bool { return r.WasCurrentWithin(electionGrace) }
+
+// Restore implements consensus.StateMachine.
+func (r *Replica) Restore(logIndex uint64, data []byte) error {
+	snapshot := &clusterpb.Snapshot{}
+	if err := codec.Decode("log snapshot", data, snapshot); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	r.state, r.topology, r.time = snapshot.State, snapshot.Topology, snapshot.Time
+	if r.state == nil {
+		r.state = &pb.State{}
+	}
+	r.entries.reset(snapshot.EntryCount)
+	r.batches.reset(r.state.Sequence)
+	r.truncationPoints = []truncationPoint{r.newTruncationPoint(logIndex)}
+	r.lastApplied = logIndex
+	r.publishEarlyEnd()
+	r.mutex.Unlock()
+	r.publish(logIndex)
+	r.config.Cluster.OfferTopology(snapshot.Topology)
+	return nil
+}
+
+// Apply implements consensus.StateMachine.
+func (r *Replica) Apply(entries []consensus.Entry) error {
+	r.mutex.Lock()
+	updateCount, layout := r.state.UpdateCount, r.topology
+	completedCount := 0
+	for _, entry := range entries {
+		var state *pb.State
+		var refusal error
+		if len(entry.Data) > 0 {
+			message, err := record(entry.Data).decode()
+			if err != nil {
+				r.mutex.Unlock()
+				return fmt.Errorf("partition %d, index %d: %w", r.partition, entry.Index, err)
+			}
+			state, refusal = r.applyRecord(entry.Index, entry.Data, message)
+		}
+		for ; completedCount < len(r.proposed) && r.proposed[completedCount].logIndex <= entry.Index; completedCount++ {
+			proposed := &r.proposed[completedCount]
+			proposed.state, proposed.err = nil, errLeadershipLost
+			if proposed.logIndex == entry.Index && proposed.term == entry.Term {
+				proposed.state, proposed.err = state, refusal
+			}
+		}
+	}
+	logIndex := entries[len(entries)-1].Index
+	if r.logBytes-r.truncationPoints[len(r.truncationPoints)-1].logBytes >= r.config.TruncationPointBytes {
+		r.truncationPoints = append(r.truncationPoints, r.newTruncationPoint(logIndex))
+	}
+	completed := r.proposed[:completedCount]
+	r.proposed, r.lastApplied = r.proposed[completedCount:], logIndex
+	r.publishEarlyEnd()
+	r.mutex.Unlock()
+
+	// This goroutine is the only writer of time, state and topology.
+	if r.config.Clock.IsRunning() {
+		r.config.Clock.Observe(r.time)
+	}
+	r.appliedTerm.Store(entries[len(entries)-1].Term)
+	r.publish(logIndex)
+	for _, proposed := range completed {
+		proposed.done(proposed.state, proposed.err)
+	}
+	clear(completed)
+	if r.state.UpdateCount != updateCount && r.lastCurrent.Load() != nil {
+		r.config.Cluster.OfferState(r.state.CloneVT())
+		r.config.OnChange()
+	}
+	if r.topology != layout {
+		r.config.Cluster.OfferTopology(r.topology)
+	}
+	return nil
+}
+
+// applyRecord returns the result for the proposer. A refused record stays in the log unindexed.
+func (r *Replica) applyRecord(logIndex uint64, data record, message any) (*pb.State, error) {
+	r.time = max(r.time, data.getTime())
+	r.logBytes += uint64(len(data)) + recordOverheadBytes
+	switch message := message.(type) {
+	case *pb.Batch:
+		isApplied, err := store.ApplyBatch(r.state, message)
+		if isApplied {
+			r.batches.add(logIndex, data, r.time, r.state.Version)
+		}
+		return nil, err
+	case *pb.Update:
+		err := store.ApplyUpdate(r.state, message)
+		return r.state.CloneVT(), err
+	case *clusterpb.Topology:
+		if message.Version == r.topology.GetVersion()+1 {
+			r.topology = message
+		} else if !message.EqualVT(r.topology) {
+			return nil, ErrTopologyChanged
+		}
+	default:
+		r.entries.add(logIndex, data, r.time, 0)
+	}
+	return nil, nil
+}
+
+func (r *Replica) publish(logIndex uint64) {
+	r.entries.published.Advance(r.entries.end)
+	r.batches.published.Advance(r.batches.end)
+	r.applied.Advance(logIndex)
+}
+
+// ObserveLeader implements consensus.StateMachine. It fails the records of earlier terms at once,
+// because a replica that is cut off would never learn their result.
+func (r *Replica) ObserveLeader(leader consensus.Leader) {
+	r.failProposed(func(proposed *proposedRecord) bool {
+		return proposed.term < leader.Term || (proposed.term == leader.Term && !leader.IsLocal)
+	})
+	r.config.OnChange()
+}
+
+// failProposed fails the longest prefix of the proposed records that satisfies isLost.
+func (r *Replica) failProposed(isLost func(*proposedRecord) bool) {
+	r.mutex.Lock()
+	count := 0
+	for count < len(r.proposed) && isLost(&r.proposed[count]) {
+		count++
+	}
+	lost := r.proposed[:count]
+	r.proposed = r.proposed[count:]
+	r.publishEarlyEnd()
+	r.mutex.Unlock()
+	for _, proposed := range lost {
+		proposed.done(nil, errLeadershipLost)
+	}
+}
+
+// propose stamps data, which it then owns, and appends it. After an error nothing was appended and
+// done is not called. done never runs on the calling goroutine.
+func (r *Replica) propose(data record, done resultFunc) error {
+	now := r.config.Clock.Now()
+	if now == 0 {
+		return errClockNotRunning
+	}
+	data.setTime(now)
+	propose := r.Log.ProposeControl
+	if data.getKind() == recordEntries {
+		propose = r.Log.Propose
+	} else if guard := data.getGuard(); guard != nil {
+		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
+	}
+	// The mutex keeps Apply from passing the index before it is registered.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	logIndex, term, err := propose(data)
+	if err == nil {
+		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: data, done: done})
+		r.publishEarlyEnd()
+	}
+	return err
+}
+
+// GetState returns a copy of the state, and the time of the last record.
+func (r *Replica) GetState() (*pb.State, int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state.CloneVT(), r.time
+}
+
+// MeasureQueue returns the number and size of the entries from cursor.
+func (r *Replica) MeasureQueue(cursor uint64) (entryCount, byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	refs := r.entries.findFrom(cursor)
+	if len(refs) == 0 {
+		return 0, 0
+	}
+	return r.entries.end - max(cursor, refs[0].start), r.entries.endOffset - refs[0].offset
+}
+
+func (r *Replica) getWaitLists() []*waitlist.List {
+	return []*waitlist.List{&r.applied, &r.entries.published, &r.batches.published, &r.earlyEnd}
+}
+
+func (r *Replica) close() error {
+	r.stop()
+	err := r.Log.Close()
+	for _, list := range r.getWaitLists() {
+		list.Close()
+	}
+	r.failProposed(func(*proposedRecord) bool { return true })
+	return err
+}

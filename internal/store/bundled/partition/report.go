@@ -1,0 +1,71 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+)
+
+// AddToReport adds the replicas to report, and returns the reason why the first is not ready, or "".
+// It also records which replicas are current, so it must be called on every tick.
+func (s *Set) AddToReport(report *clusterpb.Report, layout *clusterpb.Topology, now time.Time) (firstProblem string) {
+	for _, local := range s.GetReplicas() {
+		firstProblem = cmp.Or(firstProblem, s.reportReplica(report, local, layout, now))
+	}
+	return firstProblem
+}
+
+// reportReplica adds local to report, and returns the reason why it is not ready, or "".
+func (s *Set) reportReplica(
+	report *clusterpb.Report,
+	local *Replica,
+	layout *clusterpb.Topology,
+	now time.Time,
+) string {
+	status, readyErr := local.Log.GetStatus(), local.Log.CheckReady()
+	if readyErr == nil {
+		local.lastCurrent.Store(&now)
+		if local.partition == 0 {
+			report.State, _ = local.GetState()
+			s.config.Cluster.OfferState(report.State)
+		}
+	}
+	replicaReport := &clusterpb.ReplicaReport{
+		Partition: local.partition,
+		Role:      string(status.Role),
+		Term:      status.Leader.Term,
+		IsCurrent: readyErr == nil,
+		LogBytes:  uint64(status.DiskBytes),
+	}
+	if state := s.config.Cluster.GetState(); state != nil {
+		replicaReport.QueueDepth, replicaReport.QueueBytes = local.MeasureQueue(store.GetCursor(state, local.partition))
+	}
+	report.Replicas, report.IsDiskFull = append(report.Replicas, replicaReport), report.IsDiskFull || status.IsDiskFull
+	if int(local.partition) >= len(layout.GetPartitions()) {
+		return ""
+	}
+	placement := layout.Partitions[local.partition].Placement
+	replicaReport.IsSettled = status.Role == consensus.RoleLeader && readyErr == nil && isSettled(status, placement)
+	switch {
+	case !topology.IsMember(placement, s.name) || readyErr == nil:
+		return ""
+	case len(status.Awaited) > 0:
+		var names []string
+		for _, member := range status.Awaited {
+			names = append(names, fmt.Sprintf("%q", member.Name))
+		}
+		return fmt.Sprintf(
+			"partition %d is recovering and awaits %s; if they are lost, see 'seqkv cluster recover'",
+			local.partition,
+			strings.Join(names, ", "),
+		)
+	default:
+		return fmt.Sprintf("partition %d: %v", local.partition, readyErr)
+	}
+}

@@ -1,0 +1,121 @@
+package partition
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	TruncationInterval = 250 * time.Millisecond
+	// maxMarks limits the marks that are kept while storage makes nothing durable.
+	maxMarks = 4096
+)
+
+// truncationPoint is the state of a replica at an index where its log can be truncated.
+type truncationPoint struct {
+	logIndex, logBytes uint64
+	snapshot           *clusterpb.Snapshot
+}
+
+// newTruncationPoint requires r.mutex.
+func (r *Replica) newTruncationPoint(logIndex uint64) truncationPoint {
+	return truncationPoint{logIndex: logIndex, logBytes: r.logBytes, snapshot: &clusterpb.Snapshot{
+		EntryCount: r.entries.end, Time: r.time, State: r.state.CloneVT(), Topology: r.topology,
+	}}
+}
+
+// isCoveredBy reports whether the batches through state include every batch, and have consumed
+// every entry, that precedes c in the log of partition.
+func (c *truncationPoint) isCoveredBy(state *pb.State, partition uint32) bool {
+	return state != nil && c.snapshot.State.Sequence <= state.Sequence &&
+		c.snapshot.EntryCount <= store.GetCursor(state, partition)
+}
+
+// truncate discards what no copy needs. While the log exceeds maxBytes it also discards what only
+// a minority of copies needs. All copies are durable through allDurable, and a majority through
+// majorityDurable; either may be nil.
+func (r *Replica) truncate(allDurable, majorityDurable *pb.State, maxBytes uint64) error {
+	r.mutex.Lock()
+	count := 0
+	for ; count+1 < len(r.truncationPoints); count++ {
+		next := &r.truncationPoints[count+1]
+		isOverLimit := r.logBytes-r.truncationPoints[count].logBytes > maxBytes
+		if !next.isCoveredBy(majorityDurable, r.partition) || (!isOverLimit && !next.isCoveredBy(allDurable, r.partition)) {
+			break
+		}
+	}
+	if count == 0 {
+		r.mutex.Unlock()
+		return nil
+	}
+	r.truncationPoints = slices.Delete(r.truncationPoints, 0, count)
+	first := r.truncationPoints[0]
+	r.entries.truncate(first.logIndex)
+	r.batches.truncate(first.logIndex)
+	r.mutex.Unlock()
+	return r.Log.Compact(first.logIndex, codec.Encode(first.snapshot))
+}
+
+// mark is a sample of the commit log, which translates a sequence into queue cursors.
+type mark struct {
+	time  time.Time
+	state *pb.State
+}
+
+// findMark returns the index of the last mark at or below sequence and before maxTime, or -1.
+func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
+	count := 0
+	for count < len(marks) && marks[count].state.Sequence <= sequence && marks[count].time.Before(maxTime) {
+		count++
+	}
+	return count - 1
+}
+
+// RunTruncation truncates the local logs until ctx ends.
+func (s *Set) RunTruncation(ctx context.Context) {
+	var marks []mark
+	for wakeup.Sleep(ctx, TruncationInterval) {
+		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
+		if view.Topology == nil || state == nil {
+			continue
+		}
+		if len(marks) == maxMarks {
+			// Dropping every other mark costs only precision.
+			for index := range maxMarks / 2 {
+				marks[index] = marks[2*index]
+			}
+			marks = marks[:maxMarks/2]
+		}
+		if len(marks) == 0 || marks[len(marks)-1].state.Sequence != state.Sequence {
+			marks = append(marks, mark{time: time.Now(), state: state})
+		}
+		all, majority := topology.ComputeDurableSequences(view.Topology, view.LastReports)
+		maxTime := time.Now().Add(-s.config.MinLogAge)
+		var allDurable, majorityDurable *pb.State
+		if index := findMark(marks, majority, maxTime); index >= 0 {
+			majorityDurable = marks[index].state
+		}
+		if index := findMark(marks, all, maxTime); index >= 0 {
+			allDurable, marks = marks[index].state, marks[index:]
+		}
+		replicas := s.GetReplicas()
+		for _, local := range replicas {
+			if err := local.truncate(
+				allDurable,
+				majorityDurable,
+				uint64(s.config.LogRetentionBytes)/uint64(len(replicas)),
+			); err != nil {
+				slog.Warn("cannot truncate log", "partition", local.partition, "error", err)
+			}
+		}
+	}
+}

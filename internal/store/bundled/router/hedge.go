@@ -1,0 +1,212 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// silentHedgeDelay is the wait after which a part goes to another copy if its peer has sent
+	// nothing at all, and busyHedgeDelay the wait in any case. The second is long so that hedges
+	// do not add to an overload.
+	silentHedgeDelay = 25 * time.Millisecond
+	// silentHedgeFactor raises silentHedgeDelay to a multiple of the peer's usual latency.
+	silentHedgeFactor = 4
+	busyHedgeDelay    = 200 * time.Millisecond
+	// partTimeout is a last resort. A copy that is behind fails within transport.ReadTimeout and a silent
+	// peer within linkTimeout, so a longer call is producing a large result.
+	partTimeout = 30 * time.Second
+)
+
+var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
+
+// readPart is the part of a read that lies within one shard.
+type readPart struct {
+	shard   int
+	request *pb.ReadRequest
+	// result is the definite result, or else the most specific error so far.
+	result *pb.ReadResult
+	isDone bool
+	// triedCopies is a bit set over table.copies[shard].
+	triedCopies  uint64
+	pendingCount int
+}
+
+// partCall is the parts that were sent to one process together.
+type partCall struct {
+	// target is nil for this process.
+	target   *membership.Peer
+	parts    []*readPart
+	requests []*pb.ReadRequest
+	start    time.Time
+	// isSettled is set once the call has returned or its parts were sent elsewhere.
+	isSettled bool
+
+	results []*pb.ReadResult
+	err     error
+	// returned gets the call once results or err is set, and has room for it.
+	returned chan<- *partCall
+}
+
+// partExecution reads parts from the first copies that answer.
+type partExecution struct {
+	shards         LocalShards
+	ctx            context.Context
+	table          *routingTable
+	calls          []*partCall
+	returned       chan *partCall
+	remainingCount int
+}
+
+// executeParts sets the result of each of parts.
+func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []*readPart) {
+	maxCallCount := 0
+	for _, part := range parts {
+		maxCallCount += len(table.copies[part.shard])
+	}
+	e := &partExecution{
+		shards:         r.config.Shards,
+		ctx:            ctx,
+		table:          table,
+		returned:       make(chan *partCall, maxCallCount),
+		remainingCount: len(parts),
+	}
+	e.sendParts(parts)
+	timer := time.NewTimer(silentHedgeDelay)
+	defer timer.Stop()
+	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < partTimeout; {
+		select {
+		case call := <-e.returned:
+			e.completeCall(call)
+		case <-timer.C:
+			e.hedgeCalls()
+			timer.Reset(silentHedgeDelay)
+		case <-ctx.Done():
+		}
+	}
+	for _, part := range parts {
+		if part.result == nil {
+			part.result = store.NewFailedResult(errNoCopyAnswered)
+		}
+	}
+}
+
+// selectCopy marks and returns the next copy for part. It avoids suspects while it can.
+func (e *partExecution) selectCopy(part *readPart, now time.Time) (target *membership.Peer, isFound bool) {
+	selected := -1
+	copies := e.table.copies[part.shard]
+	first := e.table.drawFirstCopy(part.shard)
+	for offset := range copies {
+		index := (first + offset) % len(copies)
+		if part.triedCopies&(1<<index) != 0 {
+			continue
+		}
+		if !copies[index].IsSuspect(now) {
+			selected = index
+			break
+		}
+		if selected < 0 {
+			selected = index
+		}
+	}
+	if selected < 0 {
+		return nil, false
+	}
+	part.triedCopies |= 1 << selected
+	return copies[selected], true
+}
+
+// sendParts sends each unfinished part to its next copy, with one call per process.
+func (e *partExecution) sendParts(parts []*readPart) {
+	now, firstCall := time.Now(), len(e.calls)
+	for _, part := range parts {
+		if part.isDone {
+			continue
+		}
+		if part.triedCopies != 0 {
+			hedgedReads.Inc()
+		}
+		target, isFound := e.selectCopy(part, now)
+		if !isFound {
+			if part.pendingCount == 0 {
+				e.finishPart(part)
+			}
+			continue
+		}
+		index := slices.IndexFunc(e.calls[firstCall:], func(call *partCall) bool { return call.target == target })
+		if index < 0 {
+			index, e.calls = len(e.calls)-firstCall, append(e.calls, &partCall{target: target, start: now, returned: e.returned})
+		}
+		call := e.calls[firstCall+index]
+		call.parts, call.requests = append(call.parts, part), append(call.requests, part.request)
+		part.pendingCount++
+	}
+	for _, call := range e.calls[firstCall:] {
+		e.startCall(call)
+	}
+}
+
+func (e *partExecution) startCall(call *partCall) {
+	if call.target != nil {
+		e.table.forwarders[call.target].forwardCall(call)
+		return
+	}
+	go func() {
+		call.results = e.shards.ReadParts(e.ctx, call.requests)
+		e.returned <- call
+	}()
+}
+
+func (e *partExecution) finishPart(part *readPart) {
+	part.isDone = true
+	e.remainingCount--
+}
+
+func (e *partExecution) completeCall(call *partCall) {
+	call.isSettled = true
+	for index, part := range call.parts {
+		if part.pendingCount--; part.isDone || call.err != nil {
+			continue
+		}
+		result := call.results[index]
+		if isDefinite(result) {
+			e.finishPart(part)
+		}
+		if part.isDone || part.result == nil || result.Error.Code != uint32(txn.CodeUnavailable) {
+			part.result = result
+		}
+	}
+	e.sendParts(call.parts)
+}
+
+func (e *partExecution) hedgeCalls() {
+	now := time.Now()
+	for _, call := range e.calls {
+		age := now.Sub(call.start)
+		if call.isSettled || age < silentHedgeDelay {
+			continue
+		}
+		caller := call.target.GetLink(membership.LinkRead)
+		isSilent := caller != nil &&
+			min(
+				age,
+				caller.GetSilence(),
+			) >= max(
+				silentHedgeDelay,
+				silentHedgeFactor*e.table.forwarders[call.target].getLatency(),
+			)
+		if isSilent {
+			call.target.MarkSuspect()
+		}
+		if isSilent || age >= busyHedgeDelay {
+			call.isSettled = true
+			e.sendParts(call.parts)
+		}
+	}
+}

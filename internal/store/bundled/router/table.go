@@ -1,0 +1,95 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+)
+
+// MaxReadLag is the lag, beyond twice that of the best copy, at which reads avoid a copy.
+const MaxReadLag = 75 * time.Millisecond
+
+// routingTable is an immutable choice of copies for the reads of each shard.
+type routingTable struct {
+	*membership.View
+	shards topology.ExtentSet
+	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
+	copies [][]*membership.Peer
+	// firstCopyShares has, per shard, the share of reads that start with the first copy.
+	firstCopyShares []float64
+	// isLocal reports that this process is the first choice for every shard.
+	isLocal bool
+	// forwarders has an element for each peer of the view.
+	forwarders map[*membership.Peer]*forwarder
+}
+
+// newRoutingTable takes the forwarders of the peers that remain from previous.
+func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwarder) *routingTable {
+	r := &routingTable{View: view, forwarders: make(map[*membership.Peer]*forwarder, len(view.Peers))}
+	for _, p := range view.Peers {
+		r.forwarders[p] = previous[p]
+		if previous[p] == nil {
+			r.forwarders[p] = &forwarder{peer: p}
+		}
+	}
+	if view.Topology == nil {
+		return r
+	}
+	r.isLocal = true
+	missingCount := 0
+	for _, assignment := range view.Topology.Shards {
+		copies := r.orderCopies(assignment)
+		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
+		r.firstCopyShares = append(r.firstCopyShares, r.getFirstCopyShare(assignment, copies))
+		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
+		missingCount += len(assignment.Placement.Members) - len(r.FindCopies(assignment.Placement.Members, assignment.Extent))
+	}
+	missingCopies.Set(float64(missingCount))
+	return r
+}
+
+// orderCopies puts this process first and then the copy in its read group. Copies that are
+// cold, behind or incomplete, or whose process is importing or stopping, go last.
+func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
+	names := slices.DeleteFunc(
+		topology.GetHolders(assignment.Placement),
+		func(name string) bool { return !r.IsLive(name) },
+	)
+	bestLag := int64(membership.LagReplaying)
+	for _, report := range r.FindCopies(names, assignment.Extent) {
+		bestLag = min(bestLag, report.Lag)
+	}
+	getRank := func(name string) int {
+		switch report := r.Reports[name]; {
+		case topology.FindExtent(report.Extents, assignment.Extent) == nil:
+			return 6
+		case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag:
+			return 5
+		case membership.GetHealth(report) == membership.HealthWarming && name != r.Local.Name:
+			return 4
+		case membership.GetHealth(report) == membership.HealthWarming:
+			return 3
+		case report.Import != nil:
+			return 2
+		case name == r.Local.Name:
+			return 0
+		case report.IsStopping:
+			return 2
+		default:
+			return 1
+		}
+	}
+	if index := slices.IndexFunc(names, r.IsInReadGroup); index > 0 {
+		names = slices.Concat(names[index:], names[:index])
+	}
+	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
+	copies := make([]*membership.Peer, len(names))
+	for index, name := range names {
+		copies[index] = r.Peers[name]
+	}
+	return copies
+}

@@ -1,0 +1,77 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+)
+
+// newTestTable returns the table of process "a" of six, and a shard on "c", "d" and "e".
+func newTestTable() (*routingTable, *clusterpb.Shard) {
+	assignment := &clusterpb.Shard{
+		Extent:    &clusterpb.Extent{},
+		Placement: &clusterpb.Placement{Members: []string{"c", "d", "e"}},
+	}
+	r := &membership.View{
+		Topology: &clusterpb.Topology{ReplicaCount: 3},
+		Reports:  map[string]*clusterpb.Report{},
+		Peers:    map[string]*membership.Peer{},
+	}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		r.Topology.Processes = append(r.Topology.Processes, &clusterpb.Process{Name: name})
+		r.Reports[name], r.Peers[name] = &clusterpb.Report{
+			Name:    name,
+			Health:  membership.HealthReady.String(),
+			Extents: []*clusterpb.Extent{{}},
+		}, &membership.Peer{
+			Address: name,
+		}
+		r.Peers[name].SetReport(r.Reports[name])
+	}
+	r.Local = r.Reports["a"]
+	return &routingTable{View: r}, assignment
+}
+
+func TestReadsPreferReadGroupUnlessItImports(t *testing.T) {
+	r, assignment := newTestTable()
+	require.Equal(t, "d", r.orderCopies(assignment)[0].Address)
+	r.Reports["d"].Import = &clusterpb.ImportReport{}
+	require.Equal(t, "d", r.orderCopies(assignment)[2].Address)
+}
+
+func TestImportedCopyGetsReadsGradually(t *testing.T) {
+	r, assignment := newTestTable()
+	copies, report := r.orderCopies(assignment), r.Reports["d"]
+	require.InDelta(t, 1, r.getFirstCopyShare(assignment, copies), 0)
+	report.Extents[0].FromSequence, report.Extents[0].FromVersion = 100, 5
+	for batchCount, expected := range map[uint64]float64{0: 0, warmUpBatches / 4: 0.25, 2 * warmUpBatches: 1} {
+		report.AppliedSequence = 100 + batchCount
+		require.InDelta(t, expected, r.getFirstCopyShare(assignment, copies), 0.001)
+	}
+	report.AppliedSequence, r.Reports["e"].Health = 100, membership.HealthWarming.String()
+	require.InDelta(t, 1, r.getFirstCopyShare(assignment, copies), 0)
+}
+
+func TestReadsPreferWarmCopies(t *testing.T) {
+	assignment := &clusterpb.Shard{
+		Extent:    &clusterpb.Extent{},
+		Placement: &clusterpb.Placement{Members: []string{"cold", "local", "warm"}},
+	}
+	r := &membership.View{
+		Topology: &clusterpb.Topology{ReplicaCount: 3},
+		Reports:  map[string]*clusterpb.Report{},
+		Peers:    map[string]*membership.Peer{"cold": {Address: "cold"}, "warm": {Address: "warm"}},
+	}
+	for name, encoding := range map[string]string{"cold": membership.HealthWarming.String(), "local": membership.HealthWarming.String(), "warm": membership.HealthReady.String()} {
+		r.Reports[name] = &clusterpb.Report{Name: name, Health: encoding, Extents: []*clusterpb.Extent{assignment.Extent}}
+	}
+	r.Local = r.Reports["local"]
+	require.Equal(
+		t,
+		[]*membership.Peer{r.Peers["warm"], nil, r.Peers["cold"]},
+		(&routingTable{View: r}).orderCopies(assignment),
+	)
+}

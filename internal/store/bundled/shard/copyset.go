@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// copySet is an immutable description of what the engine contains.
+type copySet struct {
+	// served are the complete copies.
+	served topology.ExtentSet
+	// applied are the extents whose writes are applied: served, and those being copied or dropped.
+	applied          topology.ExtentSet
+	servesEverything bool
+	// fromVersion is the highest FromVersion in served.
+	fromVersion uint64
+}
+
+func newCopySet(served topology.ExtentSet, unserved ...*clusterpb.Extent) *copySet {
+	c := &copySet{served: served, applied: served.Merge(unserved...), servesEverything: served.IsEverything()}
+	for _, extent := range served {
+		c.fromVersion = max(c.fromVersion, extent.FromVersion)
+	}
+	return c
+}
+
+// getDurableExtents returns the served extents that a crash would not lose.
+func (c *copySet) getDurableExtents(durableSequence uint64) []*clusterpb.Extent {
+	return slices.DeleteFunc(
+		slices.Clone(c.served),
+		func(extent *clusterpb.Extent) bool { return extent.FromSequence > durableSequence },
+	)
+}
+
+// canServe reports whether c has all that request reads, at the snapshot that it names.
+func (c *copySet) canServe(request *pb.ReadRequest) bool {
+	if c.servesEverything {
+		return request.Version == nil || *request.Version >= c.fromVersion
+	}
+	isReadable := func(extent *clusterpb.Extent) bool {
+		return extent != nil && (request.Version == nil || *request.Version >= extent.FromVersion)
+	}
+	for _, key := range request.Keys {
+		if !isReadable(c.served.FindKey(key)) {
+			return false
+		}
+	}
+	for _, id := range request.OutcomeIds {
+		if !c.served.ContainsID(id) {
+			return false
+		}
+	}
+	if scan := request.Scan; scan != nil {
+		extent := c.served.FindKey(scan.Start)
+		return isReadable(extent) &&
+			topology.ContainsRange(topology.GetRange(extent), txn.Range{Start: scan.Start, End: scan.End})
+	}
+	return true
+}

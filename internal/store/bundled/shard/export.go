@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// pageBytes is the size of one page of a shard copy.
+const pageBytes = 256 << 10
+
+// ServeExport sends the rows and outcomes of one extent.
+func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.ExportRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	data := m.data.Load()
+	if data == nil || request.Extent == nil {
+		return errNotHeld
+	}
+	if err := data.applied.WaitFor(data.ctx, request.Sequence, transport.ReadTimeout); err != nil {
+		return err
+	}
+	send := func(dump *pb.Dump) error {
+		conn.Send(wire.Frame{Type: wire.TypeReply}, dump)
+		return conn.WaitWritable(data.ctx)
+	}
+	if request.Kind == clusterpb.ExportRequest_KIND_SNAPSHOT {
+		return data.exportSnapshot(&request, send)
+	}
+	return data.exportPages(&request, send)
+}
+
+// exportSnapshot sends an empty dump once the snapshot is pinned, and then its content.
+func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.Dump) error) error {
+	before := topology.FindExtent(d.copies.Load().served, request.Extent)
+	if before == nil || before.FromSequence > request.Sequence {
+		return errNotHeld
+	}
+	export, err := d.engine.OpenExport(&request.Sequence)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	if after := topology.FindExtent(
+		d.copies.Load().served,
+		request.Extent,
+	); after == nil ||
+		after.FromSequence != before.FromSequence {
+		return errNotHeld
+	}
+	if err := send(&pb.Dump{}); err != nil {
+		return err
+	}
+	return export.Emit(d.ctx, storage.Selection{
+		Ranges:         []txn.Range{topology.GetRange(request.Extent)},
+		IncludeOutcome: func(id txn.ID) bool { return topology.ContainsSlot(request.Extent, topology.GetSlot(id[:])) },
+	}, send)
+}
+
+// exportPages sends rows or outcomes, each page from the snapshot that is the latest at the time.
+func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump) error) (err error) {
+	copies := d.copies.Load()
+	if topology.FindExtent(copies.served, request.Extent) == nil {
+		return errNotHeld
+	}
+	remaining, lastID := topology.GetRange(request.Extent), txn.ID{}
+	copy(lastID[:], request.AfterId)
+	for dump := (&pb.Dump{}); !dump.Last; {
+		if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
+			dump, err = d.engine.ReadRowPage(remaining, pageBytes)
+		} else {
+			dump, err = d.engine.ReadOutcomePage(lastID, pageBytes)
+		}
+		if err != nil {
+			return err
+		}
+		if d.copies.Load() != copies {
+			return errNotHeld
+		}
+		if count := len(dump.Rows); count > 0 {
+			remaining.Start = getSuccessor(dump.Rows[count-1].Key)
+		}
+		if count := len(dump.Outcomes); count > 0 {
+			lastID = txn.Record(dump.Outcomes[count-1]).ID()
+		}
+		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
+			return !topology.ContainsSlot(request.Extent, topology.GetSlot(outcome[:len(lastID)]))
+		})
+		if err := send(dump); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxCopyBurstBytes is the burst of the rate limit.
+	maxCopyBurstBytes = 2 << 20
+	// exportTimeout is the silence after which an export has failed.
+	exportTimeout = 30 * time.Second
+)
+
+// ExportClient reads the exports of store processes, for imports and backups, under one rate limit.
+type ExportClient struct {
+	endpoint *wire.Endpoint
+	limiter  *rate.Limiter
+}
+
+// NewExportClient returns an ExportClient that receives at most bytesPerSecond.
+func NewExportClient(endpoint *wire.Endpoint, bytesPerSecond int64) *ExportClient {
+	return &ExportClient{endpoint: endpoint, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), maxCopyBurstBytes)}
+}
+
+// openExport sends request to the process at address. The stream closes when ctx ends.
+func (c *ExportClient) openExport(
+	ctx context.Context,
+	address string,
+	request *clusterpb.ExportRequest,
+) (*transport.Stream, error) {
+	return transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout, transport.TypeExport, request)
+}
+
+// PinSnapshot is openExport for a request of KIND_SNAPSHOT. It returns once the snapshot is pinned.
+func (c *ExportClient) PinSnapshot(
+	ctx context.Context,
+	address string,
+	request *clusterpb.ExportRequest,
+) (*transport.Stream, error) {
+	stream, err := c.openExport(ctx, address, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Receive(&pb.Dump{}, exportTimeout); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// ReceiveDump returns the next chunk of an export, within the rate limit.
+func (c *ExportClient) ReceiveDump(ctx context.Context, stream *transport.Stream) (*pb.Dump, error) {
+	dump := &pb.Dump{}
+	if err := stream.Receive(dump, exportTimeout); err != nil {
+		return nil, err
+	}
+	if err := c.limiter.WaitN(ctx, min(dump.SizeVT(), maxCopyBurstBytes)); err != nil {
+		return nil, txn.AsError(err)
+	}
+	return dump, nil
+}

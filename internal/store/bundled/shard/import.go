@@ -1,0 +1,294 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// A shard is copied while the log keeps applying, so a copy of any size needs no log retention.
+//
+// The destination first applies all writes to the extent. It then requests the rows in passes,
+// from snapshots at or after its own sequence, and skips the rows that it has written since it
+// asked for the pass. A row that is newer than the destination is harmless, because writes are
+// blind and the log repeats them. Once the destination has reached the last pass's snapshot, its
+// copy is exact.
+
+const (
+	// passDuration limits the time for which writes are remembered.
+	passDuration = 3 * time.Second
+	// maxImportRows limits the rows that are imported between two batches.
+	maxImportRows = 1024
+	// importMemoryDivisor gives the share of storage's memory that unwritten imports may take.
+	importMemoryDivisor = 10
+	importRetryDelay    = 250 * time.Millisecond
+)
+
+// ErrNoSource means that an export found no process to read from.
+var ErrNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
+
+// writeSet is the keys in a range that batches have written.
+type writeSet struct {
+	keyRange txn.Range
+	keys     map[string]struct{}
+	ranges   []txn.Range
+}
+
+func (s *writeSet) add(writes []store.Write) {
+	for index := range writes {
+		if write := &writes[index]; write.Kind == txn.MutationDeleteRange {
+			s.ranges = append(s.ranges, txn.Range{Start: bytes.Clone(write.Key), End: bytes.Clone(write.Value)})
+		} else if s.keyRange.Contains(write.Key) {
+			s.keys[string(write.Key)] = struct{}{}
+		}
+	}
+}
+
+// removeWritten returns the elements of rows, which are in key order, that are not in s.
+func (s *writeSet) removeWritten(rows []*pb.Row) []*pb.Row {
+	s.keyRange.Start = rows[0].Key
+	lastKey := rows[len(rows)-1].Key
+	var deleted []txn.Range
+	for _, keyRange := range s.ranges {
+		if bytes.Compare(keyRange.Start, lastKey) <= 0 && keyRange.Overlaps(s.keyRange) {
+			deleted = append(deleted, keyRange)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row *pb.Row) bool {
+		_, isWritten := s.keys[string(row.Key)]
+		return isWritten || slices.ContainsFunc(deleted, func(keyRange txn.Range) bool { return keyRange.Contains(row.Key) })
+	})
+}
+
+// reconcileCopies drops and imports copies until they match the topology, and keeps them so.
+func (d *Store) reconcileCopies() error {
+	cluster := d.config.Cluster
+	// An interrupted import or drop may have left rows in any shard that is not held.
+	mayHaveOrphanedRows := d.applied.GetValue() > 0
+	for wakeup.Sleep(d.ctx, membership.TickInterval) {
+		served, layout := d.copies.Load().served, cluster.GetTopology()
+		if layout.Version != cluster.GetOfferedTopology().Version {
+			// The newer topology may assign what this one does not.
+			continue
+		}
+		var kept, dropped, missing topology.ExtentSet
+		for _, shard := range layout.Shards {
+			switch held := topology.FindExtent(served, shard.Extent); {
+			case held != nil && topology.IsHolder(shard.Placement, d.config.Name):
+				part := shard.Extent.CloneVT()
+				part.FromSequence, part.FromVersion = held.FromSequence, held.FromVersion
+				kept = append(kept, part)
+			case topology.IsMember(shard.Placement, d.config.Name):
+				missing = append(missing, shard.Extent)
+			case held != nil || mayHaveOrphanedRows:
+				dropped = append(dropped, shard.Extent)
+			}
+		}
+		if err := d.dropCopies(kept, dropped); err != nil {
+			return err
+		}
+		mayHaveOrphanedRows = false
+		index := slices.IndexFunc(missing, func(extent *clusterpb.Extent) bool { return d.selectSource(extent) != nil })
+		if index >= 0 && d.hasCaughtUp.Load() && !d.config.Directory.IsFull() {
+			if err := d.importCopy(missing[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return context.Cause(d.ctx)
+}
+
+// dropCopies makes kept the served extents and deletes the rows of dropped. Outcomes stay until
+// they expire, because a final outcome is never wrong.
+func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
+	served := d.copies.Load().served
+	if !slices.EqualFunc(kept, served, (*clusterpb.Extent).EqualVT) {
+		// The writes continue until a restart would no longer take the old extents for complete.
+		next := newCopySet(served)
+		next.served, next.servesEverything = kept, kept.IsEverything()
+		d.setCopySet(next)
+		if err := d.storeCopySet(kept); err != nil {
+			return err
+		}
+		d.setCopySet(newCopySet(kept))
+	}
+	for _, extent := range dropped {
+		if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectSource returns a random peer with a current copy of extent, or nil.
+func (d *Store) selectSource(extent *clusterpb.Extent) *membership.Peer {
+	view := d.config.Cluster.GetView()
+	var sources []*membership.Peer
+	for name, report := range view.Reports {
+		if name != d.config.Name && report.Lag != membership.LagReplaying &&
+			topology.FindExtent(report.Extents, extent) != nil {
+			sources = append(sources, view.Peers[name])
+		}
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	return sources[rand.IntN(len(sources))]
+}
+
+// importer is the state of one copy. It survives failures of the source.
+type importer struct {
+	*Store
+	extent *clusterpb.Extent
+	// The rows in remaining, and the outcomes after lastID, are not imported yet.
+	remaining            txn.Range
+	lastID               []byte
+	hasRows, hasOutcomes bool
+	// sequence is the latest snapshot that contributed.
+	sequence    uint64
+	copiedBytes uint64
+	// unwrittenBytes were imported since the last checkpoint that the importer made.
+	unwrittenBytes int64
+}
+
+// importCopy returns an error only if the engine has failed. It gives up if the topology no longer
+// assigns any part of extent to this process.
+func (d *Store) importCopy(extent *clusterpb.Extent) error {
+	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
+	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End))
+	if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {
+		return err
+	}
+	d.setCopySet(newCopySet(served, extent))
+	defer d.importProgress.Store(nil)
+	job := &importer{Store: d, extent: extent, remaining: topology.GetRange(extent)}
+	for !job.hasOutcomes {
+		isAssigned := slices.ContainsFunc(cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
+			return topology.IsMember(shard.Placement, d.config.Name) &&
+				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(extent))
+		})
+		err := job.importPass()
+		if d.ctx.Err() != nil {
+			return context.Cause(d.ctx)
+		}
+		// After a split, the sources may each have only a part of extent.
+		isSplit := !slices.ContainsFunc(
+			cluster.GetTopology().Shards,
+			func(shard *clusterpb.Shard) bool { return shard.Extent.EqualVT(extent) },
+		)
+		if !isAssigned || (isSplit && errors.Is(err, ErrNoSource)) {
+			d.setCopySet(newCopySet(served))
+			return d.engine.DropRange(d.ctx, topology.GetRange(extent))
+		}
+		if err != nil {
+			slog.Info("copy of shard was interrupted and will resume", "start", string(extent.Start), "error", err)
+			wakeup.Sleep(d.ctx, importRetryDelay)
+		}
+	}
+	if err := d.engine.WaitForSequence(d.ctx, job.sequence); err != nil {
+		return err
+	}
+	position, complete := d.engine.GetApplied(), extent.CloneVT()
+	complete.FromSequence, complete.FromVersion = position.Sequence, position.Version
+	served = served.Merge(complete)
+	if err := d.storeCopySet(served); err != nil {
+		return err
+	}
+	d.setCopySet(newCopySet(served))
+	slog.Info("copied shard", "start", string(extent.Start), "bytes", job.copiedBytes, "duration", time.Since(start))
+	return nil
+}
+
+// importPass imports rows for passDuration or, once they are complete, all outcomes.
+func (j *importer) importPass() error {
+	source := j.selectSource(j.extent)
+	if source == nil {
+		return ErrNoSource
+	}
+	request := &clusterpb.ExportRequest{
+		Kind:    clusterpb.ExportRequest_KIND_OUTCOMES,
+		Extent:  j.extent.CloneVT(),
+		AfterId: j.lastID,
+	}
+	if !j.hasRows {
+		request.Kind, request.Extent.Start = clusterpb.ExportRequest_KIND_ROWS, j.remaining.Start
+		j.setRecentWrites(&writeSet{keyRange: j.remaining, keys: make(map[string]struct{})})
+		defer j.setRecentWrites(nil)
+	}
+	request.Sequence = j.applied.GetValue()
+	stream, err := j.config.Exports.openExport(j.ctx, source.Address, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for start := time.Now(); j.hasRows || time.Since(start) < passDuration; {
+		dump, err := j.config.Exports.ReceiveDump(j.ctx, stream)
+		if err != nil {
+			return err
+		}
+		if err := j.importDump(dump); err != nil {
+			j.cancel(err)
+			return err
+		}
+		if dump.Last {
+			j.hasRows, j.hasOutcomes = true, j.hasRows
+			break
+		}
+	}
+	return nil
+}
+
+func (d *Store) setRecentWrites(writes *writeSet) {
+	d.applyMutex.Lock()
+	defer d.applyMutex.Unlock()
+	d.recentWrites = writes
+}
+
+func (j *importer) importDump(dump *pb.Dump) error {
+	for rows := range slices.Chunk(dump.Rows, maxImportRows) {
+		j.applyMutex.Lock()
+		err := j.engine.Import(j.ctx, &pb.Dump{Rows: j.recentWrites.removeWritten(rows)})
+		j.applyMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		j.remaining.Start = getSuccessor(rows[len(rows)-1].Key)
+	}
+	for outcomes := range slices.Chunk(dump.Outcomes, maxImportRows) {
+		if err := j.engine.Import(j.ctx, &pb.Dump{Outcomes: outcomes}); err != nil {
+			return err
+		}
+		j.lastID = outcomes[len(outcomes)-1][:len(txn.ID{})]
+	}
+	size := dump.SizeVT()
+	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
+	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
+	importedBytes.Add(float64(size))
+	return j.throttleImport(size)
+}
+
+// throttleImport follows the import of byteCount bytes. The engine's limit protects the cached rows of
+// other shards, but admits only one share of memory per txn.SnapshotAge. A process without another
+// shard only keeps a slow disk from letting imported rows fill the memory that batches need.
+func (j *importer) throttleImport(byteCount int) error {
+	if len(j.copies.Load().served) > 0 {
+		return j.engine.WaitForImportRoom(j.ctx)
+	}
+	if j.unwrittenBytes += int64(byteCount); j.unwrittenBytes < j.config.MemoryBytes/importMemoryDivisor {
+		return nil
+	}
+	j.unwrittenBytes = 0
+	return j.makeCheckpoint()
+}

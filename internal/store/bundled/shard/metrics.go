@@ -1,0 +1,16 @@
+package shard
+
+import (
+	"github.com/seqkv/seqkv/internal/metrics"
+)
+
+var (
+	importedBytes = metrics.NewCounter("seqkv_store_imported_bytes_total",
+		"Bytes of shards copied from other store processes.")
+	storageRebuilds = metrics.NewCounter("seqkv_store_storage_rebuilds_total",
+		"Times that storage was discarded because it was corrupt or behind the log.")
+	storageLag = metrics.NewGauge("seqkv_store_storage_lag_seconds",
+		"Age of the oldest committed batch that this process has not applied.")
+	batchWaitDuration = metrics.NewDurationHistogram("seqkv_store_batch_wait_duration_seconds",
+		"Time for which a read waited until storage had applied its snapshot, if it waited.")
+)

@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+)
+
+// maxLagSamples limits the samples of a process whose storage has stopped.
+const maxLagSamples = 1024
+
+type lagSample struct {
+	time     time.Time
+	sequence uint64
+}
+
+// AddToReport adds the progress and the copies of storage to report, and reports whether the engine is
+// loading its cache. It measures the lag, so one goroutine must call it on every tick.
+func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarming bool) {
+	data := m.data.Load()
+	if data == nil {
+		return false
+	}
+	durable := data.engine.GetDurable().Sequence
+	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
+	report.Extents, report.Import = data.copies.Load().getDurableExtents(durable), data.importProgress.Load()
+	if lag := m.measureLag(
+		now,
+		report.AppliedSequence,
+	); data.hasCaughtUp.Load() ||
+		(lag <= membership.TickInterval && data.hasReplayed()) {
+		data.hasCaughtUp.Store(true)
+		report.Lag = lag.Microseconds()
+		storageLag.Set(lag.Seconds())
+	}
+	return data.engine.IsWarming()
+}
+
+// measureLag returns the time since the first batch after appliedSequence became known.
+func (m *Manager) measureLag(now time.Time, appliedSequence uint64) time.Duration {
+	sample := lagSample{time: now, sequence: m.config.Cluster.GetState().GetSequence()}
+	if last := len(m.lagSamples) - 1; last == maxLagSamples {
+		m.lagSamples[last].sequence = sample.sequence
+	} else {
+		m.lagSamples = append(m.lagSamples, sample)
+	}
+	m.lagSamples = slices.DeleteFunc(
+		m.lagSamples,
+		func(sample lagSample) bool { return sample.sequence <= appliedSequence },
+	)
+	if len(m.lagSamples) == 0 {
+		return 0
+	}
+	return now.Sub(m.lagSamples[0].time)
+}

@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/feed"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	// joinPollInterval separates two attempts to learn the head of the log.
+	joinPollInterval = 5 * time.Millisecond
+	// checkpointRetryDelay separates two attempts to make a checkpoint on a full disk.
+	checkpointRetryDelay = 250 * time.Millisecond
+)
+
+// Store is this process's copies of shards, for the lifetime of one storage engine.
+type Store struct {
+	config *Config
+	engine *storage.Engine
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	copies atomic.Pointer[copySet]
+	// applied follows the sequence of the engine.
+	applied waitlist.List
+	// filters is fed while the layout is sharded.
+	filters feed.FilterHistory
+	// startSequence is the last batch at the time at which the consumer started.
+	startSequence  uint64
+	hasCaughtUp    atomic.Bool
+	importProgress atomic.Pointer[clusterpb.ImportReport]
+	// completeSequence is the first batch whose snapshot has all of a restore: zero without a
+	// restore, and math.MaxUint64 during one.
+	completeSequence atomic.Uint64
+	// consumedBytes is the size of the log that was applied since the last checkpoint.
+	consumedBytes atomic.Int64
+
+	// applyMutex orders batches with imports and with changes of copies.
+	applyMutex sync.Mutex
+	// recentWrites is not nil while rows are imported.
+	recentWrites *writeSet
+}
+
+// GetEngine returns the storage engine, which is closed when d is replaced.
+func (d *Store) GetEngine() *storage.Engine { return d.engine }
+
+// GetFilters returns the write filters of the latest batches. It is empty unless the layout is sharded.
+func (d *Store) GetFilters() *feed.FilterHistory { return &d.filters }
+
+// GetExtents returns the complete copies. The caller must not modify them.
+func (d *Store) GetExtents() topology.ExtentSet { return d.copies.Load().served }
+
+// initialize loads the stored copies and waits until the process has joined its cluster.
+func (d *Store) initialize(mustSkipLog bool) error {
+	cluster, position := d.config.Cluster, d.engine.GetApplied()
+	var stored clusterpb.Holdings
+	if position.Metadata != nil {
+		if err := codec.Decode("storage metadata", position.Metadata, &stored); err != nil {
+			return err
+		}
+	}
+	d.copies.Store(newCopySet(stored.Extents))
+	d.applied.Advance(position.Sequence)
+	start, err := d.awaitHead()
+	switch {
+	case err != nil:
+		return err
+	case position.Sequence > start.Sequence:
+		return fmt.Errorf(
+			"batch %d is applied, but the log ends at batch %d; remove %q if a peer has the data, or else restore a backup",
+			position.Sequence,
+			start.Sequence,
+			d.config.Directory.GetStoragePath(),
+		)
+	case mustSkipLog:
+		state := cluster.GetState()
+		position = storage.Position{
+			Sequence:    state.Sequence,
+			Version:     state.Version,
+			Horizon:     state.Horizon,
+			RestoreTime: state.RestoreTime,
+		}
+		if err := d.engine.SetPosition(position); err != nil {
+			return err
+		}
+		d.applied.Advance(position.Sequence)
+		err = d.storeCopySet(nil)
+	case position.Sequence == 0 && position.Metadata == nil:
+		// Every shard is empty before the first batch. FromSequence keeps peers from counting on
+		// these copies until the replay has shown that the log is not truncated.
+		var assigned topology.ExtentSet
+		for _, shard := range cluster.GetTopology().Shards {
+			if topology.IsMember(shard.Placement, d.config.Name) {
+				assigned = append(assigned, shard.Extent.CloneVT())
+				assigned[len(assigned)-1].FromSequence = start.Sequence
+			}
+		}
+		err = d.storeCopySet(assigned)
+		d.copies.Store(newCopySet(assigned))
+	}
+	if err != nil {
+		return err
+	}
+	if position.RestoreTime != 0 && cluster.GetState().Restoring {
+		d.completeSequence.Store(math.MaxUint64)
+	}
+	d.startSequence = start.Sequence
+	return nil
+}
+
+// awaitHead returns a fresh head once the topology and the state are known.
+func (d *Store) awaitHead() (partition.Head, error) {
+	for cluster := d.config.Cluster; wakeup.Sleep(d.ctx, joinPollInterval); {
+		if cluster.GetTopology() != nil && cluster.GetState() != nil {
+			if start, err := barrier.FetchHead(d.ctx, d.config.Barrier); err == nil {
+				return start, nil
+			}
+		}
+	}
+	return partition.Head{}, context.Cause(d.ctx)
+}
+
+func (d *Store) hasReplayed() bool { return d.applied.GetValue() >= d.startSequence }
+
+// storeCopySet makes served the extents that the engine has after a restart.
+func (d *Store) storeCopySet(served topology.ExtentSet) error {
+	if err := d.engine.SetMetadata(codec.Encode(&clusterpb.Holdings{Extents: served})); err != nil {
+		return err
+	}
+	return d.makeCheckpoint()
+}
+
+// makeCheckpoint waits while the disk is full.
+func (d *Store) makeCheckpoint() error {
+	for {
+		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !wakeup.Sleep(d.ctx, checkpointRetryDelay) {
+			return err
+		}
+	}
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, txn.ErrDiskFull) || errors.Is(err, syscall.ENOSPC)
+}
+
+func (d *Store) setCopySet(next *copySet) {
+	d.applyMutex.Lock()
+	defer d.applyMutex.Unlock()
+	d.copies.Store(next)
+}
+
+// forceCheckpoints makes a checkpoint ahead of the engine's own schedule when the log that awaits
+// one is large, or when peers wait for a copy to become durable.
+func (d *Store) forceCheckpoints() error {
+	for durableSequence := uint64(0); wakeup.Sleep(d.ctx, membership.TickInterval); {
+		if sequence := d.engine.GetDurable().Sequence; sequence != durableSequence {
+			durableSequence = sequence
+			d.consumedBytes.Store(0)
+		}
+		isAwaited := slices.ContainsFunc(d.copies.Load().served, func(extent *clusterpb.Extent) bool {
+			return durableSequence < extent.FromSequence && extent.FromSequence <= d.applied.GetValue()
+		})
+		isLogLarge := d.consumedBytes.Load() > d.config.LogRetentionBytes/2
+		if isAwaited || isLogLarge || (d.config.Directory.IsFull() && durableSequence < d.applied.GetValue()) {
+			if err := d.makeCheckpoint(); err != nil {
+				return err
+			}
+		}
+	}
+	return context.Cause(d.ctx)
+}

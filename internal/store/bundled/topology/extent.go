@@ -1,0 +1,110 @@
+package topology
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// slotCount is the size of the space into which transaction IDs are hashed.
+const slotCount = 1 << 32
+
+// GetSlot returns the outcome slot of a transaction ID. The function is part of the stored format.
+func GetSlot(id []byte) uint64 { return xxh3.Hash(id) % slotCount }
+
+func GetRange(extent *clusterpb.Extent) txn.Range {
+	return txn.Range{Start: extent.Start, End: extent.End}
+}
+
+func ContainsSlot(extent *clusterpb.Extent, slot uint64) bool {
+	return extent.SlotStart <= slot && slot < extent.SlotEnd
+}
+
+func ContainsRange(outer, inner txn.Range) bool {
+	return bytes.Compare(outer.Start, inner.Start) <= 0 &&
+		(len(outer.End) == 0 || (len(inner.End) > 0 && bytes.Compare(inner.End, outer.End) <= 0))
+}
+
+// IntersectRanges requires that first and second overlap.
+func IntersectRanges(first, second txn.Range) txn.Range {
+	if bytes.Compare(second.Start, first.Start) > 0 {
+		first.Start = second.Start
+	}
+	if len(first.End) == 0 || (len(second.End) > 0 && bytes.Compare(second.End, first.End) < 0) {
+		first.End = second.End
+	}
+	return first
+}
+
+// FindExtent returns the element of extents that contains inner, or nil.
+func FindExtent(extents ExtentSet, inner *clusterpb.Extent) *clusterpb.Extent {
+	extent := extents.FindKey(inner.Start)
+	if extent == nil || !ContainsRange(GetRange(extent), GetRange(inner)) || inner.SlotStart < extent.SlotStart ||
+		extent.SlotEnd < inner.SlotEnd {
+		return nil
+	}
+	return extent
+}
+
+// ExtentSet is disjoint extents in key order, which is also slot order.
+type ExtentSet []*clusterpb.Extent
+
+// SearchKey returns the index of the first extent that ends after key.
+func (s ExtentSet) SearchKey(key []byte) int {
+	return sort.Search(
+		len(s),
+		func(index int) bool { return len(s[index].End) == 0 || bytes.Compare(key, s[index].End) < 0 },
+	)
+}
+
+// SearchSlot returns the index of the first extent that ends after slot.
+func (s ExtentSet) SearchSlot(slot uint64) int {
+	return sort.Search(len(s), func(index int) bool { return slot < s[index].SlotEnd })
+}
+
+// FindKey returns the extent that contains key, or nil.
+func (s ExtentSet) FindKey(key []byte) *clusterpb.Extent {
+	if index := s.SearchKey(key); index < len(s) && bytes.Compare(s[index].Start, key) <= 0 {
+		return s[index]
+	}
+	return nil
+}
+
+func (s ExtentSet) ContainsID(id []byte) bool {
+	slot := GetSlot(id)
+	index := s.SearchSlot(slot)
+	return index < len(s) && ContainsSlot(s[index], slot)
+}
+
+// FindOverlapping returns the extents that have a key in common with keyRange.
+func (s ExtentSet) FindOverlapping(keyRange txn.Range) ExtentSet {
+	start := s.SearchKey(keyRange.Start)
+	end := start
+	for end < len(s) && GetRange(s[end]).Overlaps(keyRange) {
+		end++
+	}
+	return s[start:end]
+}
+
+// IsEverything reports whether s contains all keys, and therefore all slots.
+func (s ExtentSet) IsEverything() bool {
+	var end []byte
+	for _, extent := range s {
+		if !bytes.Equal(extent.Start, end) {
+			return false
+		}
+		end = extent.End
+	}
+	return len(s) > 0 && len(end) == 0
+}
+
+// Merge returns the union of s and other, which must be disjoint.
+func (s ExtentSet) Merge(other ...*clusterpb.Extent) ExtentSet {
+	merged := append(append(ExtentSet{}, s...), other...)
+	sort.Slice(merged, func(i, j int) bool { return bytes.Compare(merged[i].Start, merged[j].Start) < 0 })
+	return merged
+}

@@ -1,0 +1,107 @@
+package topology_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
+)
+
+func TestChangesKeepEveryCopyUntilMovesComplete(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 3), 0, 12)
+		processCount := rapid.IntRange(3, 9).Draw(t, "processCount")
+		layout, err := topology.PlanCluster(
+			"id",
+			topologytest.NewProcesses(0, processCount),
+			&clusterpb.InitRequest{SplitKeys: keys.Draw(t, "splitKeys")},
+		)
+		require.NoError(t, err)
+		for range 4 {
+			added := topologytest.NewProcesses(processCount, rapid.IntRange(0, 2).Draw(t, "addedCount"))
+			processCount += len(added)
+			request := &clusterpb.ChangeRequest{
+				SplitKeys: keys.Draw(t, "splitKeys"), Rebalance: true,
+				ReplicaCount: rapid.SampledFrom([]uint32{0, 3, 5}).Draw(t, "replicaCount"),
+			}
+			if rapid.Bool().Draw(t, "removes") {
+				request.RemoveNames = []string{rapid.SampledFrom(layout.Processes).Draw(t, "removed").Name}
+			}
+			next := layout.CloneVT()
+			if topology.PlanChange(next, added, request, topologytest.IsAlwaysLive) != nil {
+				continue
+			}
+			require.NoError(t, topology.Validate(next))
+			counts := make(map[string]int)
+			for _, shard := range next.Shards {
+				index := slices.IndexFunc(layout.Shards, func(old *clusterpb.Shard) bool {
+					return topology.FindExtent(topology.ExtentSet{old.Extent}, shard.Extent) != nil
+				})
+				require.Subset(t, topology.GetHolders(shard.Placement), topology.GetHolders(layout.Shards[index].Placement))
+				for _, name := range shard.Placement.Members {
+					counts[name]++
+				}
+			}
+			for _, placement := range topology.GetPlacements(next) {
+				require.Len(t, placement.Members, int(next.ReplicaCount))
+				require.Len(
+					t,
+					slices.Compact(slices.Sorted(slices.Values(topology.GetHolders(placement)))),
+					len(topology.GetHolders(placement)),
+				)
+				require.False(
+					t,
+					slices.ContainsFunc(
+						placement.Members,
+						func(name string) bool { return topology.FindProcess(next, name).IsRemoving },
+					),
+				)
+			}
+			loads := slices.Collect(maps.Values(counts))
+			require.LessOrEqual(t, slices.Max(loads)-slices.Min(loads), 1)
+			layout = next
+		}
+	})
+}
+
+func TestMoveCompletesOnlyWhenAllMembersHaveCopies(t *testing.T) {
+	layout := topologytest.NewMovingTopology(t)
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 0))
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9))
+	staleReports := topologytest.NewReports(layout, 9, 9, 9, 9)
+	staleReports["s3"].TopologyVersion--
+	topology.PlanProgress(layout, staleReports)
+	require.Equal(t, []string{"s0"}, layout.Shards[0].Placement.Leaving)
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 9))
+	require.Empty(t, layout.Shards[0].Placement.Leaving)
+	require.NotNil(t, topology.FindProcess(layout, "s0"), "partition 0 has not moved yet")
+}
+
+func TestDurableSequences(t *testing.T) {
+	layout := topologytest.NewMovingTopology(t)
+	for _, test := range []struct {
+		durableSequences              []uint64
+		expectedAll, expectedMajority uint64
+	}{
+		{[]uint64{90, 10, 20, 30}, 10, 20},
+		{[]uint64{90, 10, 20, 0}, 0, 10},
+		{[]uint64{90, 0, 20, 0}, 0, 20},
+		{[]uint64{90, 0, 0, 0}, 0, 0},
+		{[]uint64{90, 10, 20}, 0, 10},
+	} {
+		all, majority := topology.ComputeDurableSequences(layout, topologytest.NewReports(layout, test.durableSequences...))
+		require.Equal(
+			t,
+			[]uint64{test.expectedAll, test.expectedMajority},
+			[]uint64{all, majority},
+			"%v",
+			test.durableSequences,
+		)
+	}
+}

@@ -1,0 +1,99 @@
+package topology
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+)
+
+// FindReplicaReport returns nil if report, which may be nil, has no replica of partition.
+func FindReplicaReport(report *clusterpb.Report, partition uint32) *clusterpb.ReplicaReport {
+	for _, replica := range report.GetReplicas() {
+		if replica.Partition == partition {
+			return replica
+		}
+	}
+	return nil
+}
+
+// Progress is the work that separates a cluster from its topology.
+type Progress struct {
+	// Pending has one line per partition or copy that is not where the topology assigns it.
+	Pending []string
+	// CopiedBytes is the size of the running copies so far.
+	CopiedBytes uint64
+}
+
+// ComputeProgress requires that description has a topology.
+func ComputeProgress(description *clusterpb.Description) Progress {
+	var progress Progress
+	addPending := func(format string, arguments ...any) {
+		progress.Pending = append(progress.Pending, fmt.Sprintf(format, arguments...))
+	}
+	reports := make(map[string]*clusterpb.Report)
+	for _, report := range description.Reports {
+		reports[report.Name] = report
+		progress.CopiedBytes += report.Import.GetCopiedBytes()
+	}
+	for index, partition := range description.Topology.Partitions {
+		isSettled := func(name string) bool {
+			return reports[name].GetTopologyVersion() == description.Topology.Version &&
+				FindReplicaReport(reports[name], uint32(index)).GetIsSettled()
+		}
+		if !partition.IsCreated || len(partition.Placement.Leaving) > 0 ||
+			!slices.ContainsFunc(partition.Placement.Members, isSettled) {
+			addPending("partition %d: forming on %q", index, partition.Placement.Members)
+		}
+	}
+	for _, shard := range description.Topology.Shards {
+		pendingCount := len(progress.Pending)
+		for _, name := range shard.Placement.Members {
+			if report := reports[name]; report == nil {
+				addPending("shard %.64q: %q is unreachable", shard.Extent.Start, name)
+			} else if FindExtent(report.Extents, shard.Extent) == nil {
+				addPending("shard %.64q: copying to %q", shard.Extent.Start, name)
+			}
+		}
+		if len(shard.Placement.Leaving) > 0 && len(progress.Pending) == pendingCount {
+			addPending("shard %.64q: leaving %q", shard.Extent.Start, shard.Placement.Leaving)
+		}
+	}
+	for _, process := range description.Topology.Processes {
+		if process.IsRemoving {
+			addPending("store %q: being removed", process.Name)
+		}
+	}
+	return progress
+}
+
+// ComputeDurableSequences returns the last batch that every process with a shard has made durable,
+// and the last that a majority of the copies of every shard has. reports may be old: a sequence
+// that was durable stays so, unless the disk is lost.
+func ComputeDurableSequences(
+	topology *clusterpb.Topology,
+	reports map[string]*clusterpb.Report,
+) (all, majority uint64) {
+	all, majority = math.MaxUint64, math.MaxUint64
+	quorum := GetQuorum(topology)
+	for _, shard := range topology.Shards {
+		var sequences []uint64
+		for index, name := range GetHolders(shard.Placement) {
+			report := reports[name]
+			all = min(all, report.GetDurableSequence())
+			// A leaving copy can be deleted at any time after the members have theirs.
+			isNeeded := index < len(shard.Placement.Members) || len(sequences) < quorum
+			if isNeeded && FindExtent(report.GetExtents(), shard.Extent) != nil {
+				sequences = append(sequences, report.DurableSequence)
+			}
+		}
+		if len(sequences) < quorum {
+			majority = 0
+			continue
+		}
+		slices.Sort(sequences)
+		majority = min(majority, sequences[len(sequences)-quorum])
+	}
+	return min(all, majority), majority
+}

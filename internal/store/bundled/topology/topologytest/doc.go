@@ -1,0 +1,2 @@
+// Package topologytest builds topologies and reports for tests.
+package topologytest

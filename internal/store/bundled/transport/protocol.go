@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// ServiceName is the service that store processes offer each other and the operator's commands.
+const ServiceName = "cluster"
+
+// Frame types, with the messages of the request and of the reply.
+const (
+	// TypeSubscribe has no body and is followed by TypeReport frames (Report).
+	TypeSubscribe wire.Type = wire.FirstServiceType + iota
+	TypeReport
+	TypePropose   // ProposeRequest, ProposeResult.
+	TypeBarrier   // None, Head.
+	TypeRead      // ShardReads, ShardResults.
+	TypeStream    // StreamRequest, many pb.Chunk.
+	TypeExport    // ExportRequest, many pb.Dump.
+	TypeInit      // InitRequest, InitResult.
+	TypeChange    // ChangeRequest, Topology.
+	TypeDescribe  // None, Description.
+	TypeRecover   // None, none.
+	TypeProbeTerm // None, Vote.
+)
+
+const (
+	DialTimeout = time.Second
+	// ReadTimeout limits each wait of a read for a batch or for a peer.
+	ReadTimeout = time.Second
+)
+
+// IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.
+func IsRetryable(err error) bool { return err != nil && txn.AsError(err).Code == txn.CodeUnavailable }

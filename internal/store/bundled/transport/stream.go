@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// Dial connects to the cluster service at address within timeout.
+func Dial(ctx context.Context, endpoint *wire.Endpoint, address string, timeout time.Duration) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return endpoint.Dial(ctx, address, ServiceName)
+}
+
+// Stream is a dedicated connection on which a peer answers one request with many frames.
+type Stream struct {
+	conn *wire.Conn
+	stop func() bool
+}
+
+// OpenStream connects to address within timeout and sends request. The stream closes when ctx ends.
+func OpenStream(
+	ctx context.Context,
+	endpoint *wire.Endpoint,
+	address string,
+	timeout time.Duration,
+	frameType wire.Type,
+	request wire.Message,
+) (*Stream, error) {
+	conn, err := Dial(ctx, endpoint, address, timeout)
+	if err != nil {
+		return nil, err
+	}
+	conn.Send(wire.Frame{Type: frameType}, request)
+	return &Stream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}, nil
+}
+
+// Receive parses the next frame into message. It fails if none arrives within timeout.
+func (s *Stream) Receive(message wire.Unmarshaler, timeout time.Duration) error {
+	s.conn.SetReadDeadline(time.Now().Add(timeout))
+	frame, err := s.conn.Receive()
+	if err != nil {
+		return txn.ErrUnavailable.Withf("stream from %q failed: %v", s.conn.Peer.Name, err)
+	}
+	if err := frame.GetError(); err != nil {
+		return err
+	}
+	return s.conn.Parse(frame, message)
+}
+
+func (s *Stream) Close() {
+	s.stop()
+	s.conn.Close()
+}
