@@ -4,10 +4,88 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - unconvert
     - usetesting
+  settings:
+    # The packages of the bundled store, from the lowest to the highest, as in docs/architecture.md. Each rule
+    # denies one package to those below it. An import of bundled itself is a cycle, which the compiler refuses.
+    depguard:
+      rules:
+        below-codec:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/codec
+        below-transport:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/transport
+        below-topology:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/topology
+        below-datadir:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/datadir
+        below-consensus:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/consensus
+        below-membership:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/membership
+        below-partition:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/partition
+        below-barrier:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/barrier
+        below-feed:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/feed
+        below-shard:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
+        below-router:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed,shard}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
+        below-admin:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed,shard,router}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:
     generated: strict
     presets:

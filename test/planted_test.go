@@ -77,14 +77,14 @@ var plantedBugs = []plantedBug{
 		rules: []history.Rule{history.RuleFinalOutcome},
 	},
 	{
-		name: "stale read", path: "internal/store/bundled/barrier.go",
-		original:    "local := b.getReplica(0)",
-		replacement: "if known := b.getKnownHead(); known.sequence > 0 { round := newBarrierRound(); round.finish(known, nil); return round, nil }; local := b.getReplica(0)",
+		name: "stale read", path: "internal/store/bundled/router/read.go",
+		original:    "round, err := r.config.Barrier.Start()",
+		replacement: "if known := r.getKnownHead(); known.Sequence > 0 { return known, nil }; round, err := r.config.Barrier.Start()",
 		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
 		rules:       []history.Rule{history.RuleFreshRead},
 	},
 	{
-		name: "unconfirmed speculative read", path: "internal/store/bundled/speculation.go",
+		name: "unconfirmed speculative read", path: "internal/store/bundled/feed/history.go",
 		original: "slices.ContainsFunc(hashes, filter.keys.MayContain)", replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
 		options: shardedOptions,
 		faults:  []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},

@@ -34,7 +34,8 @@ func (b *Quorum) probeQuorum() (result partition.Head, isValid bool) {
 		return partition.Head{}, false
 	}
 	first := view.Rank % max(len(followers), 1)
-	asked := slices.Concat([]*membership.Peer{leader}, followers[first:], followers[:first])[:topology.GetQuorum(view.Topology)]
+	asked := slices.Concat([]*membership.Peer{leader}, followers[first:], followers[:first])
+	asked = asked[:topology.GetQuorum(view.Topology)]
 	reports := requestTermReports(asked)
 	if reports == nil || reports[0].Head == nil {
 		return partition.Head{}, false

@@ -19,7 +19,8 @@ func (v *View) DescribeMember(name, address string) *pb.Member {
 		report = v.Local
 	}
 	if report != nil {
-		member.Health, member.Sequence, member.Build, member.MaxVersion = report.Health, report.AppliedSequence, report.Build, report.MaxVersion
+		member.Health, member.Sequence = report.Health, report.AppliedSequence
+		member.Build, member.MaxVersion = report.Build, report.MaxVersion
 	}
 	if replica := topology.FindReplicaReport(report, 0); replica != nil {
 		member.Role = replica.Role

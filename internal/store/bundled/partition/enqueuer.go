@@ -126,7 +126,8 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 // sendAndUnlock sends the blocks that the window allows and releases e.mutex.
 func (e *Enqueuer) sendAndUnlock() {
 	hasSent := false
-	for len(e.waiting) > 0 && (e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
+	for len(e.waiting) > 0 &&
+		(e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
 		e.inFlightCount++

@@ -51,7 +51,8 @@ func (x *recordIndex) findFrom(position uint64) []recordRef {
 func (x *recordIndex) findChunk(position uint64) []recordRef {
 	refs := x.findFrom(position)
 	count := min(len(refs), 1)
-	for count < len(refs) && refs[count].start < position+store.MaxChunkEntries && refs[count].offset-refs[0].offset < store.MaxChunkBytes {
+	for count < len(refs) && refs[count].start < position+store.MaxChunkEntries &&
+		refs[count].offset-refs[0].offset < store.MaxChunkBytes {
 		count++
 	}
 	return refs[:count]

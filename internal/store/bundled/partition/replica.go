@@ -71,7 +71,7 @@ type Replica struct {
 	earlyEnd waitlist.List
 	// logBytes is the total weight of the applied records, from an arbitrary origin.
 	logBytes uint64
-	// truncationPoints are the possible truncation points. The first is the current one.
+	// truncationPoints are in log order. The log starts at the first.
 	truncationPoints []truncationPoint
 }
 

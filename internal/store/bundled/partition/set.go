@@ -118,7 +118,8 @@ func (s *Set) Place(ctx context.Context, layout *clusterpb.Topology) error {
 		isAssigned := layout == nil || topology.IsHolder(layout.Partitions[index].Placement, s.name)
 		// A replica that its group removed can join again only from an empty directory.
 		isObsolete := local != nil && layout != nil &&
-			(!isAssigned || (local.Log.GetStatus().Role == consensus.RoleRemoved && topology.IsMember(layout.Partitions[index].Placement, s.name)))
+			(!isAssigned || (local.Log.GetStatus().Role == consensus.RoleRemoved &&
+				topology.IsMember(layout.Partitions[index].Placement, s.name)))
 		if isObsolete {
 			s.replicas[index].Store(nil)
 			s.config.OnChange()

@@ -17,8 +17,7 @@ import (
 // maxBackupAttempts limits the snapshots that a backup tries to pin on all shards.
 const maxBackupAttempts = 10
 
-// Backup implements store.Backend. It pins one snapshot on a copy of every shard, and then reads
-// the shards in key order.
+// Backup pins one snapshot on a copy of every shard, and then reads the shards in key order.
 func (r *Router) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 	var streams []*transport.Stream
 	var err error

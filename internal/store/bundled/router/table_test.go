@@ -65,8 +65,10 @@ func TestReadsPreferWarmCopies(t *testing.T) {
 		Reports:  map[string]*clusterpb.Report{},
 		Peers:    map[string]*membership.Peer{"cold": {Address: "cold"}, "warm": {Address: "warm"}},
 	}
-	for name, encoding := range map[string]string{"cold": membership.HealthWarming.String(), "local": membership.HealthWarming.String(), "warm": membership.HealthReady.String()} {
-		r.Reports[name] = &clusterpb.Report{Name: name, Health: encoding, Extents: []*clusterpb.Extent{assignment.Extent}}
+	for name, health := range map[string]membership.Health{
+		"cold": membership.HealthWarming, "local": membership.HealthWarming, "warm": membership.HealthReady,
+	} {
+		r.Reports[name] = &clusterpb.Report{Name: name, Health: health.String(), Extents: []*clusterpb.Extent{assignment.Extent}}
 	}
 	r.Local = r.Reports["local"]
 	require.Equal(

@@ -46,7 +46,7 @@ func (d *Store) Read(
 		return store.NewFailedResult(errNotHeld)
 	}
 	result := d.engine.Read(request)
-	// Rows are deleted only after their extent has left the copySet.
+	// Rows are deleted only after their extent has left the served ones.
 	if after := d.copies.Load(); after != before && !after.canServe(request) {
 		return store.NewFailedResult(errNotHeld)
 	}

@@ -82,7 +82,8 @@ func Validate(topology *clusterpb.Topology) error {
 	previous := &clusterpb.Extent{}
 	for index, shard := range topology.Shards {
 		extent, isLast := shard.Extent, index == len(topology.Shards)-1
-		if extent == nil || !bytes.Equal(extent.Start, previous.End) || extent.SlotStart != previous.SlotEnd || extent.SlotEnd < extent.SlotStart ||
+		if extent == nil || !bytes.Equal(extent.Start, previous.End) || extent.SlotStart != previous.SlotEnd ||
+			extent.SlotEnd < extent.SlotStart ||
 			isLast != (len(extent.End) == 0) || (isLast && extent.SlotEnd != slotCount) ||
 			(!isLast && bytes.Compare(extent.Start, extent.End) >= 0) {
 			return txn.ErrMalformed.Withf("shard %d of the topology does not continue the previous one", index)

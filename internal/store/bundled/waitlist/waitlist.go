@@ -22,7 +22,7 @@ type waiter struct {
 }
 
 // List is a growing counter with callbacks that wait for a value. A wait needs no timer: the
-// monitor calls expire on each tick. The zero value is ready to use.
+// owner calls Expire on each tick. The zero value is ready to use.
 type List struct {
 	value atomic.Uint64
 
@@ -31,6 +31,7 @@ type List struct {
 	isClosed bool
 }
 
+// GetValue returns the counter.
 func (w *List) GetValue() uint64 { return w.value.Load() }
 
 // NotifyAt calls done, possibly on the calling goroutine, once the counter has reached threshold,
@@ -72,6 +73,7 @@ func (w *List) Advance(value uint64) {
 	}
 }
 
+// Expire fails the waits whose deadline is before now.
 func (w *List) Expire(now time.Time) {
 	w.release(ErrTimeout, func(candidate *waiter) bool { return now.After(candidate.deadline) })
 }
