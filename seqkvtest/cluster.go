@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
+	"github.com/seqkv/seqkv/internal/frontend/resp"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -33,6 +34,8 @@ type Cluster struct {
 	DB *seqkv.DB
 	// Endpoint is that node's gRPC and HTTP/JSON address, for seqkv.Dial or any other client.
 	Endpoint string
+	// RESPEndpoint is that node's RESP address.
+	RESPEndpoint string
 	// StoreAddresses is for seqkv.Config.
 	StoreAddresses []string
 }
@@ -66,6 +69,9 @@ func StartCluster(t testing.TB) *Cluster {
 	gateway.SetDatabase(cluster.DB)
 	t.Cleanup(grpc.StartServer(listener, gateway).Close)
 	cluster.Endpoint = listener.Addr().String()
+	respListener := listenOnLoopback(t)
+	t.Cleanup(resp.StartServer(respListener, gateway).Close)
+	cluster.RESPEndpoint = respListener.Addr().String()
 	return cluster
 }
 

@@ -44,7 +44,7 @@ EOF
 func init() { registerCommand(newDevCommand) }
 
 func newDevCommand(app *application) *cobra.Command {
-	var options devcluster.Options
+	options := devcluster.Options{ServesRESP: true}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster for development",
@@ -176,8 +176,10 @@ func cancelWithGoRun(ctx context.Context, binary string) (context.Context, conte
 }
 
 func printDevCluster(output io.Writer, cluster *devcluster.Cluster, options devcluster.Options) {
-	fmt.Fprintf(output, "seqkv is ready. Ctrl-C stops it.\n\n  nodes (gRPC and HTTP/JSON)  %s\n  stores (for seqkv.Open)     %s\n  processes and logs          %s\n",
-		strings.Join(cluster.GetNodeAddresses(), ","), strings.Join(cluster.StoreAddresses, ","), filepath.Join(options.Directory, "cluster.json"))
+	fmt.Fprintf(output, "seqkv is ready. Ctrl-C stops it.\n\n  nodes (gRPC and HTTP/JSON)  %s\n"+
+		"  nodes (RESP)                %s\n  stores (for seqkv.Open)     %s\n  processes and logs          %s\n",
+		strings.Join(cluster.GetNodeAddresses(), ","), strings.Join(cluster.GetRESPAddresses(), ","),
+		strings.Join(cluster.StoreAddresses, ","), filepath.Join(options.Directory, "cluster.json"))
 	if len(cluster.Nodes) == 0 {
 		return
 	}

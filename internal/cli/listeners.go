@@ -2,11 +2,14 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv/internal/admin"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/resp"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -76,10 +79,8 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 func (app *application) openHTTPListener(flagName, address string, flags *adminFlags) (net.Listener, security.Policy, error) {
 	policy := security.Policy{AllowAnyHost: app.insecure}
 	var err error
-	if !app.insecure && (app.tlsDirectory == "" || flags.tokenFile == "") {
-		if err = requireLoopback(flagName, address, "--tls-dir and --tokens"); err != nil {
-			return nil, policy, err
-		}
+	if err = app.checkClientAddress(flagName, address, flags); err != nil {
+		return nil, policy, err
 	}
 	if app.tlsDirectory != "" {
 		if policy.Identity, err = security.LoadIdentity(app.tlsDirectory); err != nil {
@@ -93,6 +94,29 @@ func (app *application) openHTTPListener(flagName, address string, flags *adminF
 	}
 	listener, err := listenTCP(flagName, address)
 	return listener, policy, err
+}
+
+func (app *application) checkClientAddress(flagName, address string, flags *adminFlags) error {
+	if app.insecure || app.tlsDirectory != "" && flags.tokenFile != "" {
+		return nil
+	}
+	return requireLoopback(flagName, address, "--tls-dir and --tokens")
+}
+
+// startRESP serves --resp-listen under the same rules as --listen. It returns nil without that flag.
+func (app *application) startRESP(address string, gateway *frontend.Gateway, flags *adminFlags) (*resp.Server, error) {
+	if address == "" {
+		return nil, nil
+	}
+	if err := app.checkClientAddress("--resp-listen", address, flags); err != nil {
+		return nil, err
+	}
+	listener, err := listenTCP("--resp-listen", address)
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("RESP listener is open", "address", listener.Addr().String())
+	return resp.StartServer(listener, gateway), nil
 }
 
 // startAdmin serves --admin-listen, if set, until stop is called. /readyz reports checkReady.

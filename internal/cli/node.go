@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand(app *application) *cobra.Command {
 	var config seqkv.Config
-	var listenAddress string
+	var listenAddress, respAddress string
 	command := &cobra.Command{
 		Use:     "node",
 		Short:   "Run a node that serves the gRPC and HTTP/JSON API",
@@ -39,6 +40,7 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "addresses of store processes (required)")
 	flags.StringVar(&config.Name, "name", "", "process name in status reports (default hostname-pid)")
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
+	flags.StringVar(&respAddress, "resp-listen", "", "address of the Redis protocol, for client libraries (default off)")
 	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0", "address where other nodes connect while this node is the sequencer")
 	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
@@ -47,12 +49,14 @@ func newNodeCommand(app *application) *cobra.Command {
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0, app.tlsDirectory, app.insecure
-		return app.runNode(command.Context(), config, listenAddress, adminFlags)
+		return app.runNode(command.Context(), config, listenAddress, respAddress, adminFlags)
 	}
 	return command
 }
 
-func (app *application) runNode(ctx context.Context, config seqkv.Config, listenAddress string, adminFlags *adminFlags) error {
+func (app *application) runNode(
+	ctx context.Context, config seqkv.Config, listenAddress, respAddress string, adminFlags *adminFlags,
+) error {
 	if err := app.checkInternalAddress("--verdict-listen", config.VerdictListenAddress); err != nil {
 		return err
 	}
@@ -63,6 +67,13 @@ func (app *application) runNode(ctx context.Context, config seqkv.Config, listen
 	gateway := frontend.NewGateway(policy)
 	server := grpc.StartServer(listener, gateway)
 	defer server.Close()
+	respServer, err := app.startRESP(respAddress, gateway, adminFlags)
+	if err != nil {
+		return err
+	}
+	if respServer != nil {
+		defer respServer.Close()
+	}
 	stopAdmin, err := app.startAdmin(adminFlags, func() error {
 		if ctx.Err() != nil {
 			return errors.New("node is shutting down")
@@ -86,7 +97,12 @@ func (app *application) runNode(ctx context.Context, config seqkv.Config, listen
 	slog.Info("node is draining")
 	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiDrainTimeout)
 	defer cancel()
+	var drains sync.WaitGroup
+	if respServer != nil {
+		drains.Go(func() { respServer.Drain(drainCtx) })
+	}
 	server.Drain(drainCtx)
+	drains.Wait()
 	return db.Close()
 }
 

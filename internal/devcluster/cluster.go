@@ -183,6 +183,14 @@ func (c *Cluster) FindProcess(name string) *Process {
 	return nil
 }
 
+// GetRESPAddresses returns the RESP address of each node.
+func (c *Cluster) GetRESPAddresses() (addresses []string) {
+	for _, node := range c.Nodes {
+		addresses = append(addresses, node.RESPAddress)
+	}
+	return addresses
+}
+
 // GetNodeAddresses returns the API address of each node.
 func (c *Cluster) GetNodeAddresses() []string {
 	addresses := make([]string, len(c.Nodes))

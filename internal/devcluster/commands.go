@@ -69,6 +69,12 @@ func (c *Cluster) createNode() (*Process, error) {
 	if advertised := c.getAdvertisedAddress(node.Name, node.VerdictAddress); advertised != node.VerdictAddress {
 		node.Command = append(node.Command, "--verdict-advertise", advertised)
 	}
+	if c.options.ServesRESP {
+		if node.RESPAddress, err = c.reserveAddress(node.Name, "resp", 0); err != nil {
+			return nil, err
+		}
+		node.Command = append(node.Command, "--resp-listen", node.RESPAddress)
+	}
 	node.Command = append(node.Command, c.options.NodeFlags...)
 	c.Nodes = append(c.Nodes, node)
 	return node, nil

@@ -52,6 +52,9 @@ type Options struct {
 	// StoreMemoryBytes is the memory budget of each bundled store. Zero keeps the store's default.
 	StoreMemoryBytes int64
 
+	// ServesRESP gives each node a RESP listener. The previous release does not have that flag.
+	ServesRESP bool
+
 	// StoreFlags and NodeFlags are appended to each command of that role.
 	StoreFlags, NodeFlags []string
 	// Environment has NAME=VALUE entries that are added to the environment of every process.

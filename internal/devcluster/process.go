@@ -42,6 +42,8 @@ type Process struct {
 	AdminAddress string
 	// VerdictAddress is the internal listen address of a node.
 	VerdictAddress string
+	// RESPAddress is set for a node if Options.ServesRESP is.
+	RESPAddress string
 	// DataDirectory is empty for nodes and PostgreSQL gateways.
 	DataDirectory string
 	// LogPath receives the standard output and error of every run.
@@ -65,6 +67,7 @@ type manifestEntry struct {
 	PID           int      `json:"pid"`
 	Address       string   `json:"address"`
 	AdminAddress  string   `json:"admin_address"`
+	RESPAddress   string   `json:"resp_address,omitempty"`
 	DataDirectory string   `json:"data_dir"`
 	LogPath       string   `json:"log"`
 	Command       []string `json:"command"`
@@ -78,7 +81,7 @@ func (p *Process) getManifestEntry() manifestEntry {
 	}
 	return manifestEntry{
 		Name: p.Name, Role: p.Role, PID: child.GetPID(), Address: p.Address, AdminAddress: p.AdminAddress,
-		DataDirectory: p.DataDirectory, LogPath: p.LogPath, Command: child.command.Args,
+		RESPAddress: p.RESPAddress, DataDirectory: p.DataDirectory, LogPath: p.LogPath, Command: child.command.Args,
 	}
 }
 

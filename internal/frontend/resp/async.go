@@ -1,0 +1,123 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// asyncCommand is "SEQKV.ASYNC tag command argument...". Its reply, an array of the tag and the
+// command's reply, is sent as soon as it is ready.
+type asyncCommand struct {
+	command
+	connection *connection
+	session    *frontend.Session
+	isRESP3    bool
+}
+
+var errNotNative = txn.ErrInvalidArgument.Withf("%s must be followed by a tag and a SEQKV command", asyncCommandName)
+
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+
+// startAsync takes over parsed and its charge. It waits while maxAsyncCommands are in progress.
+func (c *connection) startAsync(parsed *command) {
+	c.asyncSlots <- struct{}{}
+	c.asyncCommands.Add(1)
+	task := &asyncCommand{command: *parsed, connection: c, session: c.session, isRESP3: c.replies.isRESP3}
+	parsed.charge = c.server.gateway.NewCharge()
+	if c.multi.isOpen {
+		c.failTransaction(parsed)
+		task.err = txn.ErrInvalidArgument.Withf("%s is not supported inside MULTI", asyncCommandName)
+	}
+	if !c.isAuthenticated {
+		// It can only be refused, and must not be able to start goroutines.
+		task.run()
+		return
+	}
+	c.server.workers.start(task)
+}
+
+func (a *asyncCommand) run() {
+	c, reply := a.connection, encoderPool.Get().(*encoder)
+	reply.data, reply.isRESP3 = reply.data[:0], a.isRESP3
+	reply.writeArrayHeader(2)
+	reply.writeBulk(a.arguments[1])
+	headerBytes := len(reply.data)
+	spec, err := findCommand(a.arguments[2:], a.err)
+	if err == nil && (spec == nil || spec.serveNative == nil) {
+		err = errNotNative
+	}
+	if err == nil {
+		err = spec.serveNative(c.server.ctx, a.session, a.arguments[3:], reply)
+	}
+	if err == nil && !spec.isCommit {
+		err = c.output.sendWithinLimits(reply.data)
+	} else if err == nil {
+		c.output.send(reply.data)
+	}
+	if err != nil {
+		reply.data = reply.data[:headerBytes]
+		reply.writeNativeError(err)
+		c.output.send(reply.data)
+	}
+	if cap(reply.data) <= maxReusedBytes {
+		encoderPool.Put(reply)
+	}
+	a.charge.Release()
+	<-c.asyncSlots
+	c.asyncCommands.Done()
+}
+
+// maxIdleWorkers limits the goroutines that wait for another command.
+const maxIdleWorkers = 1024
+
+// workerPool reuses goroutines, because a new one grows its stack during every call.
+type workerPool struct {
+	mutex sync.Mutex
+	// idleWorkers is a stack, so that the most recently used goroutine runs next.
+	idleWorkers []chan *asyncCommand
+	isClosed    bool
+}
+
+func (p *workerPool) start(task *asyncCommand) {
+	p.mutex.Lock()
+	lastIndex := len(p.idleWorkers) - 1
+	if lastIndex < 0 {
+		p.mutex.Unlock()
+		go p.runWorker(task)
+		return
+	}
+	tasks := p.idleWorkers[lastIndex]
+	p.idleWorkers = p.idleWorkers[:lastIndex]
+	p.mutex.Unlock()
+	tasks <- task
+}
+
+func (p *workerPool) runWorker(task *asyncCommand) {
+	for tasks := make(chan *asyncCommand, 1); task != nil; task = <-tasks {
+		task.run()
+		if !p.addIdleWorker(tasks) {
+			return
+		}
+	}
+}
+
+func (p *workerPool) addIdleWorker(tasks chan *asyncCommand) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.idleWorkers) == maxIdleWorkers {
+		return false
+	}
+	p.idleWorkers = append(p.idleWorkers, tasks)
+	return true
+}
+
+func (p *workerPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, tasks := range p.idleWorkers {
+		close(tasks)
+	}
+	p.isClosed, p.idleWorkers = true, nil
+}

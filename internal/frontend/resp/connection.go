@@ -1,0 +1,148 @@
+package resp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// commandTimeout limits receiving a command once it has begun.
+	commandTimeout = 10 * time.Second
+	// lingerTimeout limits discarding input before a close. Closing a socket that has unread input
+	// resets it, which can destroy replies that the client has not read yet.
+	lingerTimeout = 250 * time.Millisecond
+	// maxAsyncCommands limits the SEQKV.ASYNC commands in progress on one connection.
+	maxAsyncCommands = 4096
+)
+
+// connection serves one client. Only output, asyncCommands and asyncSlots are shared between goroutines.
+type connection struct {
+	server  *Server
+	conn    net.Conn
+	id      int64
+	name    []byte
+	session *frontend.Session
+	// markUsed keeps the connection from being displaced by newer ones. It is nil once it was called.
+	markUsed        func()
+	isAuthenticated bool
+	isQuitting      bool
+
+	reader commandReader
+	// isCommandTimed tells whether the read deadline belongs to the command that is being parsed.
+	hasReadDeadline, isCommandTimed bool
+	// replies has the replies to ordered commands that output does not have yet.
+	replies encoder
+	output  *output
+
+	pipeline pipeline
+	multi    multiState
+	watches  watchSet
+	// unresolvedID is a commit of this connection whose outcome is unknown.
+	unresolvedID txn.ID
+
+	asyncCommands sync.WaitGroup
+	asyncSlots    chan struct{}
+}
+
+func newConnection(server *Server, conn net.Conn, markUsed func()) *connection {
+	gateway := server.gateway
+	c := &connection{
+		server: server, conn: conn, id: server.connectionCount.Add(1), markUsed: markUsed,
+		output: newOutput(conn, gateway), asyncSlots: make(chan struct{}, maxAsyncCommands),
+		pipeline: pipeline{charge: gateway.NewCharge()},
+		multi:    multiState{charge: gateway.NewCharge()},
+		watches:  watchSet{charge: gateway.NewCharge()},
+	}
+	c.session = gateway.NewSession("", conn.RemoteAddr().String())
+	c.reader = commandReader{
+		gateway: gateway, read: c.readInput, maxCommandBytes: frontend.UnchargedBytes,
+		errTooLarge: txn.ErrUnauthenticated.Withf("send AUTH before a command of more than %d bytes",
+			frontend.UnchargedBytes),
+	}
+	if _, err := c.session.GetPrincipal(); err == nil {
+		c.setAuthenticated()
+	}
+	return c
+}
+
+func (c *connection) setAuthenticated() {
+	c.isAuthenticated = true
+	c.reader.maxCommandBytes, c.reader.errTooLarge = frontend.MaxRequestBytes, frontend.ErrRequestTooLarge
+}
+
+// serve executes commands until the input ends, and then sends the remaining replies.
+func (c *connection) serve() {
+	for !c.isQuitting {
+		parsed, err := c.reader.readCommand()
+		if err != nil {
+			if malformed, ok := errors.AsType[protocolError](err); ok {
+				c.executePipeline()
+				c.replies.writeErrorLine("ERR " + malformed.Error())
+			}
+			break
+		}
+		c.isCommandTimed = false
+		c.dispatch(&parsed)
+		parsed.charge.Release()
+		if c.markUsed != nil && c.isAuthenticated {
+			c.markUsed()
+			c.markUsed = nil
+		}
+		c.flushLargeReplies()
+	}
+	c.executePipeline()
+	c.flushReplies()
+	c.multi.reset()
+	c.watches.reset()
+	c.asyncCommands.Wait()
+	if halfCloser, ok := c.conn.(interface{ CloseWrite() error }); c.output.waitUntilBelow(0) && ok {
+		_ = halfCloser.CloseWrite()
+		_ = c.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, c.conn)
+	}
+}
+
+// readInput answers the commands that were parsed so far, and then reads from the socket.
+func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
+	c.executePipeline()
+	c.flushReplies()
+	if isPartial && !c.isCommandTimed {
+		_ = c.conn.SetReadDeadline(time.Now().Add(commandTimeout))
+	} else if !isPartial && c.hasReadDeadline {
+		_ = c.conn.SetReadDeadline(time.Time{})
+	}
+	c.hasReadDeadline, c.isCommandTimed = isPartial, isPartial
+	// This follows the deadline, which could replace the one with which Drain interrupts the read.
+	if c.isQuitting || c.server.isDraining.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.conn.Read(buffer)
+}
+
+func (c *connection) flushLargeReplies() {
+	if len(c.replies.data) > maxWriteBytes {
+		c.flushReplies()
+	}
+}
+
+// flushReplies hands the replies to the output, and waits while the client is too far behind.
+func (c *connection) flushReplies() {
+	c.output.send(c.replies.data)
+	c.replies.data = c.replies.data[:0]
+	if cap(c.replies.data) > maxReusedBytes {
+		c.replies.data = nil
+	}
+	limitBytes := int64(frontend.UnchargedBytes)
+	if c.isAuthenticated {
+		limitBytes = maxOutputBytes
+	}
+	if !c.output.waitUntilBelow(limitBytes) {
+		c.isQuitting = true
+	}
+}

@@ -1,0 +1,157 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// retryTimeout limits how long after its first attempt a Redis command may start another.
+	retryTimeout = 10 * time.Second
+	// The delay before a retry is random up to retryDelayStep for each earlier retry, and at most maxRetryDelay.
+	retryDelayStep = 250 * time.Microsecond
+	maxRetryDelay  = 128 * time.Millisecond
+	// defaultResolveTimeout limits the outcome queries after a commit without an answer.
+	defaultResolveTimeout = 30 * time.Second
+	resolveRetryDelay     = 50 * time.Millisecond
+)
+
+var (
+	// errConflict means that the attempts of a command had no effect because its keys kept changing.
+	errConflict = &txn.Error{
+		Code: txn.CodeUnavailable, Reason: "CONFLICT",
+		Message: "other transactions kept changing the keys; the command had no effect",
+	}
+	errWatchedKeyChanged = errors.New("a watched key has changed")
+)
+
+// execution runs operations as one transaction.
+type execution struct {
+	operations []operation
+	// watches is nil except for EXEC after WATCH.
+	watches *watchSet
+	// readsIncrements is set once an add has failed, to find out which reply is the error.
+	readsIncrements bool
+	// script and addResults belong to the last attempt.
+	script     script
+	addResults []txn.AddResult
+}
+
+func sleepUnlessCanceled(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// executeWithRetries repeats attempts while they conflict. Unless the error is errOutcomeUnknown, a
+// failed execution has no effect.
+func (c *connection) executeWithRetries(e *execution) error {
+	startTime := time.Now()
+	for retryCount := 0; ; retryCount++ {
+		err := c.executeAttempt(e)
+		if !errors.Is(err, errConflict) || time.Since(startTime) > retryTimeout {
+			return err
+		}
+		if retryCount > 0 {
+			delay := rand.N(min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
+			if sleepUnlessCanceled(c.server.ctx, delay) != nil {
+				return err
+			}
+		}
+	}
+}
+
+// executeAttempt takes at most one read and one commit. It returns errConflict if another attempt can succeed.
+func (c *connection) executeAttempt(e *execution) error {
+	e.script, e.addResults = script{operations: e.operations, replies: encoder{isRESP3: c.replies.isRESP3}}, nil
+	s := &e.script
+	readKeys := s.planReads(e.readsIncrements)
+	if len(s.keys) == 0 && e.watches == nil {
+		return s.evaluate()
+	}
+	err := c.resolveEarlierCommit()
+	if err == nil && len(readKeys) > 0 {
+		s.snapshot, err = c.session.Read(c.server.ctx, txn.ReadRequest{Keys: readKeys})
+	}
+	if err == nil {
+		err = s.evaluate()
+	}
+	if err == nil {
+		err = checkBufferSpace(c.server.gateway, len(s.replies.data))
+	}
+	if err != nil || len(s.mutations) == 0 && e.watches == nil {
+		return err
+	}
+
+	transaction := &txn.Transaction{Mutations: s.mutations}
+	if e.watches != nil {
+		e.watches.addChecks(transaction)
+	}
+	hasWatchedReads, watchConditionCount := transaction.HasReadVersion, len(transaction.Conditions)
+	s.addChecks(transaction)
+	outcome, err := c.commitAndResolve(transaction)
+	switch {
+	case err != nil:
+		return err
+	case outcome.Status == txn.StatusCommitted:
+		e.addResults = outcome.AddResults
+		return nil
+	case outcome.Status == txn.StatusConflict && hasWatchedReads:
+		if outcome.Conflict.Reason != txn.ConflictTooOld || e.watches.isTooOld {
+			return errWatchedKeyChanged
+		}
+		e.watches.isTooOld = true
+	case slices.ContainsFunc(outcome.Failures, func(failure txn.Failure) bool {
+		return !failure.Reason.IsAdd() && failure.Index < watchConditionCount
+	}):
+		return errWatchedKeyChanged
+	case slices.ContainsFunc(outcome.Failures, func(failure txn.Failure) bool { return failure.Reason.IsAdd() }):
+		e.readsIncrements = true
+	}
+	return errConflict
+}
+
+// commitAndResolve commits transaction under a new ID, and queries its outcome if there is no answer.
+func (c *connection) commitAndResolve(transaction *txn.Transaction) (*txn.Outcome, error) {
+	id, err := c.session.NewTransactionID()
+	if err != nil {
+		return nil, err
+	}
+	transaction.ID = *id
+	outcome, err := c.session.Commit(c.server.ctx, transaction)
+	if err == nil || isRefusal(err) {
+		return outcome, err
+	}
+	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.resolveTimeout)
+	defer cancel()
+	for {
+		outcome, queryErr := c.session.GetOutcome(ctx, *id)
+		if queryErr == nil {
+			return outcome, nil
+		}
+		if sleepUnlessCanceled(ctx, resolveRetryDelay) != nil {
+			c.unresolvedID = *id
+			return nil, newUnknownOutcomeError(*id, err)
+		}
+	}
+}
+
+// resolveEarlierCommit makes an unknown outcome final, so that its commit cannot follow a later command.
+func (c *connection) resolveEarlierCommit() error {
+	if c.unresolvedID.IsZero() {
+		return nil
+	}
+	if _, err := c.session.GetOutcome(c.server.ctx, c.unresolvedID); err != nil && !errors.Is(err, txn.ErrIDExpired) {
+		return txn.ErrUnavailable.Withf("command was not run, because the outcome of transaction %s is still unknown: %s",
+			c.unresolvedID, txn.AsError(err).Message)
+	}
+	c.unresolvedID = txn.ID{}
+	return nil
+}

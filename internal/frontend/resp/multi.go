@@ -1,0 +1,119 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// multiState has the commands between MULTI and EXEC.
+type multiState struct {
+	isOpen bool
+	// isFailed is set once a command was refused. Later commands are then answered but not kept.
+	isFailed   bool
+	operations []operation
+	charge     frontend.Charge
+}
+
+const errWatchInsideMulti redisError = "ERR WATCH inside MULTI is not allowed"
+
+func (m *multiState) reset() {
+	m.charge.Release()
+	*m = multiState{charge: m.charge}
+}
+
+// failTransaction makes the next EXEC fail if it would depend on the refused command.
+func (c *connection) failTransaction(refused *command) {
+	if c.multi.isOpen {
+		c.multi.reset()
+		c.multi.isOpen, c.multi.isFailed = true, true
+	} else if len(refused.arguments) > 1 && bytes.EqualFold(refused.arguments[0], []byte("WATCH")) {
+		c.watches.isInvalid = true
+	}
+}
+
+func (c *connection) queueOperation(o operation, byteCount int) error {
+	m := &c.multi
+	switch {
+	case o.kind == operationWatch:
+		return errWatchInsideMulti
+	case m.isFailed:
+	case len(m.operations) == txn.MaxOperations:
+		return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d commands", txn.MaxOperations)
+	case m.charge.Bytes+int64(byteCount) > frontend.MaxRequestBytes:
+		return frontend.ErrRequestTooLarge
+	default:
+		if err := m.charge.Add(byteCount); err != nil {
+			return err
+		}
+		m.operations = append(m.operations, o)
+	}
+	c.replies.writeStatus("QUEUED")
+	return nil
+}
+
+func (c *connection) serveMulti([][]byte) error {
+	if c.multi.isOpen {
+		c.failTransaction(nil)
+		return redisError("ERR MULTI calls can not be nested")
+	}
+	c.multi.isOpen = true
+	c.replies.writeStatus("OK")
+	return nil
+}
+
+func (c *connection) serveDiscard([][]byte) error {
+	if !c.multi.isOpen {
+		return redisError("ERR DISCARD without MULTI")
+	}
+	c.multi.reset()
+	c.watches.reset()
+	c.replies.writeStatus("OK")
+	return nil
+}
+
+func (c *connection) serveExec([][]byte) error {
+	if !c.multi.isOpen {
+		return redisError("ERR EXEC without MULTI")
+	}
+	defer c.multi.reset()
+	defer c.watches.reset()
+	if c.multi.isFailed {
+		return redisError("EXECABORT Transaction discarded because of previous errors.")
+	}
+	e, err := execution{operations: c.multi.operations}, errWatchedKeyChanged
+	if len(c.watches.keys) > 0 {
+		e.watches = &c.watches
+	}
+	if !c.watches.isInvalid {
+		err = c.executeWithRetries(&e)
+	}
+	if errors.Is(err, errWatchedKeyChanged) {
+		c.replies.writeNull('*')
+		return nil
+	}
+	if err == nil {
+		c.replies.writeArrayHeader(len(e.operations))
+		e.script.writeReplies(&c.replies, e.addResults)
+	}
+	return err
+}
+
+// serveWaitForSync serves WAITAOF, for programs that also run on Redis. An acknowledged write is
+// durable already.
+func (c *connection) serveWaitForSync(arguments [][]byte) error {
+	for _, argument := range arguments {
+		if number, isValid := parseRedisInteger(argument); !isValid || number < 0 {
+			return errNotInteger
+		}
+	}
+	if err := c.resolveEarlierCommit(); err != nil {
+		return err
+	}
+	c.replies.writeArrayHeader(2)
+	c.replies.writeInteger(1)
+	c.replies.writeInteger(1)
+	return nil
+}

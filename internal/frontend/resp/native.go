@@ -1,0 +1,227 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/overlay"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// nativeHandler serves a SEQKV command. It either appends one reply or returns an error.
+type nativeHandler func(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error
+
+// errOutcomeUnknown is the only error after which a command may have had an effect.
+var errOutcomeUnknown = &txn.Error{Code: txn.CodeUnavailable, Reason: "OUTCOME_UNKNOWN"}
+
+func newUnknownOutcomeError(id txn.ID, cause error) error {
+	return errOutcomeUnknown.Withf("it may or may not commit; query it with SEQKV.GETOUTCOME: %s",
+		txn.AsError(cause).Message).WithID(id)
+}
+
+// isRefusal reports whether err proves that the commit request that it answers has no effect.
+func isRefusal(err error) bool { return convert.IsRefusal(txn.AsError(err)) }
+
+func (c *connection) serveOrderedNative(spec *commandSpec, arguments [][]byte) error {
+	start := len(c.replies.data)
+	err := spec.serveNative(c.server.ctx, c.session, arguments, &c.replies)
+	if err == nil && !spec.isCommit {
+		err = checkBufferSpace(c.server.gateway, len(c.replies.data)-start)
+	}
+	if err != nil {
+		c.replies.data = c.replies.data[:start]
+	}
+	return err
+}
+
+// getDuplicateOutcome returns the outcome of a transaction whose idempotency key has the state item,
+// or nil if that key is absent.
+func getDuplicateOutcome(item txn.Item) *txn.Outcome {
+	if !item.Exists {
+		return nil
+	}
+	return &txn.Outcome{Status: txn.StatusDuplicate, Version: item.Version}
+}
+
+func newFailedOutcome(failure *txn.Failure) *txn.Outcome {
+	return &txn.Outcome{Status: txn.StatusConditionFailed, Failures: []txn.Failure{*failure}}
+}
+
+// readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
+// snapshot decides the transaction.
+func readForTransaction(
+	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, keys [][]byte,
+) (*txn.ReadResponse, *txn.Outcome, error) {
+	request := txn.ReadRequest{
+		Keys: keys, ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
+	}
+	if len(transaction.IdempotencyKey) > 0 {
+		request.Keys = append(slices.Clip(keys), transaction.IdempotencyKey)
+	}
+	response, err := session.Read(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(request.Keys) > len(keys) {
+		if outcome := getDuplicateOutcome(response.Entries[len(keys)]); outcome != nil {
+			return nil, outcome, nil
+		}
+		response.Entries = response.Entries[:len(keys)]
+	}
+	if len(transaction.Mutations) > 0 && len(keys) > 0 {
+		var writes overlay.Index
+		writes.Update(transaction.Mutations)
+		valueBytes := 0
+		for index := range response.Entries {
+			if failure := writes.ApplyTo(&response.Entries[index]); failure != nil {
+				return nil, newFailedOutcome(failure), nil
+			}
+			valueBytes += len(response.Entries[index].Value)
+			if valueBytes > txn.MaxReadBytes {
+				return nil, nil, errReplyTooLarge
+			}
+		}
+	}
+	return response, nil, nil
+}
+
+// serveNativeRead serves "SEQKV.READ count key... statement...".
+func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
+	parser := statementParser{arguments: arguments, name: []byte("SEQKV.READ")}
+	keyCount := parser.takeUnsigned()
+	if keyCount > uint64(len(parser.arguments)) {
+		parser.fail("key count is %d, but %d arguments follow", keyCount, len(parser.arguments))
+		return parser.err
+	}
+	keys := parser.arguments[:keyCount]
+	parser.arguments = parser.arguments[keyCount:]
+	var transaction txn.Transaction
+	if err := parser.parseStatements(&transaction, nil); err != nil {
+		return err
+	}
+	response, outcome, err := readForTransaction(ctx, session, &transaction, keys)
+	if response == nil {
+		return reply.writeOutcomeUnlessError(outcome, err)
+	}
+	reply.writeArrayHeader(3)
+	reply.writeVersion(response.ReadVersion)
+	reply.writeID(response.TransactionID)
+	reply.writeArrayHeader(2 * len(response.Entries))
+	for index := range response.Entries {
+		item := &response.Entries[index]
+		reply.writeOptionalBulk(item.Value, item.Exists)
+		reply.writeVersion(item.Version)
+	}
+	return nil
+}
+
+// scanForTransaction is readForTransaction for one page of a range.
+func scanForTransaction(
+	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, request txn.ScanRequest,
+) (*txn.ScanResponse, *txn.Outcome, error) {
+	keyRange, err := request.GetRange()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(transaction.IdempotencyKey) > 0 {
+		response, outcome, err := readForTransaction(ctx, session, transaction, nil)
+		if response == nil {
+			return nil, outcome, err
+		}
+		transaction.ReadVersion, transaction.HasReadVersion = response.ReadVersion, true
+	}
+	fetchPage := func(pageRange txn.Range, limit int) (*txn.ScanResponse, error) {
+		page, err := session.Scan(ctx, txn.ScanRequest{
+			Start: pageRange.Start, End: pageRange.End, Limit: limit, Reverse: request.Reverse,
+			ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
+		})
+		if err == nil {
+			transaction.ReadVersion, transaction.HasReadVersion = page.ReadVersion, true
+		}
+		return page, err
+	}
+	if len(transaction.Mutations) == 0 {
+		page, err := fetchPage(keyRange, request.Limit)
+		return page, nil, err
+	}
+	var writes overlay.Index
+	writes.Update(transaction.Mutations)
+	page, failure, err := writes.Scan(fetchPage, keyRange, request.Limit, request.Reverse)
+	if failure != nil {
+		return nil, newFailedOutcome(failure), nil
+	}
+	return page, nil, err
+}
+
+// serveNativeScan serves "SEQKV.SCAN option... statement...".
+func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
+	var transaction txn.Transaction
+	var request txn.ScanRequest
+	parser := statementParser{arguments: arguments}
+	if err := parser.parseStatements(&transaction, &request); err != nil {
+		return err
+	}
+	page, outcome, err := scanForTransaction(ctx, session, &transaction, request)
+	if page == nil {
+		return reply.writeOutcomeUnlessError(outcome, err)
+	}
+	reply.writeArrayHeader(6)
+	reply.writeVersion(page.ReadVersion)
+	reply.writeID(page.TransactionID)
+	reply.writeArrayHeader(3 * len(page.Entries))
+	for index := range page.Entries {
+		item := &page.Entries[index]
+		reply.writeBulk(item.Key)
+		reply.writeBulk(item.Value)
+		reply.writeVersion(item.Version)
+	}
+	reply.writeOptionalBulk(page.ContinueKey, page.More)
+	reply.writeBulk(page.Covered.Start)
+	reply.writeBulk(page.Covered.End)
+	return nil
+}
+
+// serveCommit serves "SEQKV.COMMIT id statement...".
+func serveCommit(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
+	id, err := txn.ParseID(string(arguments[0]))
+	if err != nil {
+		return err
+	}
+	transaction := &txn.Transaction{ID: id}
+	parser := statementParser{arguments: arguments[1:]}
+	if err := parser.parseStatements(transaction, nil); err != nil {
+		return err
+	}
+	outcome, err := session.Commit(ctx, transaction)
+	if err != nil && !isRefusal(err) && !errors.Is(err, txn.ErrIDExpired) {
+		return newUnknownOutcomeError(id, err)
+	}
+	return reply.writeOutcomeUnlessError(outcome, err)
+}
+
+func serveGetOutcome(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
+	id, err := txn.ParseID(string(arguments[0]))
+	if err != nil {
+		return err
+	}
+	return reply.writeOutcomeUnlessError(session.GetOutcome(ctx, id))
+}
+
+func serveLookupOutcome(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
+	id, err := txn.ParseID(string(arguments[0]))
+	if err != nil {
+		return err
+	}
+	return reply.writeOutcomeUnlessError(session.LookupOutcome(ctx, id))
+}
+
+func serveNewID(_ context.Context, session *frontend.Session, _ [][]byte, reply *encoder) error {
+	id, err := session.NewTransactionID()
+	if err == nil {
+		reply.writeID(*id)
+	}
+	return err
+}

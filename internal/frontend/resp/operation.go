@@ -1,0 +1,114 @@
+package resp
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type operationKind uint8
+
+const (
+	// operationError replies with an error, like a Redis command that fails when it runs.
+	operationError operationKind = iota
+	operationEcho
+	operationUnwatch
+	operationWatch
+	operationGet
+	operationGetMany
+	operationExists
+	// The remaining kinds can write.
+	operationDelete
+	operationSet
+	operationSetMany
+	operationIncrement
+)
+
+func (k operationKind) canWrite() bool { return k >= operationDelete }
+
+// operation is a Redis command that can be part of a transaction.
+type operation struct {
+	keys [][]byte
+	// values correspond to keys. For operationEcho it has the message, if there is one.
+	values [][]byte
+	delta  int64
+	err    error
+	kind   operationKind
+	// These are the options of operationSet.
+	requiresAbsent, requiresExists, returnsOldValue, returnsCount bool
+}
+
+func newKeysParser(kind operationKind) func([][]byte) (operation, error) {
+	return func(keys [][]byte) (operation, error) {
+		return operation{kind: kind, keys: keys}, txn.ValidateKeys(keys)
+	}
+}
+
+func parseEcho(arguments [][]byte) (operation, error) {
+	return operation{kind: operationEcho, values: arguments}, nil
+}
+
+func parseSet(arguments [][]byte) (operation, error) {
+	set := operation{kind: operationSet, keys: arguments[:1], values: arguments[1:2]}
+	for _, option := range arguments[2:] {
+		var name keyword
+		switch string(name.convertToUpper(option)) {
+		case "NX":
+			set.requiresAbsent = true
+		case "XX":
+			set.requiresExists = true
+		case "GET":
+			set.returnsOldValue = true
+		case "EX", "PX", "EXAT", "PXAT", "KEEPTTL", "IFEQ":
+			return set, txn.ErrInvalidArgument.Withf("option %s of SET is not supported", option)
+		default:
+			return operation{err: errSyntax}, nil
+		}
+	}
+	if set.requiresAbsent && set.requiresExists {
+		return operation{err: errSyntax}, nil
+	}
+	return set, txn.ValidateKeys(set.keys)
+}
+
+func parseSetIfAbsent(arguments [][]byte) (operation, error) {
+	set, err := parseSet(arguments)
+	set.requiresAbsent, set.returnsCount = true, true
+	return set, err
+}
+
+func parseSetMany(arguments [][]byte) (operation, error) {
+	if len(arguments)%2 != 0 {
+		return operation{err: newArgumentCountError("mset")}, nil
+	}
+	count, reordered := len(arguments)/2, make([][]byte, len(arguments))
+	set := operation{kind: operationSetMany, keys: reordered[:count], values: reordered[count:]}
+	for index := range count {
+		set.keys[index], set.values[index] = arguments[2*index], arguments[2*index+1]
+	}
+	return set, txn.ValidateKeys(set.keys)
+}
+
+// parseRedisInteger accepts only the canonical form of an int64, as Redis does.
+func parseRedisInteger(argument []byte) (int64, bool) {
+	number, err := strconv.ParseInt(string(argument), 10, 64)
+	return number, err == nil && strconv.FormatInt(number, 10) == string(argument)
+}
+
+func newIncrementParser(sign int64) func([][]byte) (operation, error) {
+	return func(arguments [][]byte) (operation, error) {
+		amount, isValid := int64(1), true
+		if len(arguments) > 1 {
+			amount, isValid = parseRedisInteger(arguments[1])
+		}
+		switch {
+		case !isValid:
+			return operation{err: errNotInteger}, nil
+		case sign < 0 && amount == math.MinInt64:
+			return operation{err: redisError("ERR decrement would overflow")}, nil
+		}
+		increment := operation{kind: operationIncrement, keys: arguments[:1], delta: sign * amount}
+		return increment, txn.ValidateKeys(increment.keys)
+	}
+}

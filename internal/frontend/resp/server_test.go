@@ -1,0 +1,185 @@
+package resp_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/seqkvtest"
+)
+
+const (
+	writerToken = "writer-0123456789"
+	readerToken = "reader-0123456789"
+	scopedToken = "scoped-0123456789"
+)
+
+var testID = txn.NewID(1e15).String()
+
+// addIdentity turns TLS on and returns the directory of the certificates.
+func addIdentity(t *testing.T, policy *security.Policy) string {
+	directory := t.TempDir()
+	_, err := security.GenerateCertificates(directory, nil, time.Hour)
+	require.NoError(t, err)
+	policy.Identity, err = security.LoadIdentity(directory)
+	require.NoError(t, err)
+	return directory
+}
+
+func TestTokens(t *testing.T) {
+	policy, path := frontendtest.NewPolicy(t, "read-write "+writerToken, "read-only "+readerToken,
+		"read-write "+scopedToken+" prefix=b/ prefix=d/")
+	client := connect(t, startServer(t, policy, seqkvtest.StartCluster(t).DB).address)
+	for _, step := range [][2]string{
+		{"GET a", "-NOAUTH "}, {"PING", "-NOAUTH "}, {"MULTI", "-NOAUTH "}, {"HELLO 3", "-NOAUTH "},
+		{"SEQKV.NEWID", "-UNAUTHENTICATED "}, {"SEQKV.ASYNC 1 SEQKV.READ 1 a", "*2 $1 -UNAUTHENTICATED "},
+		{"AUTH " + strings.Repeat("x", 20000), "-NOAUTH "}, {"AUTH other", "-WRONGPASS "},
+		{"HELLO 2 AUTH default " + writerToken, "*14 $server $seqkv"}, {"MSET a/1 1 b/1 1 b/2 1 c/1 1 d/1 1", "+OK"},
+		{"AUTH " + readerToken, "+OK"}, {"GET a/1", "$1"}, {"SET a/1 2", "-NOPERM "},
+		{"SEQKV.GETOUTCOME " + testID, "-PERMISSION_DENIED "}, {"AUTH user " + scopedToken, "+OK"},
+	} {
+		actual := client.call(step[0])
+		require.True(t, strings.HasPrefix(actual, step[1]), "%.40s: %s", step[0], actual)
+	}
+	replies := client.callPipeline("INCR b/1", "INCR a/1", "GET c/1", "GET b/1")
+	require.Regexp(t, `^:2,-NOPERM .*,-NOPERM .*,\$2$`, strings.Join(replies, ","))
+	require.Equal(t, []string{"$b/1", "$b/2", "$d/1"}, scanAll(client, " COUNT 1"))
+
+	require.NoError(t, os.WriteFile(path, []byte("read-only "+readerToken), 0o600))
+	require.Eventually(t, func() bool { return strings.HasPrefix(client.call("GET b/1"), "-NOAUTH ") },
+		testTimeout, 20*time.Millisecond, "the revoked token still works")
+}
+
+func TestTLS(t *testing.T) {
+	var policy security.Policy
+	authority, err := security.LoadAuthority(addIdentity(t, &policy))
+	require.NoError(t, err)
+	address := startServer(t, policy, &frontendtest.Database{}).address
+	conn, err := tls.Dial("tcp", address, authority.NewAPIClientConfig())
+	require.NoError(t, err)
+	require.Equal(t, "+OK", newTestClient(t, conn).call("SET a 1"))
+	require.Equal(t, "-ERR this port requires TLS", connect(t, address).call("PING"))
+}
+
+func TestWebPageCannotWrite(t *testing.T) {
+	database := &frontendtest.Database{}
+	address := startServer(t, security.Policy{}, database).address
+	for _, start := range []string{
+		"POST / HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\n\r\n", "GET /a HTTP/1.1\r\n",
+		"OPTIONS / HTTP/1.1\r\n", "POST /" + strings.Repeat("a", 100000) + " HTTP/1.1\r\n",
+		"\x16\x03\x01\x02\x00\r\n", "\x00\x03\x00\x08\r\n",
+	} {
+		client := connect(t, address)
+		client.write(start + "SET a 1\r\n" + encodeCommand("SET", "a", "1"))
+		require.Contains(t, client.receive(), "-ERR Protocol error: ")
+		client.requireClosed()
+	}
+	require.Empty(t, database.GetTransactions())
+}
+
+func TestLimits(t *testing.T) {
+	value := strings.Repeat("v", txn.MaxValueBytes)
+	database := &frontendtest.Database{Value: []byte(value)}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	for _, step := range [][2]string{
+		{"SET a " + value + "v", "-ERR argument 2 has 262145 bytes, limit is 262144"},
+		{"SEQKV.ASYNC 7 SEQKV.COMMIT " + testID + " PUT a v" + value, "*2 $7 -INVALID_ARGUMENT argument 6 has"},
+		{"MSET" + strings.Repeat(" a "+value, 70), "-ERR request exceeds the limit"},
+		{"MSET" + strings.Repeat(" a "+value, 17), "-ERR transaction has 4456465 bytes"},
+		{"MGET" + strings.Repeat(" a", 10000), "-ERR reply exceeds the limit"},
+		{"SEQKV.READ 10000" + strings.Repeat(" a", 10000) + " PUT a " + value, "-INVALID_ARGUMENT reply exceeds"},
+		{"GET ", "-ERR keys[0]: key is empty"}, {"LPUSH a 1", `-ERR unknown command "LPUSH"`},
+	} {
+		require.Contains(t, client.call(step[0]), step[1])
+	}
+	commands := slices.Concat([]string{"MULTI"}, slices.Repeat([]string{"SET a " + value}, 70), []string{"EXEC"})
+	require.Contains(t, client.callPipeline(commands...)[71], "-EXECABORT ")
+	require.Empty(t, database.GetTransactions())
+}
+
+// TestUnreadRepliesAreBounded requests 1 GiB without reading, and then reads it.
+func TestUnreadRepliesAreBounded(t *testing.T) {
+	const commandCount = 4096
+	server := startServer(t, security.Policy{}, &frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)})
+	client := connect(t, server.address)
+	client.send(slices.Repeat([]string{"GET a"}, commandCount)...)
+	require.Eventually(t, func() bool { return server.gateway.GetBufferedBytes() > frontend.MaxBufferedBytes/4 },
+		testTimeout, time.Millisecond)
+	require.Equal(t, "+OK", connect(t, server.address).call("SET a 1"))
+	for range commandCount {
+		require.Less(t, server.gateway.GetBufferedBytes(), int64(frontend.MaxBufferedBytes))
+		line, err := client.reader.ReadString('\n')
+		require.NoError(t, err)
+		require.Equal(t, "$262144\r\n", line)
+		_, err = client.reader.Discard(txn.MaxValueBytes + 2)
+		require.NoError(t, err)
+	}
+}
+
+// newBlockingDatabase returns a database whose commits signal started and then wait for release.
+func newBlockingDatabase() (database *frontendtest.Database, started, release chan struct{}) {
+	started, release = make(chan struct{}, 100), make(chan struct{})
+	return &frontendtest.Database{OnCommit: func(context.Context, *txn.Transaction) (*txn.Outcome, error) {
+		started <- struct{}{}
+		<-release
+		return &txn.Outcome{Status: txn.StatusCommitted}, nil
+	}}, started, release
+}
+
+func TestAsyncRepliesDoNotWaitForEarlierCommands(t *testing.T) {
+	database, _, release := newBlockingDatabase()
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	client.send("SEQKV.ASYNC slow SEQKV.COMMIT " + testID + " PUT a 1")
+	require.Contains(t, client.call("SEQKV.ASYNC fast SEQKV.READ 1 a"), "*2 $fast *3 ")
+	require.Contains(t, client.call("SEQKV.ASYNC other GET a"), "*2 $other -INVALID_ARGUMENT ")
+	close(release)
+	require.Contains(t, client.receive(), "*2 $slow *7 $COMMITTED ")
+}
+
+func TestDrainAnswersReceivedCommands(t *testing.T) {
+	database, started, release := newBlockingDatabase()
+	server := startServer(t, security.Policy{}, database)
+	idle, client := connect(t, server.address), connect(t, server.address)
+	require.Equal(t, "+PONG", idle.call("PING"))
+	client.send("SEQKV.ASYNC 1 SEQKV.COMMIT "+testID+" PUT a 1", "SET a 1")
+	<-started
+	<-started
+	go server.Drain(context.WithoutCancel(t.Context()))
+	idle.requireClosed()
+	close(release)
+	require.Regexp(t, `^(\+OK.*COMMITTED|.*COMMITTED.*\+OK)`, fmt.Sprint(client.receive(), client.receive()))
+	client.requireClosed()
+}
+
+// FuzzCommands checks that no sequence of commands crashes the node or leaves bytes charged.
+func FuzzCommands(f *testing.F) {
+	f.Add("WATCH a b\nMGET a\nUNWATCH\nWATCH c\nMULTI\nSET a 1 NX GET\nINCRBY a 2\nDEL a\nEXEC\nSCAN 0 MATCH [a-\\* COUNT 1\n")
+	f.Add("HELLO 3 AUTH a b SETNAME c\nCLIENT GETNAME\nCONFIG GET save\nMSET a 1 b\nSEQKV.ASYNC 1 SEQKV.NEWID\n")
+	f.Add("SEQKV.READ 1 a ADD a 1 MIN 0 DELETE-RANGE a b\nSEQKV.SCAN RANGE a b LIMIT 1 REVERSE PUT a 1 READ-VERSION 1\n")
+	f.Add("SEQKV.COMMIT " + testID + " REQUIRE-VERSION a 1 ADD a 1 CLAMP\nSEQKV.ASYNC 1\nSEQKV.LOOKUPOUTCOME " + testID + "\n")
+	database := &frontendtest.Database{OnCommit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+		return &txn.Outcome{Status: txn.StatusCommitted, AddResults: make([]txn.AddResult, len(transaction.Mutations))}, nil
+	}}
+	server := startServer(f, security.Policy{}, database)
+	f.Fuzz(func(t *testing.T, input string) {
+		client := connect(t, server.address)
+		client.write(input)
+		require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
+		_, err := io.Copy(io.Discard, client.reader)
+		require.NoError(t, err)
+		require.Zero(t, server.gateway.GetBufferedBytes())
+	})
+}

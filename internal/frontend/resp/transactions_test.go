@@ -1,0 +1,163 @@
+package resp_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/seqkvtest"
+)
+
+func TestNativeCommands(t *testing.T) {
+	client := connect(t, seqkvtest.StartCluster(t).RESPEndpoint)
+	const anyID = `\$[0-9a-f-]{36}`
+	check := func(command, pattern string) {
+		t.Helper()
+		require.Regexp(t, "^"+strings.ReplaceAll(pattern, "ID", anyID)+"$", client.call(command), command)
+	}
+	newID := func() string { return client.call("SEQKV.NEWID")[1:] }
+	firstID := newID()
+	check("SEQKV.LOOKUPOUTCOME "+firstID, `\*-1`)
+	for range 2 {
+		check("seqkv.commit "+firstID+" idempotency-key once PUT p/a 1 PUT p/b x ADD p/c 9 MAX 5 CLAMP",
+			`\*7 \$COMMITTED ID :1 :\d+ \*1 \*2 :2 :5 \*-1 \*0`)
+	}
+	require.Contains(t, client.call("SEQKV.COMMIT "+firstID+" PUT other 1"), "-ID_REUSED ")
+	check("SEQKV.READ 2 p/a absent", `\*3 :1 ID \*4 \$1 :1 \$-1 :0`)
+	check("SEQKV.READ 2 p/a p/b ADD p/a 2 DELETE p/b", `\*3 :1 ID \*4 \$3 :0 \$-1 :0`)
+	check("SEQKV.READ 1 p/b ADD p/b 2", `\*7 \$CONDITION_FAILED .* \*5 \$NOT_INTEGER :0 \$p/b :1 :0`)
+	check("SEQKV.READ 1 p/a IDEMPOTENCY-KEY once", `\*7 \$DUPLICATE \$ :1 .*`)
+	check("SEQKV.SCAN PREFIX p/ IDEMPOTENCY-KEY once", `\*7 \$DUPLICATE \$ :1 .*`)
+	check("SEQKV.SCAN PREFIX p/ LIMIT 1 REVERSE", `\*6 :1 ID \*3 \$p/c \$5 :1 \$p/c \$p/c \$p0`)
+	check("SEQKV.SCAN RANGE p q DELETE-RANGE p/a p/c PUT p/d 1", `\*6 :1 ID \*6 \$p/c \$5 :1 \$p/d \$1 :0 \$-1 \$p \$q`)
+	check("SEQKV.COMMIT "+newID()+" READ-VERSION 1 READ-RANGE p q DELETE p/a", `\*7 \$COMMITTED ID :2 .*`)
+	check("SEQKV.COMMIT "+newID()+" READ-VERSION 1 READ-KEY p/a PUT p/a 2",
+		`\*7 \$CONFLICT ID :0 :0 \*0 \*6 \$KEY \$p/a \$ \$ :2 ID \*0`)
+	check("SEQKV.COMMIT "+newID()+" REQUIRE-ABSENT p/a REQUIRE-EXISTS p/b REQUIRE-VALUE p/b x REQUIRE-VERSION p/c 7",
+		`\*7 \$CONDITION_FAILED ID .* \*1 \*5 \$VERSION_MISMATCH :3 \$p/c :1 :0`)
+	check("SEQKV.GETOUTCOME "+newID(), `\*7 \$ABORTED .*`)
+	for _, command := range []string{
+		"SEQKV.READ 2 a", "SEQKV.READ -1", "SEQKV.READ 1 a LIMIT 1", "SEQKV.SCAN LIMIT x", "SEQKV.COMMIT x",
+		"SEQKV.COMMIT " + firstID + " PUT a", "SEQKV.COMMIT " + firstID + " PUT a b MIN 0", "SEQKV.GETOUTCOME",
+	} {
+		require.Contains(t, client.call(command), "-INVALID_ARGUMENT ", command)
+	}
+}
+
+// TestConcurrentCommandsAreSerializable contends for one lock, one counter and two accounts.
+func TestConcurrentCommandsAreSerializable(t *testing.T) {
+	const clientCount, roundCount = 6, 25
+	address := seqkvtest.StartCluster(t).RESPEndpoint
+	var lockCount atomic.Int64
+	var group sync.WaitGroup
+	for range clientCount {
+		client := connect(t, address)
+		group.Go(func() {
+			for round := range roundCount {
+				lock := fmt.Sprint("SET lock/", round, " 1 NX")
+				replies := client.callPipeline(lock, "INCR n", "GET n", "MULTI", "GET b", "DECR a", "INCR b", "GET a", "EXEC")
+				if replies[0] == "+OK" {
+					lockCount.Add(1)
+				}
+				assert.GreaterOrEqual(t, parseNumber(replies[2]), parseNumber(replies[1]))
+				results := strings.Split(replies[8], " ")
+				assert.Zero(t, parseNumber(results[3])+parseNumber(results[4]), results)
+				for {
+					value := parseNumber(client.callPipeline("WATCH w", "GET w")[1])
+					if client.callPipeline("MULTI", fmt.Sprint("SET w ", max(value, 0)+1), "EXEC")[2] != "*-1" {
+						break
+					}
+				}
+			}
+		})
+	}
+	group.Wait()
+	require.EqualValues(t, roundCount, lockCount.Load())
+	require.Equal(t, "*4 $150 $-150 $150 $150", connect(t, address).call("MGET n a b w"))
+}
+
+func parseNumber(reply string) int {
+	number, _ := strconv.Atoi(reply[1:])
+	return number
+}
+
+func TestPipelineSharesCommits(t *testing.T) {
+	database := &frontendtest.Database{}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	replies := client.callPipeline(slices.Repeat([]string{"SET a 1", "GET a"}, 100)...)
+	require.Equal(t, slices.Repeat([]string{"+OK", "$1"}, 100), replies)
+	require.Less(t, len(database.GetTransactions()), 10)
+}
+
+// faultyDatabase loses the answers to commits and outcome queries, or reports reads as too old.
+type faultyDatabase struct {
+	frontend.Database
+	losesCommits, losesQueries, forgetsReads atomic.Bool
+}
+
+func (d *faultyDatabase) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	if d.forgetsReads.Load() && len(transaction.ReadKeys) > 0 {
+		return &txn.Outcome{Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictTooOld}}, nil
+	}
+	outcome, err := d.Database.Commit(ctx, transaction)
+	if d.losesCommits.Load() {
+		return nil, txn.ErrDeadlineExceeded
+	}
+	return outcome, err
+}
+
+func (d *faultyDatabase) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	if d.losesQueries.Load() {
+		return nil, txn.ErrOverloaded
+	}
+	return d.Database.GetOutcome(context.WithoutCancel(ctx), id)
+}
+
+func TestUnknownOutcome(t *testing.T) {
+	database := &faultyDatabase{Database: seqkvtest.StartCluster(t).DB}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	database.losesCommits.Store(true)
+	require.Equal(t, ":1", client.call("INCR n"), "the node resolves the outcome")
+	require.Equal(t, "*1 :2", client.callPipeline("WATCH n", "MULTI", "INCR n", "EXEC")[3])
+
+	database.losesQueries.Store(true)
+	require.Contains(t, client.call("SEQKV.COMMIT "+client.call("SEQKV.NEWID")[1:]+" ADD n 1"), "-OUTCOME_UNKNOWN ")
+	replies := client.callPipeline("WATCH n", "MULTI", "INCR n", "EXEC", "INCR n", "PING")
+	require.Regexp(t, `^-OUTCOME_UNKNOWN transaction [0-9a-f-]{36}: `, replies[3])
+	require.Contains(t, replies[4], "-UNAVAILABLE command was not run")
+	require.Equal(t, "+PONG", replies[5])
+
+	database.losesQueries.Store(false)
+	require.Equal(t, "$4", client.call("GET n"))
+	require.Contains(t, client.call("SEQKV.GETOUTCOME "+strings.Fields(replies[3])[2][:36]), "$COMMITTED")
+}
+
+func TestWatch(t *testing.T) {
+	database := &faultyDatabase{Database: seqkvtest.StartCluster(t).DB}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	execute := func(commands ...string) string {
+		return client.callPipeline(append(commands, "MULTI", "SET result 1", "EXEC")...)[len(commands)+2]
+	}
+	client.call("MSET a 1 b 1")
+	require.Equal(t, "*1 +OK", execute("WATCH a", "SET b 2", "WATCH b"), "b changed before it was watched")
+	require.Equal(t, "*-1", execute("WATCH a", "SET a 2", "WATCH a absent"))
+	require.Equal(t, "*-1", execute("WATCH c", "SET c 1", "WATCH a", "DEL c"), "c was created and deleted")
+	require.Equal(t, "*-1", execute("WATCH "+strings.Repeat("k", txn.MaxKeyBytes+1)), "the WATCH failed")
+
+	database.forgetsReads.Store(true)
+	require.Equal(t, "*1 +OK", execute("WATCH a"), "an existing key can be watched for any time")
+	require.Equal(t, "*-1", execute("WATCH a", "SET a 3"))
+	require.Equal(t, "*-1", execute("WATCH absent"))
+}
