@@ -3,7 +3,6 @@ package seqkv
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"net"
 	"runtime"
 
@@ -20,8 +19,9 @@ type Config struct {
 	// Name identifies this node in status reports and logs. The default is hostname-pid.
 	Name string
 
-	// VerdictListenAddress is where other nodes connect while this node is the sequencer. The
-	// default is a free loopback port. An address beyond loopback needs TLSDirectory or Insecure.
+	// VerdictListenAddress is where other nodes connect while this node is the sequencer. It is used
+	// only until the upgrade of a cluster to version 4 is finalized; after that a node does not listen.
+	// The default is a free loopback port. An address beyond loopback needs TLSDirectory or Insecure.
 	// Without VerdictAdvertiseAddress, a wildcard host such as ":7401" selects the local address
 	// that reaches the first store.
 	VerdictListenAddress string
@@ -104,35 +104,7 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 	} else if err := security.CheckLoopback(config.ListenAddress); err != nil && !c.Insecure {
 		return config, ErrInvalidArgument.Withf("Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
 	}
-	if c.VerdictAdvertiseAddress != "" || c.ExcludeFromLease {
-		return config, nil
-	}
-	var err error
-	config.ListenAddress, err = selectVerdictAddress(config.ListenAddress, c.StoreAddresses[0])
-	return config, err
-}
-
-// selectVerdictAddress returns a listen address that other nodes can dial. It replaces a wildcard
-// host in listenAddress with the local IP address on the route to storeAddress.
-func selectVerdictAddress(listenAddress, storeAddress string) (string, error) {
-	host, port, err := net.SplitHostPort(listenAddress)
-	if err != nil {
-		return "", ErrInvalidArgument.Withf("verdict listen address is %q, expected host:port", listenAddress)
-	}
-	if host != "" && !net.ParseIP(host).IsUnspecified() {
-		if security.CheckLoopback(listenAddress) == nil && security.CheckLoopback(storeAddress) != nil {
-			slog.Warn("verdict listener is on loopback but the store is not; nodes on other machines will get slower verdicts while this node is the sequencer",
-				"verdict_address", listenAddress, "store_address", storeAddress)
-		}
-		return listenAddress, nil
-	}
-	// Connecting a UDP socket selects the route and sends nothing.
-	route, err := net.Dial("udp", storeAddress)
-	if err != nil {
-		return "", ErrUnavailable.Withf("cannot find the local address that reaches store %s: %w", storeAddress, err)
-	}
-	defer route.Close()
-	return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), nil
+	return config, nil
 }
 
 type embeddedBackend struct {

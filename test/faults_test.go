@@ -51,20 +51,39 @@ func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) 
 	}
 }
 
-// An element of a catalog that is repeated is drawn more often.
-var layouts = map[string]layout{
-	"three":     newBundledLayout(devcluster.Options{}),
-	"five":      newBundledLayout(devcluster.Options{StoreCount: 5, Replicas: 5}),
-	"short-log": newBundledLayout(devcluster.Options{StoreFlags: slowCopyFlags}),
-	"sharded":   newBundledLayout(shardedOptions, append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)...),
-	"large":     startLargeLayout,
-	"tls":       startTLSLayout,
-	"postgres": func(t *testing.T) (*harness.Cluster, []harness.Fault) {
-		database := pgtest.StartCluster(t)
-		cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: database.GetURL()}})
-		return cluster, slices.Concat(harness.CommonFaults, slices.Repeat(harness.NewPostgresFaults(database), 2))
-	},
+// withNodeSequencer keeps the lease off the stores, so that a "seqkv node" holds it.
+func withNodeSequencer(options devcluster.Options) devcluster.Options {
+	options.StoreFlags = slices.Concat(options.StoreFlags, []string{"--sequencer-priority", "0"})
+	return options
 }
+
+// nodeSequencerSuffix ends the name of a layout whose sequencer is a node.
+const nodeSequencerSuffix = "-node"
+
+var nodeSequencerOptions = harness.Options{Options: withNodeSequencer(devcluster.Options{})}
+
+// placements adapt the options of a cluster to each placement of the sequencer.
+var placements = map[string]func(devcluster.Options) devcluster.Options{
+	"": func(options devcluster.Options) devcluster.Options { return options }, nodeSequencerSuffix: withNodeSequencer,
+}
+
+// An element of a catalog that is repeated is drawn more often.
+var layouts = func() map[string]layout {
+	all := map[string]layout{"large": startLargeLayout, "tls": startTLSLayout}
+	shardedFaults := append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)
+	for suffix, place := range placements {
+		all["three"+suffix] = newBundledLayout(place(devcluster.Options{}))
+		all["five"+suffix] = newBundledLayout(place(devcluster.Options{StoreCount: 5, Replicas: 5}))
+		all["short-log"+suffix] = newBundledLayout(place(devcluster.Options{StoreFlags: slowCopyFlags}))
+		all["sharded"+suffix] = newBundledLayout(place(shardedOptions), shardedFaults...)
+		all["postgres"+suffix] = func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+			database := pgtest.StartCluster(t)
+			cluster := startCluster(t, harness.Options{Options: place(devcluster.Options{PostgresURL: database.GetURL()})})
+			return cluster, slices.Concat(harness.CommonFaults, slices.Repeat(harness.NewPostgresFaults(database), 2))
+		}
+	}
+	return all
+}()
 
 // runFaults runs the workload during injectFaults, and checks the history even if that fails.
 func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
@@ -82,24 +101,26 @@ func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults
 // TestEachFault injects each fault alone. Most must not stop the commits of the other nodes.
 func TestEachFault(t *testing.T) {
 	t.Parallel()
-	for name, faults := range map[string][]harness.Fault{
-		"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults, "replacement": harness.ReplacementFaults,
-		"log": harness.LogFaults,
-	} {
-		t.Run(name, func(t *testing.T) {
+	for suffix, place := range placements {
+		for name, faults := range map[string][]harness.Fault{
+			"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults, "replacement": harness.ReplacementFaults,
+			"log": harness.LogFaults,
+		} {
+			t.Run(name+suffix, func(t *testing.T) {
+				t.Parallel()
+				runEachFault(t, startCluster(t, harness.Options{Options: place(devcluster.Options{})}), faults)
+			})
+		}
+		t.Run("sharding"+suffix, func(t *testing.T) {
 			t.Parallel()
-			runEachFault(t, startCluster(t, harness.Options{}), faults)
+			runEachFault(t, startCluster(t, harness.Options{Options: place(shardedOptions)}), slices.Concat(harness.ShardingFaults, harness.ReplacementFaults))
+		})
+		t.Run("postgres"+suffix, func(t *testing.T) {
+			t.Parallel()
+			database := pgtest.StartCluster(t)
+			runEachFault(t, startCluster(t, harness.Options{Options: place(devcluster.Options{PostgresURL: database.GetURL()})}), harness.NewPostgresFaults(database))
 		})
 	}
-	t.Run("sharding", func(t *testing.T) {
-		t.Parallel()
-		runEachFault(t, startCluster(t, harness.Options{Options: shardedOptions}), slices.Concat(harness.ShardingFaults, harness.ReplacementFaults))
-	})
-	t.Run("postgres", func(t *testing.T) {
-		t.Parallel()
-		database := pgtest.StartCluster(t)
-		runEachFault(t, startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: database.GetURL()}}), harness.NewPostgresFaults(database))
-	})
 }
 
 func runEachFault(t *testing.T, cluster *harness.Cluster, faults []harness.Fault) {
@@ -114,7 +135,7 @@ func runEachFault(t *testing.T, cluster *harness.Cluster, faults []harness.Fault
 // TestSequencerThatCannotReceiveLosesLease covers a holder whose renewals arrive unanswered.
 func TestSequencerThatCannotReceiveLosesLease(t *testing.T) {
 	t.Parallel()
-	runEachFault(t, startCluster(t, harness.Options{}), []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
+	runEachFault(t, startCluster(t, nodeSequencerOptions), []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
 }
 
 // TestCommitsContinueWithSlowLinksToStoreLeader makes a lease update take longer than its first
@@ -135,17 +156,19 @@ func TestCommitsContinueWithSlowLinksToStoreLeader(t *testing.T) {
 // TestFaults injects a few random combinations of faults into each layout.
 func TestFaults(t *testing.T) {
 	t.Parallel()
-	for index, name := range []string{"five", "three", "short-log", "sharded", "postgres"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster, catalog := layouts[name](t)
-			runFaults(t, cluster, uint64(index+1), func(injector *harness.Injector) (err error) {
-				for round := 0; round < shortRoundCount && err == nil; round++ {
-					err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
-				}
-				return err
+	for suffix := range placements {
+		for index, name := range []string{"five", "three", "short-log", "sharded", "postgres"} {
+			t.Run(name+suffix, func(t *testing.T) {
+				t.Parallel()
+				cluster, catalog := layouts[name+suffix](t)
+				runFaults(t, cluster, uint64(index+1), func(injector *harness.Injector) (err error) {
+					for round := 0; round < shortRoundCount && err == nil; round++ {
+						err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+					}
+					return err
+				})
 			})
-		})
+		}
 	}
 }
 

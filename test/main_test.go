@@ -116,7 +116,13 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 			require.NoError(t, cluster.SaveHistory())
 		}
 	})
-	getStatus(t, cluster)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := cluster.GetStatus(ctx)
+		if err == nil && !cluster.IsSequencerSettled(status) {
+			err = fmt.Errorf("sequencer %s has not moved to store leader %s", status.Sequencer, status.StoreLeader)
+		}
+		return err
+	}))
 	return cluster
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
@@ -31,7 +31,7 @@ func TestLargeOutcomesInOneBatch(t *testing.T) {
 	}
 	for _, layout := range []string{"three", "sharded", "postgres"} {
 		t.Run(layout, func(t *testing.T) {
-			cluster, _ := layouts[layout](t)
+			cluster, _ := layouts[layout+nodeSequencerSuffix](t)
 			client := cluster.Clients[3]
 			var ids []string
 			for range wire.MaxFrameBytes/(conditionCount*keyBytes) + 1 {
@@ -40,9 +40,10 @@ func TestLargeOutcomesInOneBatch(t *testing.T) {
 				ids = append(ids, outcome.ID)
 			}
 
-			isVerdictLink := func(link proxy.Link) bool { return link.Service == verdict.Service && link.From == client.Name }
+			isVerdictLink := func(link proxy.Link) bool {
+				return link.Service == store.Service && link.FrameType == store.TypeAnnounce
+			}
 			cluster.Network.AddRule(proxy.Rule{Matches: isVerdictLink})
-			cluster.Network.Reset(isVerdictLink)
 			// The entries accumulate while there is no sequencer.
 			killAll(cluster.Nodes)
 			var group sync.WaitGroup

@@ -132,7 +132,7 @@ func TestPlantedBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug.options.Binary = bug.buildBinary(t)
-			cluster := startCluster(t, harness.Options{Options: bug.options})
+			cluster := startCluster(t, harness.Options{Options: withNodeSequencer(bug.options)})
 			injector := harness.NewInjector(cluster, 1)
 			for round := range maxDetectionRounds {
 				stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: uint64(round), HasOnlyPuts: bug.hasOnlyPuts})

@@ -83,7 +83,7 @@ func TestBacklogOutlastsLease(t *testing.T) {
 // times would differ between the reports of an outcome.
 func TestPausedSequencerResumesWithBatchesInFlight(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, harness.Options{})
+	cluster := startCluster(t, nodeSequencerOptions)
 	stop := startWorkload(t, cluster.Clients, 1)
 	before := getStatus(t, cluster)
 	waitForHeld, release := holdRequests(t, cluster, before.sequencer.Name, store.TypeCommit)
@@ -138,7 +138,7 @@ func TestFreshReadsCommitAtOnceAfterFailover(t *testing.T) {
 	t.Parallel()
 	for _, successor := range []string{"warm", "cold"} {
 		t.Run(successor, func(t *testing.T) {
-			cluster := startCluster(t, harness.Options{})
+			cluster := startCluster(t, nodeSequencerOptions)
 			survivor := cluster.Clients[3]
 			stop := startWorkload(t, cluster.Clients, 1)
 			time.Sleep(time.Second)
@@ -166,7 +166,7 @@ func TestFreshReadsCommitAtOnceAfterFailover(t *testing.T) {
 // processes hold. A sender that waited for one of them would make a commit time out.
 func TestPausedFollowerAndNodesBlockNobody(t *testing.T) {
 	const pausedNodeCount, commitsPerClient = 10, 200
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}})
+	cluster := startCluster(t, harness.Options{Options: withNodeSequencer(devcluster.Options{NodeCount: pausedNodeCount + 2})})
 	stop := startWorkload(t, cluster.Clients, 1)
 	time.Sleep(500 * time.Millisecond)
 	before := getStatus(t, cluster)

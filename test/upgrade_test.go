@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -195,11 +194,12 @@ func TestRollingUpgrade(t *testing.T) {
 	output, err = c.finalize()
 	require.NoError(t, err, output)
 	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-		if slices.ContainsFunc(c.decideEveryStatus(), func(conflict history.Conflict) bool { return conflict.WinnerID == "" }) {
-			return fmt.Errorf("conflicts have no winner ID at cluster version %d", wire.MaxVersion)
+		if status := getStatus(t, c.Cluster); status.sequencer != status.storeLeader {
+			return fmt.Errorf("sequencer %s has not moved to the store leader", status.sequencer.Name)
 		}
 		return nil
 	}))
+	c.decideEveryStatus()
 	getStatus(t, c.Cluster).sequencer.Kill()
 	require.NoError(t, c.WaitForRecovery(t.Context()))
 	c.checkOutcomesUnchanged()

@@ -96,6 +96,10 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 		if err != nil {
 			return err
 		}
+		if slices.Contains(t.result.Victims, name) {
+			// The sequencer is in the store leader's process.
+			continue
+		}
 		t.result.Victims = append(t.result.Victims, name)
 		inject, repair := t.prepareFault(ctx, fault.action, name, victim)
 		injections, repairs = append(injections, inject), append(repairs, repair)

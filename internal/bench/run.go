@@ -227,7 +227,8 @@ func (r *runner) waitUntilStable(ctx context.Context) (*seqkv.ClusterStatus, err
 		}
 		status, err := r.getStatus(ctx)
 		needsStandby := r.cluster != nil && cmp.Or(r.options.APINodeCount, r.options.NodeCount) > 1
-		if err != nil || status.GetSequencer() != "" && (status.GetStandby() != "" || !needsStandby) {
+		isSettled := status.GetSequencer() != "" && (r.cluster == nil || r.cluster.IsSequencerSettled(status))
+		if err != nil || isSettled && (status.GetStandby() != "" || !needsStandby) {
 			return status, err
 		}
 		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(pollInterval)); err != nil {

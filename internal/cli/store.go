@@ -10,7 +10,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,18 +17,15 @@ import (
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
-	"github.com/seqkv/seqkv/internal/store/server"
+	"github.com/seqkv/seqkv/internal/storeprocess"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
 	defaultStoreAddress = "127.0.0.1:7500"
-	// handoffTimeout limits the wait of SIGTERM for recovering peers and for a new leader.
-	handoffTimeout = time.Minute
-	// checkpointTimeout limits the checkpoint that shortens the next start.
-	checkpointTimeout = 20 * time.Second
 
 	minLeaseDuration    = 100 * time.Millisecond
 	minOutcomeRetention = 10 * time.Second
@@ -48,7 +44,9 @@ type storeSettings struct {
 	// address is where other processes reach endpoint.
 	address                         string
 	leaseDuration, outcomeRetention time.Duration
-	memoryBytes                     int64
+	sequencerPriority               uint32
+	// applyMemoryBudget takes sequencerBytes out of memoryBytes, which leaves the backend's budget.
+	memoryBytes, sequencerBytes int64
 }
 
 // applyMemoryBudget gives memoryBytes its default and configures the garbage collector for it.
@@ -57,6 +55,10 @@ func (s *storeSettings) applyMemoryBudget() error {
 	if s.memoryBytes < bundled.MinMemoryBytes {
 		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(bundled.MinMemoryBytes)))
 	}
+	if s.sequencerPriority > 0 {
+		s.sequencerBytes = node.GetEmbeddedMemoryBytes(s.memoryBytes)
+		s.memoryBytes -= s.sequencerBytes
+	}
 	s.limitHeap(0)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(storeGCPercent)
@@ -64,9 +66,10 @@ func (s *storeSettings) applyMemoryBudget() error {
 	return nil
 }
 
-// limitHeap gives the Go runtime the budget, less offHeapBytes and room for the program text.
+// limitHeap gives the Go runtime the budget, less offHeapBytes and room for the program text. The
+// conflict window, which is most of the sequencer's share, is off the heap too.
 func (s *storeSettings) limitHeap(offHeapBytes int64) {
-	debug.SetMemoryLimit(s.memoryBytes - offHeapBytes - max(s.memoryBytes/16, programTextBytes))
+	debug.SetMemoryLimit(s.memoryBytes + s.sequencerBytes/4 - offHeapBytes - max(s.memoryBytes/16, programTextBytes))
 }
 
 // openBackendFunc opens a backend. If that has a method Context() context.Context, the process
@@ -99,6 +102,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
 	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention, "time for which outcomes can be queried")
 	flags.Var((*byteSize)(&settings.memoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
+	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
+		"priority of this store for the sequencer lease, which it wins over a node of equal --priority; 0 excludes it")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
@@ -135,7 +140,15 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return err
 		}
 		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version", buildinfo.GetVersion())
-		return errors.Join(app.serveStore(command.Context(), settings.endpoint, listener, backend, adminFlags), backend.Close())
+		stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
+		if err == nil {
+			err = storeprocess.Serve(command.Context(), storeprocess.Config{
+				Endpoint: settings.endpoint, Listener: listener, Address: settings.address, Backend: backend,
+				SequencerPriority: settings.sequencerPriority, SequencerMemoryBytes: settings.sequencerBytes,
+			})
+			stopAdmin()
+		}
+		return errors.Join(err, backend.Close())
 	}
 	return command
 }
@@ -151,46 +164,4 @@ func selectAdvertisedAddress(advertised, listenAddress string, bound net.Addr) (
 		return "", newUsageError("%s is %q, which other processes cannot dial; set --advertise to HOST:PORT", flagName, advertised)
 	}
 	return advertised, nil
-}
-
-// serveStore serves backend until ctx ends or the backend fails.
-func (app *application) serveStore(ctx context.Context, endpoint *wire.Endpoint, listener net.Listener, backend store.Backend, adminFlags *adminFlags) error {
-	stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
-	if err != nil {
-		return err
-	}
-	defer stopAdmin()
-	backendCtx := context.WithoutCancel(ctx)
-	if failable, ok := backend.(interface{ Context() context.Context }); ok {
-		backendCtx = failable.Context()
-	}
-	serveCtx, stopServing := context.WithCancel(backendCtx)
-	defer stopServing()
-	storeServer := server.New(endpoint, backend)
-	var tasks sync.WaitGroup
-	tasks.Go(func() { storeServer.Run(serveCtx) })
-	tasks.Go(func() { endpoint.Serve(serveCtx, listener) })
-	select {
-	case <-backendCtx.Done():
-		return context.Cause(backendCtx)
-	case <-ctx.Done():
-	}
-
-	slog.Info("store is shutting down")
-	handoffCtx, cancel := context.WithTimeout(backendCtx, handoffTimeout)
-	defer cancel()
-	if err := backend.PrepareShutdown(handoffCtx); err != nil {
-		slog.Warn("shutting down without a complete handoff", "error", err)
-	}
-	storeServer.Drain(backendCtx)
-	if checkpointer, ok := backend.(interface{ Checkpoint(context.Context) error }); ok {
-		checkpointCtx, cancel := context.WithTimeout(backendCtx, checkpointTimeout)
-		defer cancel()
-		if err := checkpointer.Checkpoint(checkpointCtx); err != nil {
-			slog.Warn("shutting down without a checkpoint; the next start replays the log", "error", err)
-		}
-	}
-	stopServing()
-	tasks.Wait()
-	return nil
 }

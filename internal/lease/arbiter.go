@@ -106,18 +106,19 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 	return updates
 }
 
-// selectCandidate prefers the highest priority and then the latest registration: in a rolling
+// selectCandidate prefers the highest rank and then the latest registration: in a rolling
 // restart that node has been restarted already.
 func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
 	if now < a.nextOffer {
 		return nil
 	}
 	var selected *registration
-	minPriority := uint64(a.state.Standby.GetCandidate().GetPriority()) + 1
+	minRank := store.GetRank(a.state.Standby.GetCandidate()) + 1
 	for index := range a.candidates {
 		r := &a.candidates[index]
-		if uint64(r.candidate.Priority) >= minPriority && now >= r.nextOffer && !store.IsOccupiedBy(a.state.Holder, r.candidate.Origin) {
-			selected, minPriority = r, uint64(r.candidate.Priority)
+		rank := store.GetRank(r.candidate)
+		if rank >= minRank && now >= r.nextOffer && !store.IsOccupiedBy(a.state.Holder, r.candidate.Origin) {
+			selected, minRank = r, rank
 		}
 	}
 	if selected == nil {

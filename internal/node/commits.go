@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
@@ -62,7 +63,7 @@ func (n *Node) lookUpResults(ctx context.Context, ids []txn.ID) ([]verdict.Resul
 	for index := range ids {
 		request.OutcomeIds[index] = ids[index][:]
 	}
-	answer, err := n.store.ReadInParts(ctx, request)
+	answer, err := store.ReadInParts(ctx, n.store.Read, request)
 	if err != nil {
 		return nil, err
 	}
@@ -171,13 +172,15 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 			}
 			sent.ReportLate()
-			n.verdicts.ReportLate(n.store.GetLinkTimeout())
+			if direct := n.direct.Load(); direct != nil {
+				direct.receiver.ReportLate(n.store.GetLinkTimeout())
+			}
 			n.requestStoreWait()
 			if isRefused {
 				isRefused, retry = false, n.store.RequestRetry(sent)
 			}
 			// While a link is down, waitOnStore or the pending retry covers the delay.
-			if !n.verdicts.IsLinked() || retry != nil {
+			if !n.isLinked() || retry != nil {
 				lastExplainedAge = age
 			} else if age-lastExplainedAge >= minFallbackDelay+n.commitLatency.GetTimeout(maxCommitTimeout) {
 				fallbackLookups.Inc()

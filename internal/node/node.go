@@ -6,9 +6,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
@@ -37,8 +37,9 @@ type Config struct {
 	// Name appears in status reports and logs. The default is the host name and process ID.
 	Name           string
 	StoreAddresses []string
-	// ListenAddress is where other nodes connect for verdicts while this one is the sequencer.
-	// The default is a free loopback port. AdvertiseAddress defaults to the address bound.
+	// ListenAddress is where other nodes connect for verdicts while this one is the sequencer, below
+	// wire.ClusterVersion4. The default is a free loopback port. AdvertiseAddress defaults to the
+	// address bound.
 	ListenAddress, AdvertiseAddress string
 	// Priority orders the candidates for the lease. Zero excludes this node.
 	Priority             uint32
@@ -51,8 +52,9 @@ type Config struct {
 type Node struct {
 	origin    uint64
 	store     *client.Client
-	member    *sequencer.Member
-	verdicts  *verdict.Receiver
+	candidacy *candidacy
+	// direct is nil unless the cluster version is below wire.ClusterVersion4.
+	direct    atomic.Pointer[directLinks]
 	waiters   waiterTable
 	lookups   lookupQueue
 	admission admissionController
@@ -73,55 +75,61 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		host, _ := os.Hostname()
 		config.Name = fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
 	}
-	n := &Node{origin: rand.Uint64() | 1, lookups: newLookupQueue(), fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate)}
+	n := &Node{origin: newOrigin(), lookups: newLookupQueue(), fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate)}
 	n.admission.getConsumedCount = n.getConsumedCount
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
-	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
-	var listener net.Listener
-	if config.Priority > 0 {
-		var err error
-		if listener, err = net.Listen("tcp", cmp.Or(config.ListenAddress, "127.0.0.1:0")); err != nil {
-			n.cancel()
-			return nil, fmt.Errorf("listen for verdict links: %w", err)
-		}
-		candidate.Address = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
-	}
-	hub := verdict.NewHub(endpoint, func() []*pb.SequencerStatus_HotKey { return n.member.GetHotKeys() })
-	n.member = sequencer.New(sequencer.Config{
-		Candidate: candidate, Publish: hub.Publish, OnSequencing: config.OnSequencing,
-		OpenLog: func() sequencer.Log { return n.store.OpenLog() },
-	})
-	n.verdicts = verdict.NewReceiver(n.ctx, endpoint, n.origin, verdictHandler{n})
-	n.store = client.New(client.Config{
-		Endpoint: endpoint, Addresses: config.StoreAddresses, Candidate: candidate, OnOffer: n.member.AcceptOffer,
-		OnView: func(view *pb.View) {
-			n.member.ObserveView(view)
-			n.verdicts.ObserveState(view.State)
+	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
+		OpenLog: func() sequencer.Log { return n.store.OpenLog() }, OnSequencing: config.OnSequencing,
+		Publish: func(verdicts []store.Verdict) {
+			if direct := n.direct.Load(); direct != nil {
+				direct.hub.Publish(verdicts)
+			}
 		},
 	})
-	// Nodes may still be dialing this address from before a restart, and the hub uses n.member.
-	if listener != nil {
-		n.tasks.Go(func() { endpoint.Serve(n.ctx, listener) })
-	}
+	n.store = client.New(client.Config{
+		Endpoint: endpoint, Addresses: config.StoreAddresses, Verdicts: verdictHandler{n},
+		OnOffer: n.candidacy.AcceptOffer, OnView: n.observeView,
+	})
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
-		n.tasks.Wait()
 		return nil, err
 	}
+	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
+	if !store.IsRelayed(n.store.GetView()) {
+		var err error
+		if candidate.Address, err = n.openDirectLinks(config); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	n.candidacy.SetCandidate(candidate)
+	n.store.Register(candidate)
 	n.tasks.Go(n.runLookups)
 	n.tasks.Go(n.waitOnStore)
 	return n, nil
+}
+
+func (n *Node) observeView(view *pb.View) {
+	n.candidacy.ObserveView(view)
+	n.updateDirectLinks()
+}
+
+// isLinked reports whether verdicts can be expected to be pushed.
+func (n *Node) isLinked() bool {
+	if direct := n.direct.Load(); direct != nil {
+		return direct.receiver.IsLinked()
+	}
+	return n.store.IsRelaying()
 }
 
 // Close hands over the lease, waits for the verdicts of pending commits and disconnects.
 func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.isClosing.Store(true)
-		n.store.Withdraw()
+		n.store.Register(&pb.Candidate{Origin: n.origin})
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
-		n.member.Shutdown(ctx)
+		n.candidacy.Shutdown(ctx)
 		for n.waiters.getCount() > 0 && ctx.Err() == nil {
 			time.Sleep(shutdownPollInterval)
 		}
@@ -154,9 +162,14 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.StoreStatus, *pb.SequencerSta
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	sequencerStatus, err := n.verdicts.GetStatus(ctx)
+	sequencerStatus := storeStatus.Sequencer
+	if direct := n.direct.Load(); direct != nil {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		sequencerStatus, err = direct.receiver.GetStatus(ctx)
+	} else if sequencerStatus == nil {
+		err = verdict.ErrNoLink
+	}
 	if err != nil {
 		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: "+err.Error())
 		return storeStatus, nil, nil

@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Orders the candidates of equal priority by their distance from the commit log.
+type Candidate_Placement int32
+
+const (
+	Candidate_PLACEMENT_UNSPECIFIED Candidate_Placement = 0
+	// In a store process.
+	Candidate_PLACEMENT_STORE Candidate_Placement = 1
+	// In a store process that has a replica of the commit log.
+	Candidate_PLACEMENT_LOG_REPLICA Candidate_Placement = 2
+	Candidate_PLACEMENT_LOG_LEADER  Candidate_Placement = 3
+)
+
+// Enum value maps for Candidate_Placement.
+var (
+	Candidate_Placement_name = map[int32]string{
+		0: "PLACEMENT_UNSPECIFIED",
+		1: "PLACEMENT_STORE",
+		2: "PLACEMENT_LOG_REPLICA",
+		3: "PLACEMENT_LOG_LEADER",
+	}
+	Candidate_Placement_value = map[string]int32{
+		"PLACEMENT_UNSPECIFIED": 0,
+		"PLACEMENT_STORE":       1,
+		"PLACEMENT_LOG_REPLICA": 2,
+		"PLACEMENT_LOG_LEADER":  3,
+	}
+)
+
+func (x Candidate_Placement) Enum() *Candidate_Placement {
+	p := new(Candidate_Placement)
+	*p = x
+	return p
+}
+
+func (x Candidate_Placement) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Candidate_Placement) Descriptor() protoreflect.EnumDescriptor {
+	return file_seqkv_wire_v1_wire_proto_enumTypes[0].Descriptor()
+}
+
+func (Candidate_Placement) Type() protoreflect.EnumType {
+	return &file_seqkv_wire_v1_wire_proto_enumTypes[0]
+}
+
+func (x Candidate_Placement) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Candidate_Placement.Descriptor instead.
+func (Candidate_Placement) EnumDescriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type Update_Kind int32
 
 const (
@@ -68,11 +123,11 @@ func (x Update_Kind) String() string {
 }
 
 func (Update_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_seqkv_wire_v1_wire_proto_enumTypes[0].Descriptor()
+	return file_seqkv_wire_v1_wire_proto_enumTypes[1].Descriptor()
 }
 
 func (Update_Kind) Type() protoreflect.EnumType {
-	return &file_seqkv_wire_v1_wire_proto_enumTypes[0]
+	return &file_seqkv_wire_v1_wire_proto_enumTypes[1]
 }
 
 func (x Update_Kind) Number() protoreflect.EnumNumber {
@@ -240,10 +295,12 @@ type Candidate struct {
 	// Random, non-zero identifier of one run of a node process.
 	Origin uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Address on which the node pushes verdicts.
+	// Address on which the node pushes verdicts below cluster version 4.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Higher is preferred. Zero excludes the node.
-	Priority      uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Set from cluster version 4.
+	Placement     Candidate_Placement `protobuf:"varint,5,opt,name=placement,proto3,enum=seqkv.wire.v1.Candidate_Placement" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +361,13 @@ func (x *Candidate) GetPriority() uint32 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *Candidate) GetPlacement() Candidate_Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return Candidate_PLACEMENT_UNSPECIFIED
 }
 
 // Slot is the holder or the standby of the lease.
@@ -616,7 +680,9 @@ type View struct {
 	// Set by a server that is not ready. Clients use it only if they must.
 	IsAvoided bool `protobuf:"varint,7,opt,name=is_avoided,json=isAvoided,proto3" json:"is_avoided,omitempty"`
 	// Store processes read from each other, which is faster if batches have a write_filter.
-	IsSharded     bool `protobuf:"varint,8,opt,name=is_sharded,json=isSharded,proto3" json:"is_sharded,omitempty"`
+	IsSharded bool `protobuf:"varint,8,opt,name=is_sharded,json=isSharded,proto3" json:"is_sharded,omitempty"`
+	// Store processes that have a replica of the commit log.
+	LogAddresses  []string `protobuf:"bytes,9,rep,name=log_addresses,json=logAddresses,proto3" json:"log_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +771,13 @@ func (x *View) GetIsSharded() bool {
 		return x.IsSharded
 	}
 	return false
+}
+
+func (x *View) GetLogAddresses() []string {
+	if x != nil {
+		return x.LogAddresses
+	}
+	return nil
 }
 
 // Span is the queue entries at positions [start, start+count) of one partition.
@@ -1683,11 +1756,13 @@ type StoreStatus struct {
 	Backend   string                 `protobuf:"bytes,1,opt,name=backend,proto3" json:"backend,omitempty"`
 	ClusterId string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Process name of the leader of the commit log.
-	Leader        string    `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	State         *State    `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	QueueDepth    uint64    `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
-	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Warnings      []string  `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Leader     string    `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	State      *State    `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	QueueDepth uint64    `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	Members    []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Warnings   []string  `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The last report of the sequencer, from cluster version 4.
+	Sequencer     *SequencerStatus `protobuf:"bytes,8,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,7 +1846,14 @@ func (x *StoreStatus) GetWarnings() []string {
 	return nil
 }
 
-// SequencerStatus is the sequencer's answer to a status request on a verdict link.
+func (x *StoreStatus) GetSequencer() *SequencerStatus {
+	if x != nil {
+		return x.Sequencer
+	}
+	return nil
+}
+
+// SequencerStatus is the sequencer's part of a status report.
 type SequencerStatus struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
 	Versions      []*SequencerStatus_Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
@@ -1824,7 +1906,179 @@ func (x *SequencerStatus) GetHotKeys() []*SequencerStatus_HotKey {
 	return nil
 }
 
-// Subscription opens a verdict link.
+// Announcement opens a sequencer's link to a store process, and keeps it alive.
+type Announcement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Candidate.origin of the sender.
+	Origin uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// RelayReport.relay_id, once the sender pushes the verdicts for that relay on this link.
+	RelayId uint64 `protobuf:"fixed64,2,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// Number of frames of verdicts that the sender has dropped on this link.
+	LossCount     uint64           `protobuf:"varint,3,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	Status        *SequencerStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Announcement) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Announcement) GetRelayId() uint64 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *Announcement) GetLossCount() uint64 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
+func (x *Announcement) GetStatus() *SequencerStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// RelayReport answers an Announcement.
+type RelayReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The high 40 bits of the origins that the store process gives to entries.
+	RelayId uint64 `protobuf:"fixed64,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// The nodes that are connected to the store process.
+	Versions      []*SequencerStatus_Version `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayReport) Reset() {
+	*x = RelayReport{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayReport) ProtoMessage() {}
+
+func (x *RelayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
+func (*RelayReport) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RelayReport) GetRelayId() uint64 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *RelayReport) GetVersions() []*SequencerStatus_Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// RelayState tells a node whether its store process gets the verdicts of the lease's holder.
+type RelayState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsLinked      bool                   `protobuf:"varint,1,opt,name=is_linked,json=isLinked,proto3" json:"is_linked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayState) Reset() {
+	*x = RelayState{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayState) ProtoMessage() {}
+
+func (x *RelayState) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
+func (*RelayState) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RelayState) GetIsLinked() bool {
+	if x != nil {
+		return x.IsLinked
+	}
+	return false
+}
+
+// Subscription opens a direct verdict link.
 type Subscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1834,7 +2088,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2100,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2113,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subscription) GetOrigin() uint64 {
@@ -1880,7 +2134,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2146,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2159,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -1933,7 +2187,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2199,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2246,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2258,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,12 +2306,18 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"m\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xa1\x02\n" +
 	"\tCandidate\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\rR\bpriority\"n\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\x12@\n" +
+	"\tplacement\x18\x05 \x01(\x0e2\".seqkv.wire.v1.Candidate.PlacementR\tplacement\"p\n" +
+	"\tPlacement\x12\x19\n" +
+	"\x15PLACEMENT_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fPLACEMENT_STORE\x10\x01\x12\x19\n" +
+	"\x15PLACEMENT_LOG_REPLICA\x10\x02\x12\x18\n" +
+	"\x14PLACEMENT_LOG_LEADER\x10\x03\"n\n" +
 	"\x04Slot\x126\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
@@ -2091,7 +2351,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"KIND_RENEW\x10\x03\x12\x0f\n" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
-	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xac\x02\n" +
+	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xd1\x02\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -2102,7 +2362,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"is_avoided\x18\a \x01(\bR\tisAvoided\x12\x1d\n" +
 	"\n" +
-	"is_sharded\x18\b \x01(\bR\tisSharded\"P\n" +
+	"is_sharded\x18\b \x01(\bR\tisSharded\x12#\n" +
+	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\"P\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -2183,7 +2444,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\a \x01(\rR\n" +
-	"maxVersion\"\xf8\x01\n" +
+	"maxVersion\"\xb6\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +
@@ -2193,7 +2454,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vqueue_depth\x18\x05 \x01(\x04R\n" +
 	"queueDepth\x12/\n" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
-	"\bwarnings\x18\a \x03(\tR\bwarnings\"\xbb\x02\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
+	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\xbb\x02\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x1a_\n" +
@@ -2205,7 +2467,19 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"&\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\x98\x01\n" +
+	"\fAnnouncement\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x19\n" +
+	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\x03 \x01(\x04R\tlossCount\x126\n" +
+	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\"l\n" +
+	"\vRelayReport\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12B\n" +
+	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\")\n" +
+	"\n" +
+	"RelayState\x12\x1b\n" +
+	"\tis_linked\x18\x01 \x01(\bR\bisLinked\"&\n" +
 	"\fSubscription\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\"f\n" +
 	"\fUpdateResult\x12*\n" +
@@ -2224,63 +2498,71 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_seqkv_wire_v1_wire_proto_rawDescData
 }
 
-var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
-	(Update_Kind)(0),                // 0: seqkv.wire.v1.Update.Kind
-	(*Hello)(nil),                   // 1: seqkv.wire.v1.Hello
-	(*Error)(nil),                   // 2: seqkv.wire.v1.Error
-	(*Candidate)(nil),               // 3: seqkv.wire.v1.Candidate
-	(*Slot)(nil),                    // 4: seqkv.wire.v1.Slot
-	(*State)(nil),                   // 5: seqkv.wire.v1.State
-	(*Update)(nil),                  // 6: seqkv.wire.v1.Update
-	(*View)(nil),                    // 7: seqkv.wire.v1.View
-	(*Span)(nil),                    // 8: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 9: seqkv.wire.v1.Batch
-	(*Guard)(nil),                   // 10: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 11: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 12: seqkv.wire.v1.Dump
-	(*DrainRequest)(nil),            // 13: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 14: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 15: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 16: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 17: seqkv.wire.v1.ScanRange
-	(*ReadResult)(nil),              // 18: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 19: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 20: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 21: seqkv.wire.v1.SequencerStatus
-	(*Subscription)(nil),            // 22: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 23: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 24: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 25: seqkv.wire.v1.SequencerStatus.HotKey
+	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
+	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
+	(*Hello)(nil),                   // 2: seqkv.wire.v1.Hello
+	(*Error)(nil),                   // 3: seqkv.wire.v1.Error
+	(*Candidate)(nil),               // 4: seqkv.wire.v1.Candidate
+	(*Slot)(nil),                    // 5: seqkv.wire.v1.Slot
+	(*State)(nil),                   // 6: seqkv.wire.v1.State
+	(*Update)(nil),                  // 7: seqkv.wire.v1.Update
+	(*View)(nil),                    // 8: seqkv.wire.v1.View
+	(*Span)(nil),                    // 9: seqkv.wire.v1.Span
+	(*Batch)(nil),                   // 10: seqkv.wire.v1.Batch
+	(*Guard)(nil),                   // 11: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 12: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 13: seqkv.wire.v1.Dump
+	(*DrainRequest)(nil),            // 14: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 15: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 16: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 17: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 18: seqkv.wire.v1.ScanRange
+	(*ReadResult)(nil),              // 19: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 20: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 21: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 22: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 23: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 24: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 25: seqkv.wire.v1.RelayState
+	(*Subscription)(nil),            // 26: seqkv.wire.v1.Subscription
+	(*UpdateResult)(nil),            // 27: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 28: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 29: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
-	3,  // 0: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
-	4,  // 1: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
-	4,  // 2: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	0,  // 3: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	3,  // 4: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	5,  // 5: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	8,  // 6: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	12, // 7: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	10, // 8: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	11, // 9: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	10, // 10: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	10, // 11: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	17, // 12: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	2,  // 13: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	11, // 14: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	5,  // 15: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	19, // 16: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	24, // 17: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	25, // 18: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	5,  // 19: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	2,  // 20: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
+	4,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
+	5,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
+	5,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
+	1,  // 4: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	4,  // 5: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	6,  // 6: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	9,  // 7: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	13, // 8: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	11, // 9: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	12, // 10: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	11, // 11: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	11, // 12: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	18, // 13: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	3,  // 14: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	12, // 15: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	6,  // 16: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	20, // 17: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	22, // 18: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	28, // 19: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	29, // 20: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	22, // 21: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	28, // 22: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	6,  // 23: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	3,  // 24: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -2294,8 +2576,8 @@ func file_seqkv_wire_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   25,
+			NumEnums:      2,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,7 +79,7 @@ func (d *driver) run(view *pb.View) {
 	d.log = d.config.OpenLog()
 	start := time.Now()
 	getTime := func() resolver.Time { return resolver.Time{Monotonic: time.Since(start), Cluster: d.log.Now()} }
-	config := machine.Config{Candidate: d.config.Candidate, Limits: resolver.DefaultLimits, Depth: machine.DefaultDepth, Seed: rand.Uint64()}
+	config := machine.Config{Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64()}
 	m := machine.New(config, d, view, getTime())
 	timer := time.NewTimer(time.Hour)
 	var events []machine.Event
@@ -123,15 +122,6 @@ func (d *driver) run(view *pb.View) {
 func (d *driver) reportSequencing(isActive bool) {
 	if d.config.OnSequencing != nil {
 		d.config.OnSequencing(isActive)
-	}
-}
-
-// returnMemory gives the heap that the Machine used back to the operating system. An idle node
-// would otherwise keep it until its next garbage collection.
-func (d *driver) returnMemory() {
-	if d.hadSlot {
-		d.takeEvents(nil)
-		debug.FreeOSMemory()
 	}
 }
 

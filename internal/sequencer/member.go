@@ -5,11 +5,13 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
 )
 
@@ -22,6 +24,8 @@ type Log interface {
 // Config configures a Member. The functions are called by one goroutine at a time.
 type Config struct {
 	Candidate *pb.Candidate
+	// Limits defaults to resolver.DefaultLimits.
+	Limits resolver.Limits
 	// OpenLog is called once for each attempt to take a lease slot.
 	OpenLog func() Log
 	// Publish pushes durable verdicts. It must not block or retain its argument.
@@ -45,7 +49,20 @@ type Member struct {
 }
 
 // New returns a Member without a lease slot.
-func New(config Config) *Member { return &Member{config: config} }
+func New(config Config) *Member {
+	config.Limits = cmp.Or(config.Limits, resolver.DefaultLimits)
+	return &Member{config: config}
+}
+
+// SetCandidate replaces Config.Candidate with one of the same origin. It does not block.
+func (m *Member) SetCandidate(candidate *pb.Candidate) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.config.Candidate = candidate
+	if m.driver != nil {
+		m.driver.post(machine.CandidateEvent{Candidate: candidate})
+	}
+}
 
 // ObserveView reports a view, which may be stale and must not be modified later. It does not block.
 func (m *Member) ObserveView(view *pb.View) {
@@ -79,12 +96,8 @@ func (m *Member) startIfOffered() {
 		m.mutex.Lock()
 		m.driver = nil
 		m.startIfOffered()
-		isIdle := m.driver == nil && !m.isShutDown
 		m.mutex.Unlock()
 		close(d.done)
-		if isIdle {
-			d.returnMemory()
-		}
 	}()
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -42,7 +43,21 @@ const (
 	TypeGoAway
 	// TypeKeepalive is sent on each stream every KeepaliveInterval.
 	TypeKeepalive
+
+	// TypeAnnounce is a sequencer's pb.Announcement, answered with a pb.RelayReport.
+	TypeAnnounce
+	// TypePublish has a sequencer's verdicts for the nodes of this store process.
+	TypePublish
+	// TypeVerdict pushes the outcomes of the IDs in its envelope, whose entries this connection enqueued.
+	TypeVerdict
+	// TypeRelayState pushes a pb.RelayState. Verdicts may have been missed before it.
+	TypeRelayState
 )
+
+// NewNotJoinedError returns the error for the store process name, which has no cluster ID.
+func NewNotJoinedError(name string) error {
+	return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", name)
+}
 
 // KeepaliveInterval is the period of TypeKeepalive.
 const KeepaliveInterval = 100 * time.Millisecond

@@ -66,10 +66,15 @@ func IsOccupiedBy(slot *pb.Slot, origin uint64) bool {
 	return slot != nil && slot.GetCandidate().GetOrigin() == origin
 }
 
+// GetRank orders candidates for the lease: by priority, and then by placement. A nil candidate has rank 0.
+func GetRank(candidate *pb.Candidate) uint64 {
+	return uint64(candidate.GetPriority())<<8 | uint64(uint8(candidate.GetPlacement()))
+}
+
 // ApplyUpdate applies a conditional change to the lease record. It uses no clock: the lease only
 // decides who tries, and ApplyBatch decides who succeeds. On error state is unchanged.
 //
-//   - CLAIM_STANDBY takes the standby slot if it is vacant or has a lower priority.
+//   - CLAIM_STANDBY takes the standby slot if it is vacant or has a lower rank.
 //   - ACQUIRE raises the epoch by one if it equals update.Epoch, and takes the holder slot.
 //   - RENEW refreshes and VACATE empties the candidate's slot, if update.Renewal is zero or equals
 //     its renewal. So a node that can send but not receive cannot keep a slot by retransmitting.
@@ -87,7 +92,7 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	}
 	switch update.Kind {
 	case pb.Update_KIND_CLAIM_STANDBY:
-		isPreferred := state.Standby == nil || update.GetCandidate().GetPriority() > state.Standby.GetCandidate().GetPriority()
+		isPreferred := state.Standby == nil || GetRank(update.Candidate) > GetRank(state.Standby.Candidate)
 		if occupied == &state.Holder || (occupied == nil && !isPreferred) {
 			return txn.ErrFenced.Withf("standby slot is not available to node %q", update.GetCandidate().GetName())
 		}

@@ -47,8 +47,11 @@ func (e Entry) ID() ID { return ID(e[2:18]) }
 // Hash returns the content hash.
 func (e Entry) Hash() Hash { return Hash(e[18:34]) }
 
-// Origin identifies the node that waits for the verdict.
+// Origin identifies the node, or the connection of a store process, that waits for the verdict.
 func (e Entry) Origin() uint64 { return binary.LittleEndian.Uint64(e[34:42]) }
+
+// SetOrigin replaces the origin, which Hash does not cover.
+func (e Entry) SetOrigin(origin uint64) { binary.LittleEndian.PutUint64(e[34:42], origin) }
 
 func appendEntryHeader(buffer []byte, kind byte, id ID, origin uint64) []byte {
 	buffer = append(append(buffer, entryFormat, kind), id[:]...)

@@ -1,4 +1,8 @@
-// Package verdict implements the links on which the sequencer pushes outcomes to nodes.
+// Package verdict implements the path on which the sequencer pushes outcomes to nodes.
+//
+// The sequencer's Publisher sends one frame per batch to the Relay of each store process, which passes
+// each verdict on to the connection that enqueued the entry. Below wire.ClusterVersion4, each node's
+// Receiver has a direct link to the sequencer's Hub instead.
 package verdict
 
 import (
@@ -11,7 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Service is the name under which a candidate serves verdict links.
+// Service is the name under which a candidate serves direct links.
 const Service = "verdict"
 
 // Frame types of Service.
@@ -58,7 +62,7 @@ const (
 // add appends record and reports whether the frame is full.
 func (b *frameBuilder) add(record txn.Record) bool {
 	frame := &b.frame
-	frame.Type, frame.IDs = TypeVerdict, append(frame.IDs, record.ID())
+	frame.IDs = append(frame.IDs, record.ID())
 	hash := record.Hash()
 	version, commitTime, detail := record.Split()
 	frame.Body = store.AppendResult(append(frame.Body, hash[:]...), record.Status(), detail)
@@ -70,20 +74,49 @@ func (b *frameBuilder) add(record txn.Record) bool {
 }
 
 // writeTo buffers the frame, if it has a verdict, and starts a new one.
-func (b *frameBuilder) writeTo(conn *wire.Conn) {
-	if len(b.frame.IDs) > 0 {
+func (b *frameBuilder) writeTo(conn *wire.Conn, frameType wire.Type) {
+	if b.frame.Type = frameType; len(b.frame.IDs) > 0 {
 		conn.Write(b.frame, nil)
 	}
-	body := b.frame.Body[:0]
+	*b = frameBuilder{frame: wire.Frame{IDs: b.frame.IDs[:0], Body: resetBody(b.frame.Body)}}
+}
+
+// resetBody returns an empty buffer, which reuses the memory of body unless that is unusually large.
+func resetBody(body []byte) []byte {
 	if cap(body) > 2*maxBodyBytes {
-		body = nil
+		return nil
 	}
-	*b = frameBuilder{frame: wire.Frame{IDs: b.frame.IDs[:0], Body: body}}
+	return body[:0]
+}
+
+// Handler gets the events of a node's verdict path. Its methods must not block.
+type Handler interface {
+	// HandleResult gets a pushed outcome.
+	HandleResult(Result)
+	// HandleUnparseable gets the IDs of a verdict whose body could not be parsed.
+	HandleUnparseable([]txn.ID)
+	// HandleGap is called when verdicts may have been missed: a link opened or closed, or the
+	// holder changed.
+	HandleGap()
+}
+
+// DeliverFrame passes the verdicts of frame, which arrived on conn, to handler.
+func DeliverFrame(conn *wire.Conn, frame wire.Frame, handler Handler) {
+	var buffer [4]Result
+	results, err := decodeFrame(frame, buffer[:0])
+	if err != nil {
+		_ = conn.ReportMalformed(frame, err)
+		handler.HandleUnparseable(frame.IDs)
+	}
+	for _, result := range results {
+		handler.HandleResult(result)
+	}
 }
 
 // decodeFrame appends the outcomes in frame to results. On error it returns none of them.
 func decodeFrame(frame wire.Frame, results []Result) (_ []Result, err error) {
-	if frame.Type != TypeVerdict || frame.Version < wire.MinVersion || frame.Version > wire.MaxVersion {
+	isVerdict := frame.Type == TypeVerdict || frame.Type == store.TypeVerdict
+	if !isVerdict || frame.Version < wire.MinVersion || frame.Version > wire.MaxVersion {
 		return nil, errors.New("not a verdict of a known version")
 	}
 	reader := txn.NewReader(frame.Body)

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -17,11 +15,6 @@ import (
 )
 
 const (
-	// linkTimeout is the time after which an unanswered ping or subscription closes the link.
-	linkTimeout = 2 * time.Second
-	// minRedialDelay and maxRedialDelay bound the backoff between connection attempts.
-	minRedialDelay = 5 * time.Millisecond
-	maxRedialDelay = 500 * time.Millisecond
 	// maxStandbyDialDelay spreads the handshakes of all nodes with a new standby, which would stall
 	// its own transactions. It is shorter than the time that the standby takes to become ready.
 	maxStandbyDialDelay = 150 * time.Millisecond
@@ -29,21 +22,11 @@ const (
 	retireDelay = 100 * time.Millisecond
 )
 
-var unreachableLog = rate.Sometimes{Interval: 5 * time.Second}
+// ErrNoLink says that the sequencer is not reachable, or that there is none.
+var ErrNoLink = txn.ErrUnavailable.Withf("no link to a sequencer")
 
-// Handler gets the events of a Receiver. Its methods must not block.
-type Handler interface {
-	// HandleResult gets a pushed outcome.
-	HandleResult(Result)
-	// HandleUnparseable gets the IDs of a verdict whose body could not be parsed.
-	HandleUnparseable([]txn.ID)
-	// HandleGap is called when verdicts may have been missed: a link opened or closed, or the
-	// holder changed.
-	HandleGap()
-}
-
-// Receiver is a node's side of the verdict links. It stays connected to the holder and to the
-// standby, so that a takeover needs no new connections.
+// Receiver is a node's side of the direct links, which it uses below wire.ClusterVersion4. It stays
+// connected to the holder and to the standby, so that a takeover needs no new connections.
 type Receiver struct {
 	endpoint *wire.Endpoint
 	origin   uint64
@@ -106,18 +89,9 @@ func (r *Receiver) startSource(candidate *pb.Candidate) *source {
 		if !wakeup.Wait(ctx, s.promoted, rand.N(maxStandbyDialDelay)) {
 			return
 		}
-		for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-			if err := r.subscribe(ctx, s, candidate.Address); err == nil {
-				delay = minRedialDelay
-			} else if delay == maxRedialDelay {
-				unreachableLog.Do(func() { slog.Warn("cannot open verdict link", "node", candidate.Name, "error", err) })
-			}
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(delay):
-			}
-		}
+		redial(ctx, func() error { return r.subscribe(ctx, s, candidate.Address) }, func(err error) {
+			slog.Warn("cannot open verdict link", "node", candidate.Name, "error", err)
+		})
 	}()
 	return s
 }
@@ -132,17 +106,7 @@ func (r *Receiver) subscribe(ctx context.Context, s *source, address string) err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	var results []Result
-	caller := wire.NewCaller(conn, func(frame wire.Frame) {
-		var err error
-		if results, err = decodeFrame(frame, results[:0]); err != nil {
-			_ = conn.ReportMalformed(frame, err)
-			r.handler.HandleUnparseable(frame.IDs)
-		}
-		for _, result := range results {
-			r.handler.HandleResult(result)
-		}
-	})
+	caller := wire.NewCaller(conn, func(frame wire.Frame) { DeliverFrame(conn, frame, r.handler) })
 	if err := caller.Call(setupContext, TypeSubscribe, &pb.Subscription{Origin: r.origin}, nil); err != nil {
 		return err
 	}
@@ -198,7 +162,7 @@ func (r *Receiver) GetStatus(ctx context.Context) (*pb.SequencerStatus, error) {
 			return status, caller.Call(ctx, TypeStatus, nil, status)
 		}
 	}
-	return nil, txn.ErrUnavailable.Withf("no link to a sequencer")
+	return nil, ErrNoLink
 }
 
 // FetchStatus asks the node at address for its status without subscribing.

@@ -69,9 +69,7 @@ func TestUnparseableVerdictIsReportedWithItsID(t *testing.T) {
 
 func TestClosedLinkReportsGapAndReconnects(t *testing.T) {
 	hub, receiver, handler := startLink(t)
-	hub.mutex.Lock()
-	hub.subscribers[testOrigin].conn.Close()
-	hub.mutex.Unlock()
+	hub.nodes.listConnections()[0].Close()
 	<-handler.gaps
 	<-handler.gaps
 	require.Eventually(t, receiver.IsLinked, time.Minute, time.Millisecond)
@@ -97,7 +95,7 @@ func encodeFrames(version uint8, records []txn.Record) (encoded []byte) {
 	var builder frameBuilder
 	for index, record := range records {
 		if builder.add(record) || index == len(records)-1 {
-			builder.frame.Version = version
+			builder.frame.Type, builder.frame.Version = TypeVerdict, version
 			encoded, builder = wire.AppendFrame(encoded, builder.frame, nil), frameBuilder{}
 		}
 	}

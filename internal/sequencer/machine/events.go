@@ -58,7 +58,7 @@ func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size
 	}
 	for index := 0; index < len(chunk.Entries); {
 		segment := resolver.DecodeSegment(chunk.Entries[index:], chunk.Times[index:])
-		event := segmentEvent{stream: stream, start: chunk.Start + uint64(index), segment: segment}
+		event := segmentEvent{stream: stream, start: chunk.Start + uint64(index), segment: segment, guard: chunk.Guard}
 		index += segment.Len()
 		if err := deliver(event, getMessageBytes(segment.GetSize())); err != nil {
 			return err
@@ -78,6 +78,9 @@ type Event interface{ applyTo(*Machine) }
 // ViewEvent reports a view, which may be stale.
 type ViewEvent struct{ View *pb.View }
 
+// CandidateEvent replaces Config.Candidate with one of the same origin.
+type CandidateEvent struct{ Candidate *pb.Candidate }
+
 // ShutdownEvent asks for a planned handoff.
 type ShutdownEvent struct{}
 
@@ -93,6 +96,8 @@ type segmentEvent struct {
 	stream  Stream
 	start   uint64
 	segment *resolver.Segment
+	// guard is set if the entries are not durable yet.
+	guard *pb.Guard
 }
 
 // batchEvent has the next batch of a Follow.

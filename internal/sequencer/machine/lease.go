@@ -81,6 +81,11 @@ func (ShutdownEvent) applyTo(m *Machine) {
 	}
 }
 
+func (e CandidateEvent) applyTo(m *Machine) {
+	// The next renewal is due at once, and puts the new rank in the slot.
+	m.config.Candidate, m.lastRenewal = e.Candidate, m.now.Monotonic-m.leaseDuration
+}
+
 func (e UpdateEvent) applyTo(m *Machine) {
 	m.observeState(e.State)
 	switch e.Update.Kind {
@@ -183,7 +188,7 @@ func (m *Machine) advanceHolder() {
 func (m *Machine) isHandoffDue() bool {
 	standby := m.state.Standby
 	if !m.isShuttingDown {
-		return standby.GetReady() && standby.GetCandidate().GetPriority() > m.config.Candidate.Priority
+		return standby.GetReady() && store.GetRank(standby.Candidate) > store.GetRank(m.config.Candidate)
 	}
 	if standby != nil {
 		m.lastStandbyTime = m.now.Monotonic

@@ -192,7 +192,7 @@ func (e ViewEvent) applyTo(m *Machine) {
 
 func (e segmentEvent) applyTo(m *Machine) {
 	if p := m.queue.findPartition(e.stream); p != nil {
-		if err := m.queue.push(p, e.start, e.segment); err != nil {
+		if err := m.queue.push(p, e); err != nil {
 			m.handleStreamError(err)
 		}
 	}

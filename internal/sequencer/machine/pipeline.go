@@ -32,6 +32,7 @@ const (
 type pendingBatch struct {
 	*resolver.Batch
 	spans    []*pb.Span
+	guard    *pb.Guard
 	prefetch prefetchState
 	// stageStart is when the prefetch was sent or failed, or when the commit was sent.
 	stageStart time.Duration
@@ -62,6 +63,7 @@ func (m *Machine) startPipeline(cause error) {
 		// outlasts a lease, and a batch of the same size would fail again.
 		m.maxEntries = 1
 	}
+	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)
 }
 
@@ -158,7 +160,8 @@ func (m *Machine) resolveBatch() {
 	}
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
 	write := m.resolver.Resolve(m.now, m.horizon.advance(m.now))
-	write.Epoch, write.Spans = m.epoch, b.spans
+	b.guard = m.queue.guard
+	write.Epoch, write.Spans, write.Guard = m.epoch, b.spans, b.guard
 	if m.isSharded {
 		write.WriteFilter = b.BuildWriteFilter()
 	}
@@ -183,6 +186,9 @@ func (e CommitEvent) applyTo(m *Machine) {
 			m.environment.Publish(b.Verdicts)
 			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
 			countEntries(b.Batch)
+		}
+		if m.queue.guard == b.guard {
+			m.queue.guard = nil
 		}
 		m.resolver.Acknowledge()
 		m.batches = slices.Delete(m.batches, 0, 1)

@@ -9,7 +9,7 @@ import (
 // partition buffers the drained entries at positions [cursor, end) of one queue partition.
 type partition struct {
 	stream      Stream
-	segments    []*resolver.Segment
+	segments    []segmentEvent
 	cursor, end uint64
 }
 
@@ -21,6 +21,9 @@ type queue struct {
 	// nextPartition is the first partition of the next batch. It rotates so that the byte limit
 	// of a batch does not favor any partition.
 	nextPartition int
+	// guard names the last entries that were drained before they were durable. It is nil once a batch
+	// with it has committed. See drainEarly.
+	guard *pb.Guard
 }
 
 // openPartitions drains each of the first count partitions that is not being drained.
@@ -33,6 +36,16 @@ func (q *queue) openPartitions(environment Environment, count int) {
 		stream := environment.Drain(&pb.DrainRequest{Partition: uint32(index), Start: cursor})
 		q.partitions = append(q.partitions, &partition{stream: stream, cursor: cursor, end: cursor})
 	}
+}
+
+// drainEarly continues partition 0 with entries that may not be durable yet, so that their sync
+// overlaps their resolution. Every batch then carries q.guard, and the store refuses it if a change
+// of its leader has lost those entries. Only the holder may call it: a standby could not tell that it
+// has replayed a batch over lost entries. See journal/early-drain.md.
+func (q *queue) drainEarly(environment Environment) {
+	p := q.partitions[0]
+	p.stream.Stop()
+	p.stream = environment.Drain(&pb.DrainRequest{Start: p.end, IsEarly: true})
 }
 
 func (q *queue) close() {
@@ -52,25 +65,28 @@ func (q *queue) findPartition(stream Stream) *partition {
 	return nil
 }
 
-func (q *queue) push(p *partition, start uint64, segment *resolver.Segment) error {
-	if start != p.end {
-		return txn.ErrMalformed.Withf("drain delivered position %d, expected %d", start, p.end)
+func (q *queue) push(p *partition, event segmentEvent) error {
+	if event.start != p.end {
+		return txn.ErrMalformed.Withf("drain delivered position %d, expected %d", event.start, p.end)
 	}
-	p.segments = append(p.segments, segment)
-	p.end += uint64(segment.Len())
-	q.entryCount += segment.Len()
+	if event.guard != nil {
+		q.guard = event.guard
+	}
+	p.segments = append(p.segments, event)
+	p.end += uint64(event.segment.Len())
+	q.entryCount += event.segment.Len()
 	return nil
 }
 
 // moveEntry moves the next entry of p, which must have one, to b.
 func (q *queue) moveEntry(p *partition, b *resolver.Batch) (enqueueTime int64) {
-	segment := p.segments[0]
+	stream, segment := p.segments[0].stream, p.segments[0].segment
 	enqueueTime = b.Add(segment)
 	p.cursor++
 	q.entryCount--
 	if segment.Len() == 0 {
-		p.segments[0], p.segments = nil, p.segments[1:]
-		p.stream.Release(getMessageBytes(segment.GetSize()))
+		p.segments[0], p.segments = segmentEvent{}, p.segments[1:]
+		stream.Release(getMessageBytes(segment.GetSize()))
 	}
 	return enqueueTime
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -20,8 +21,8 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	// Addresses has at least one store process. The others are discovered.
 	Addresses []string
-	// Candidate is registered with the store. It may be nil.
-	Candidate *pb.Candidate
+	// Verdicts, which may be nil, gets the verdicts that store processes relay.
+	Verdicts verdict.Handler
 	// OnView gets each view that is not equivalent to the previous one, in order, and OnOffer each
 	// offer of the standby slot. They may be nil, must not block, and are first called after Start.
 	OnView  func(*pb.View)
@@ -54,8 +55,10 @@ type Client struct {
 	// lastSend is the time since start of the last request.
 	lastSend atomic.Int64
 	// preference selects this client's store process, which spreads the clients evenly.
-	preference  uint64
-	isWithdrawn atomic.Bool
+	preference uint64
+	// registerMutex guards candidate, which is nil unless the client is a node.
+	registerMutex sync.Mutex
+	candidate     *pb.Candidate
 
 	viewMutex sync.Mutex
 	view      atomic.Pointer[viewState]
@@ -138,18 +141,24 @@ func (c *Client) CheckConnected() error {
 	return nil
 }
 
-// Withdraw ends the candidacy of this node.
-func (c *Client) Withdraw() {
-	c.isWithdrawn.Store(true)
-	c.register(c.home.Load())
+// IsRelaying reports whether verdicts can be expected to arrive on the home link.
+func (c *Client) IsRelaying() bool {
+	home := c.home.Load()
+	return home != nil && home.isRelaying.Load()
 }
 
-func (c *Client) register(home *link) {
-	candidate := c.config.Candidate
-	if candidate == nil || c.isWithdrawn.Load() {
-		candidate = &pb.Candidate{Origin: candidate.GetOrigin()}
-	}
-	home.Send(wire.Frame{Type: store.TypeRegister}, candidate)
+// Register makes the client a node, and a candidate for the lease if candidate has a priority.
+func (c *Client) Register(candidate *pb.Candidate) {
+	c.registerMutex.Lock()
+	c.candidate = candidate
+	c.registerMutex.Unlock()
+	c.sendRegistration()
+}
+
+func (c *Client) sendRegistration() {
+	c.registerMutex.Lock()
+	defer c.registerMutex.Unlock()
+	c.home.Load().Send(wire.Frame{Type: store.TypeRegister}, c.candidate)
 }
 
 // sendHeartbeat returns the view of the store process on l, and sets the clock from it.

@@ -19,9 +19,7 @@ const commitTimeout = time.Second
 
 type pendingCommit struct {
 	batch *pb.Batch
-	// prefix is an encoded pb.Batch with only the guard. Concatenated messages are merged.
-	prefix []byte
-	done   func(error)
+	done  func(error)
 }
 
 // commitQueue holds the unacknowledged batches of a Log. The sequencer bounds their number.
@@ -38,21 +36,9 @@ type commitQueue struct {
 // Commit implements store.Log. It retransmits until the batch is committed, fenced or found
 // invalid, or Close.
 func (l *Log) Commit(batch *pb.Batch, done func(error)) {
-	l.commitOnce.Do(func() {
-		l.startWriting()
-		go l.maintainCommitLink()
-	})
+	l.commitOnce.Do(func() { go l.maintainCommitLink() })
 	q := &l.commits
 	commit := &pendingCommit{batch: batch, done: done}
-	if guard := l.guard.Load(); guard != nil {
-		commit.prefix, _ = (&pb.Batch{Guard: guard}).MarshalVT()
-		commit.done = func(err error) {
-			if err == nil {
-				l.guard.CompareAndSwap(guard, nil)
-			}
-			done(err)
-		}
-	}
 	q.mutex.Lock()
 	if q.isClosed {
 		q.mutex.Unlock()
@@ -74,7 +60,7 @@ func (l *Log) Commit(batch *pb.Batch, done func(error)) {
 }
 
 func (q *commitQueue) startCommit(commitLink *link, commit *pendingCommit) {
-	commitLink.Start(wire.Frame{Type: store.TypeCommit, Body: commit.prefix}, commit.batch, func(_ wire.Frame, err error) {
+	commitLink.Start(wire.Frame{Type: store.TypeCommit}, commit.batch, func(_ wire.Frame, err error) {
 		if err != nil && !errors.Is(err, txn.ErrFenced) && !errors.Is(err, txn.ErrInvalidArgument) {
 			commitLink.Close()
 			return

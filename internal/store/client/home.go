@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -52,6 +53,8 @@ type link struct {
 	address string
 	// isLeaving is set once the process has announced its shutdown.
 	isLeaving atomic.Bool
+	// isRelaying says that the process gets the verdicts of the lease's holder.
+	isRelaying atomic.Bool
 }
 
 // dialMember connects to a store process that belongs to a cluster. Only the handshake compares
@@ -60,7 +63,7 @@ func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, er
 	conn, err := c.config.Endpoint.Dial(ctx, address, store.Service)
 	if err == nil && conn.Peer.ClusterId == "" {
 		conn.Close()
-		return nil, txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", conn.Peer.Name)
+		return nil, store.NewNotJoinedError(conn.Peer.Name)
 	}
 	return conn, err
 }
@@ -81,6 +84,16 @@ func (c *Client) dial(ctx context.Context, address string) (*link, error) {
 func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 	isHome := c.home.Load() == l
 	switch frame.Type {
+	case store.TypeVerdict:
+		if c.config.Verdicts != nil {
+			verdict.DeliverFrame(conn, frame, c.config.Verdicts)
+		}
+	case store.TypeRelayState:
+		state := &pb.RelayState{}
+		l.isRelaying.Store(conn.Parse(frame, state) == nil && state.IsLinked)
+		if c.config.Verdicts != nil {
+			c.config.Verdicts.HandleGap()
+		}
 	case store.TypeView:
 		if view := (&pb.View{}); conn.Parse(frame, view) == nil && isHome {
 			c.observeView(view)
@@ -181,8 +194,9 @@ func (c *Client) adoptHome(home *link, view *pb.View) {
 	c.lastError.Store(nil)
 	c.observeView(view)
 	if previous != home {
-		c.register(home)
+		c.sendRegistration()
 		if previous != nil {
+			previous.Send(wire.Frame{Type: store.TypeRegister}, &pb.Candidate{})
 			homeChanges.Inc()
 		}
 	}

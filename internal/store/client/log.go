@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -36,12 +35,6 @@ type Log struct {
 
 	commitOnce sync.Once
 	commits    commitQueue
-	// notWriting ends at the first Commit. Only a writer drains early: a standby could not tell that
-	// it has replayed a batch over lost entries.
-	notWriting   context.Context
-	startWriting context.CancelFunc
-	// guard is the last one drained, or nil if a batch with it has committed.
-	guard atomic.Pointer[pb.Guard]
 }
 
 var _ store.Log = (*Log)(nil)
@@ -50,7 +43,6 @@ var _ store.Log = (*Log)(nil)
 func (c *Client) OpenLog() *Log {
 	l := &Log{client: c, updateTurn: make(chan struct{}, 1), updateRoute: route{client: c, failures: newFailureTimes(avoidDuration)}, leaseLinks: make(map[string]*link)}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
-	l.notWriting, l.startWriting = context.WithCancel(l.ctx)
 	return l
 }
 
@@ -72,18 +64,13 @@ func (l *Log) bindContext(ctx context.Context) (context.Context, context.CancelF
 
 // Read implements store.Log. It retries until ctx ends.
 func (l *Log) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
-	results := make([]*pb.ReadResult, len(requests))
-	for index, request := range requests {
-		result, err := l.client.ReadInParts(ctx, request)
+	return store.ReadEachInParts(ctx, func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+		result, err := l.client.Read(ctx, request)
 		for isRetryable(err) && ctx.Err() == nil && l.ctx.Err() == nil {
-			result, err = l.client.ReadInParts(ctx, request)
+			result, err = l.client.Read(ctx, request)
 		}
-		if err != nil {
-			result = store.NewFailedResult(err)
-		}
-		results[index] = result
-	}
-	return results
+		return result, err
+	}, requests)
 }
 
 // Update implements store.Log. It retries until ctx ends, so an update may be refused because an

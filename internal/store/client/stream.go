@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -85,36 +86,13 @@ func followStream[T any, M interface {
 	return finalErr
 }
 
-// Drain implements store.Log. From the first Commit on it drains partition 0 early, and Commit adds
-// the guards.
+// Drain implements store.Log.
 func (l *Log) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
 	request = request.CloneVT()
-	var emitErr error
-	drain := func(ctx context.Context) error {
-		return followStream(ctx, l, request.Partition, store.TypeDrain, request, func(chunk *pb.Chunk) error {
-			if request.Start = chunk.Start + uint64(len(chunk.Entries)); chunk.Guard != nil {
-				l.guard.Store(chunk.Guard)
-			}
-			if request.IsEarly {
-				request.Guard = l.guard.Load()
-			}
-			emitErr = emit(chunk)
-			return emitErr
-		})
-	}
-	if request.Partition != 0 {
-		return drain(ctx)
-	}
-	if l.notWriting.Err() == nil {
-		durableContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(l.notWriting, cancel)()
-		if err := drain(durableContext); emitErr != nil || l.notWriting.Err() == nil {
-			return err
-		}
-	}
-	request.IsEarly, request.Guard = true, l.guard.Load()
-	return drain(ctx)
+	return followStream(ctx, l, request.Partition, store.TypeDrain, request, func(chunk *pb.Chunk) error {
+		request.Start, request.Guard = chunk.Start+uint64(len(chunk.Entries)), cmp.Or(chunk.Guard, request.Guard)
+		return emit(chunk)
+	})
 }
 
 // Follow implements store.Log.

@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -37,6 +38,7 @@ type Server struct {
 	// isCutOff says that the last freshness barrier of watchBarrier failed.
 	isCutOff atomic.Bool
 
+	relay     *verdict.Relay
 	loops     []*receiveLoop
 	joinCount atomic.Uint64
 
@@ -45,18 +47,35 @@ type Server struct {
 	sessions map[*session]struct{}
 	// subscribers has the sessions that registered, by their candidate.
 	subscribers map[*pb.Candidate]*session
+	// local is nil unless the process has a node of its own, which is registered as localCandidate.
+	local          LocalNode
+	localCandidate *pb.Candidate
+}
+
+// LocalNode is a candidate for the lease inside the store process. Its methods must not block.
+type LocalNode interface {
+	// ObserveView gets every view.
+	ObserveView(*pb.View)
+	// GetCandidate returns the same pointer until the candidate changes. isAvoided says that the
+	// process is not ready.
+	GetCandidate(isAvoided bool) *pb.Candidate
+	AcceptOffer()
 }
 
 // New registers the store service on endpoint. The caller runs endpoint.Serve and Run.
 func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 	s := &Server{
-		endpoint: endpoint, backend: backend, start: time.Now(),
+		endpoint: endpoint, backend: backend, start: time.Now(), relay: verdict.NewRelay(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
 	s.loops = newReceiveLoops(s)
+	s.isAvoided.Store(true)
 	endpoint.Handle(store.Service, s.serveConnection)
 	return s
 }
+
+// SetLocalNode makes local a candidate for the lease. Call it before Run.
+func (s *Server) SetLocalNode(local LocalNode) { s.local, s.localCandidate = local, &pb.Candidate{} }
 
 // Run forwards views to nodes and times the lease until ctx ends.
 func (s *Server) Run(ctx context.Context) {
@@ -123,13 +142,49 @@ func (s *Server) Drain(ctx context.Context) {
 func (s *Server) tickArbiter(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.relay.Tick(s.view.Load().GetState().GetHolder())
+	if s.local != nil {
+		if candidate := s.local.GetCandidate(s.isAvoided.Load()); candidate != s.localCandidate {
+			s.arbiter.RemoveCandidate(s.localCandidate)
+			s.arbiter.AddCandidate(candidate)
+			s.localCandidate = candidate
+		}
+	}
 	updates, offer := s.arbiter.Tick(time.Since(s.start))
 	for _, update := range updates {
 		go s.vacateSlot(ctx, update, "expired")
 	}
-	if offer != nil {
+	switch offer {
+	case nil:
+	case s.localCandidate:
+		s.local.AcceptOffer()
+	default:
 		s.subscribers[offer].conn.Send(wire.Frame{Type: store.TypeOffer}, nil)
 	}
+}
+
+// observeHolderDisconnect is called when the holder's verdict link has closed. A holder inside a
+// store process renews without a connection, so this is the fastest sign of its crash. Only the
+// standby's process acts on it, because the other links also close when their own store fails.
+func (s *Server) observeHolderDisconnect() {
+	state := s.view.Load().GetState()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state.GetHolder() != nil && s.local != nil && store.IsOccupiedBy(state.Standby, s.localCandidate.Origin) {
+		go s.vacateSlot(context.Background(), lease.NewVacateUpdate(state.Holder), "verdict link closed")
+	}
+}
+
+func (s *Server) countNodeVersions() []*pb.SequencerStatus_Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connections := make([]*wire.Conn, 0, len(s.subscribers))
+	for candidate, subscriber := range s.subscribers {
+		if candidate.Origin != 0 {
+			connections = append(connections, subscriber.conn)
+		}
+	}
+	return verdict.CountVersions(connections)
 }
 
 func (s *Server) vacateSlot(ctx context.Context, update *pb.Update, cause string) {
@@ -150,6 +205,15 @@ func (s *Server) observeView(ctx context.Context, view *pb.View) {
 	if previous := s.view.Swap(view); previous == nil || !store.IsEquivalentView(previous, view) {
 		s.endpoint.SetClusterVersion(view.State.ClusterVersion)
 		s.broadcastView()
+		if previous != nil && store.IsRelayed(view) && !store.IsRelayed(previous) {
+			// The nodes close their direct verdict links, and must send their pending entries again.
+			for _, subscriber := range s.subscribers {
+				subscriber.conn.Close()
+			}
+		}
+	}
+	if s.local != nil {
+		s.local.ObserveView(view)
 	}
 	s.mutex.Unlock()
 	s.tickArbiter(ctx)
@@ -190,7 +254,7 @@ func (s *Server) checkServing() error {
 		return txn.ErrUnavailable.Withf("store %q is shutting down", s.endpoint.Name)
 	}
 	if s.view.Load() == nil {
-		return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", s.endpoint.Name)
+		return store.NewNotJoinedError(s.endpoint.Name)
 	}
 	return nil
 }

@@ -29,6 +29,8 @@ type session struct {
 	tasks     sync.WaitGroup
 	taskSlots chan struct{}
 	candidate *pb.Candidate // Guarded by server.mutex.
+	// origin is zero until the connection has subscribed to the relay.
+	origin uint64
 
 	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
 	loop       *receiveLoop
@@ -59,6 +61,9 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 		}
 	}
 	s.removeSession(session)
+	if s.relay.Remove(conn) {
+		s.observeHolderDisconnect()
+	}
 	session.reads.close()
 	session.tasks.Wait()
 	// A closed connection is the fastest sign of a crashed sequencer. The update has no effect if
@@ -107,6 +112,18 @@ func (s *session) handleFrame(frame wire.Frame) error {
 			return err
 		}
 		s.server.addSubscriber(s, candidate)
+		s.subscribeToRelay()
+		return nil
+	case store.TypeAnnounce:
+		announcement := &pb.Announcement{}
+		if err := s.conn.Parse(frame, announcement); err != nil {
+			return err
+		}
+		relayID := s.server.relay.HandleAnnouncement(s.conn, announcement)
+		s.conn.Reply(frame, &pb.RelayReport{RelayId: relayID, Versions: s.server.countNodeVersions()}, nil)
+		return nil
+	case store.TypePublish:
+		s.server.relay.HandleVerdicts(s.conn, frame)
 		return nil
 	case store.TypeUpdate:
 		update := &pb.Update{}
@@ -123,7 +140,11 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		backend.Commit(batch, func(err error) { s.conn.Reply(request, nil, err) })
 		return nil
 	case store.TypeStatus:
-		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) { return backend.GetStatus(ctx), nil })
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
+			status := backend.GetStatus(ctx)
+			status.Sequencer = s.server.relay.GetSequencerStatus()
+			return status, nil
+		})
 	case store.TypeDrain:
 		return startRequestStream(s, frame, &pb.DrainRequest{}, backend.Drain)
 	case store.TypeFollow:
@@ -132,6 +153,12 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return startStream(s, frame, backend.Backup)
 	default:
 		return s.conn.ReportMalformed(frame, errors.New("unknown frame type"))
+	}
+}
+
+func (s *session) subscribeToRelay() {
+	if s.origin == 0 && s.conn.Version >= wire.ClusterVersion4 {
+		s.origin = s.server.relay.Subscribe(s.conn)
 	}
 }
 
@@ -144,6 +171,9 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 	}
 	if err := s.transaction.Validate(); err != nil {
 		return err
+	}
+	if s.subscribeToRelay(); store.IsRelayed(s.server.view.Load()) && s.origin != 0 {
+		txn.Entry(frame.Body).SetOrigin(s.origin)
 	}
 	requestID := frame.RequestID
 	s.server.backend.Enqueue(frame.Body, func(err error) {

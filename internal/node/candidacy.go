@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// candidacy is a sequencer role with the links on which it pushes verdicts to the store processes.
+type candidacy struct {
+	*sequencer.Member
+	publisher *verdict.Publisher
+}
+
+// newOrigin returns an odd number, which no relay gives to an entry.
+func newOrigin() uint64 { return rand.Uint64() | 1 }
+
+// newCandidacy also calls config.Publish and config.OnSequencing, unless they are nil. The caller
+// calls SetCandidate before the first offer.
+func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
+	c := &candidacy{}
+	c.publisher = verdict.NewPublisher(endpoint, origin, func() []*pb.SequencerStatus_HotKey { return c.GetHotKeys() })
+	publish, onSequencing := config.Publish, config.OnSequencing
+	config.Publish = func(verdicts []store.Verdict) {
+		c.publisher.Publish(verdicts)
+		if publish != nil {
+			publish(verdicts)
+		}
+	}
+	config.OnSequencing = func(isActive bool) {
+		if onSequencing != nil {
+			onSequencing(isActive)
+		}
+		c.publisher.SetActive(isActive)
+	}
+	c.Member = sequencer.New(config)
+	return c
+}
+
+// ObserveView reports a view, which may be stale and must not be modified later. It does not block.
+func (c *candidacy) ObserveView(view *pb.View) {
+	c.Member.ObserveView(view)
+	c.publisher.ObserveView(view)
+}
+
+// Shutdown hands over the lease, refuses later offers and closes the links.
+func (c *candidacy) Shutdown(ctx context.Context) {
+	c.Member.Shutdown(ctx)
+	c.publisher.Close()
+}

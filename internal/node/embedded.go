@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// embeddedMemoryDivisor gives the share of a store process's memory that its sequencer may take.
+const embeddedMemoryDivisor = 8
+
+// GetEmbeddedMemoryBytes returns the part of a store process's budget that an Embedded takes.
+func GetEmbeddedMemoryBytes(processBytes int64) int64 {
+	return min(processBytes/embeddedMemoryDivisor, resolver.FullMemoryBytes)
+}
+
+// EmbeddedConfig configures an Embedded.
+type EmbeddedConfig struct {
+	// Endpoint and Address are those of the store process, and Log is its backend.
+	Endpoint *wire.Endpoint
+	Address  string
+	Log      store.Log
+	// Priority orders the candidates for the lease. Zero excludes this process.
+	Priority    uint32
+	MemoryBytes int64
+}
+
+// Embedded is a node inside a store process that takes no transactions and only stands for the
+// lease, from wire.ClusterVersion4. Among candidates of equal priority the one nearest to the commit
+// log is preferred, where a batch needs no hop to reach it. It implements server.LocalNode.
+type Embedded struct {
+	*candidacy
+	config EmbeddedConfig
+
+	mutex     sync.Mutex
+	view      *pb.View
+	candidate *pb.Candidate
+	// hasBeenReady stays set, so that an overloaded store process does not pass the lease around.
+	hasBeenReady bool
+	isShutDown   bool
+}
+
+// NewEmbedded returns an Embedded without a lease slot. The caller must call Close.
+func NewEmbedded(config EmbeddedConfig) *Embedded {
+	e := &Embedded{config: config, candidate: &pb.Candidate{Origin: newOrigin(), Name: config.Endpoint.Name}}
+	e.candidacy = newCandidacy(config.Endpoint, e.candidate.Origin, sequencer.Config{
+		Candidate: e.candidate, Limits: resolver.GetLimits(config.MemoryBytes),
+		OpenLog: func() sequencer.Log { return localLog{config.Log} },
+	})
+	return e
+}
+
+// ObserveView implements server.LocalNode.
+func (e *Embedded) ObserveView(view *pb.View) {
+	e.candidacy.ObserveView(view)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.view = view
+}
+
+// GetCandidate implements server.LocalNode.
+func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.hasBeenReady = e.hasBeenReady || !isAvoided
+	priority, placement := e.config.Priority, e.getPlacement()
+	if e.isShutDown || !store.IsRelayed(e.view) {
+		priority = 0
+	}
+	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {
+		e.candidate = &pb.Candidate{Origin: previous.Origin, Name: previous.Name, Priority: priority, Placement: placement}
+		e.SetCandidate(e.candidate)
+	}
+	return e.candidate
+}
+
+func (e *Embedded) getPlacement() pb.Candidate_Placement {
+	switch address := e.config.Address; {
+	case !e.hasBeenReady:
+		return pb.Candidate_PLACEMENT_UNSPECIFIED
+	case slices.Index(e.view.GetLeaderAddresses(), address) == 0:
+		return pb.Candidate_PLACEMENT_LOG_LEADER
+	case slices.Contains(e.view.GetLogAddresses(), address):
+		return pb.Candidate_PLACEMENT_LOG_REPLICA
+	default:
+		return pb.Candidate_PLACEMENT_STORE
+	}
+}
+
+// Close hands over the lease. If ctx ends first, it abandons the batches in flight.
+func (e *Embedded) Close(ctx context.Context) {
+	e.mutex.Lock()
+	e.isShutDown = true
+	e.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	e.Shutdown(ctx)
+}
+
+// localLog is the sequencer.Log of an Embedded.
+type localLog struct{ store.Log }
+
+func (localLog) Close() {}
+
+func (l localLog) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	return store.ReadEachInParts(ctx, func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+		result := l.Log.Read(ctx, []*pb.ReadRequest{request})[0]
+		return result, wire.DecodeError(result.Error)
+	}, requests)
+}

@@ -1,0 +1,81 @@
+// Package storeprocess composes a store process from a backend, its server and its own candidate
+// for the lease.
+package storeprocess
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/server"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// handoffTimeout limits the wait of a shutdown for recovering peers and for a new leader.
+	handoffTimeout = time.Minute
+	// checkpointTimeout limits the checkpoint that shortens the next start.
+	checkpointTimeout = 20 * time.Second
+)
+
+// Config configures Serve.
+type Config struct {
+	Endpoint *wire.Endpoint
+	Listener net.Listener
+	// Address is where other processes reach Listener.
+	Address string
+	// Backend stays open. If it has a method Context() context.Context, Serve returns the cause at
+	// once when that context ends.
+	Backend store.Backend
+	// SequencerPriority and SequencerMemoryBytes are those of node.EmbeddedConfig.
+	SequencerPriority    uint32
+	SequencerMemoryBytes int64
+}
+
+// Serve serves the backend until that fails, or until ctx ends and the process has handed over its roles.
+func Serve(ctx context.Context, config Config) error {
+	backend, backendContext := config.Backend, context.WithoutCancel(ctx)
+	if failable, ok := backend.(interface{ Context() context.Context }); ok {
+		backendContext = failable.Context()
+	}
+	embedded := node.NewEmbedded(node.EmbeddedConfig{
+		Endpoint: config.Endpoint, Address: config.Address, Log: backend,
+		Priority: config.SequencerPriority, MemoryBytes: config.SequencerMemoryBytes,
+	})
+	storeServer := server.New(config.Endpoint, backend)
+	storeServer.SetLocalNode(embedded)
+	serveContext, stopServing := context.WithCancel(backendContext)
+	defer stopServing()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { storeServer.Run(serveContext) })
+	tasks.Go(func() { config.Endpoint.Serve(serveContext, config.Listener) })
+	select {
+	case <-backendContext.Done():
+		embedded.Close(backendContext)
+		return context.Cause(backendContext)
+	case <-ctx.Done():
+	}
+
+	slog.Info("store is shutting down")
+	embedded.Close(backendContext)
+	handoffContext, cancel := context.WithTimeout(backendContext, handoffTimeout)
+	defer cancel()
+	if err := backend.PrepareShutdown(handoffContext); err != nil {
+		slog.Warn("shutting down without a complete handoff", "error", err)
+	}
+	storeServer.Drain(backendContext)
+	if checkpointer, ok := backend.(interface{ Checkpoint(context.Context) error }); ok {
+		checkpointContext, cancel := context.WithTimeout(backendContext, checkpointTimeout)
+		defer cancel()
+		if err := checkpointer.Checkpoint(checkpointContext); err != nil {
+			slog.Warn("shutting down without a checkpoint; the next start replays the log", "error", err)
+		}
+	}
+	stopServing()
+	tasks.Wait()
+	return nil
+}

@@ -1,0 +1,196 @@
+package verdict
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// announcementInterval is the period of the announcements that keep a link to a relay alive.
+	announcementInterval = 50 * time.Millisecond
+	// maxBacklogBytes is the unsent data at which the verdicts for a relay are dropped. Its nodes
+	// then look their outcomes up in the store.
+	maxBacklogBytes = 16 << 20
+)
+
+// Publisher is the sequencer's part of the verdict path. While its node is the holder or the standby
+// it has a link to every store process, on which it pushes one frame per batch.
+type Publisher struct {
+	endpoint   *wire.Endpoint
+	origin     uint64
+	getHotKeys func() []*pb.SequencerStatus_HotKey
+	tasks      sync.WaitGroup
+
+	mutex    sync.Mutex
+	isActive bool
+	// addresses are those of the store processes, and stops has one function per running link.
+	addresses []string
+	stops     map[string]context.CancelFunc
+	relays    map[uint64]*relayLink
+}
+
+type relayLink struct {
+	conn *wire.Conn
+	// These are guarded by Publisher.mutex.
+	body      []byte
+	lossCount uint64
+	versions  []*pb.SequencerStatus_Version
+}
+
+// NewPublisher returns an inactive Publisher for the candidate with origin.
+func NewPublisher(endpoint *wire.Endpoint, origin uint64, getHotKeys func() []*pb.SequencerStatus_HotKey) *Publisher {
+	return &Publisher{
+		endpoint: endpoint, origin: origin, getHotKeys: getHotKeys,
+		stops: make(map[string]context.CancelFunc), relays: make(map[uint64]*relayLink),
+	}
+}
+
+// ObserveView records the addresses of the store processes.
+func (p *Publisher) ObserveView(view *pb.View) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if store.IsRelayed(view) {
+		p.addresses = slices.Concat(view.StoreAddresses, view.LogAddresses)
+		p.reconcileLinks()
+	}
+}
+
+// SetActive opens or closes the links.
+func (p *Publisher) SetActive(isActive bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isActive = isActive
+	p.reconcileLinks()
+}
+
+// Close closes the links and waits for their goroutines.
+func (p *Publisher) Close() {
+	p.SetActive(false)
+	p.tasks.Wait()
+}
+
+func (p *Publisher) reconcileLinks() {
+	for address, stop := range p.stops {
+		if !p.isActive || !slices.Contains(p.addresses, address) {
+			stop()
+			delete(p.stops, address)
+		}
+	}
+	for _, address := range p.addresses {
+		if p.isActive && p.stops[address] == nil {
+			var ctx context.Context
+			ctx, p.stops[address] = context.WithCancel(context.Background())
+			p.tasks.Go(func() {
+				redial(ctx, func() error { return p.runLink(ctx, address) }, func(err error) {
+					slog.Warn("cannot open the verdict link to a store", "address", address, "error", err)
+				})
+			})
+		}
+	}
+}
+
+// Publish pushes verdicts, which must be durable, without blocking. It skips those of nodes with a
+// direct link, and those for a relay without a link, whose nodes look their outcomes up.
+func (p *Publisher) Publish(verdicts []store.Verdict) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, verdict := range verdicts {
+		if link := p.relays[verdict.Origin&^subscriptionMask]; link != nil && verdict.Origin&1 == 0 {
+			if link.body = appendPublication(link.body, verdict); len(link.body) >= maxBodyBytes {
+				link.sendBody()
+			}
+		}
+	}
+	for _, link := range p.relays {
+		if len(link.body) > 0 {
+			link.sendBody()
+		}
+	}
+}
+
+func (l *relayLink) sendBody() {
+	if l.conn.GetBacklogBytes() > maxBacklogBytes {
+		l.lossCount++
+	} else {
+		l.conn.Send(wire.Frame{Type: store.TypePublish, Body: l.body}, nil)
+	}
+	l.body = resetBody(l.body)
+}
+
+// runLink returns nil after an established link has closed.
+func (p *Publisher) runLink(ctx context.Context, address string) error {
+	dialContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	conn, err := p.endpoint.Dial(dialContext, address, store.Service)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	link, caller := &relayLink{conn: conn}, wire.NewCaller(conn, nil)
+	// Only the handshake compares cluster IDs, and an empty store may join any cluster later.
+	if conn.Peer.ClusterId == "" {
+		return store.NewNotJoinedError(conn.Peer.Name)
+	}
+	var report pb.RelayReport
+	callContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	if err := caller.Call(callContext, store.TypeAnnounce, &pb.Announcement{Origin: p.origin}, &report); err != nil {
+		return err
+	}
+	if !p.addLink(report.RelayId, link) {
+		return fmt.Errorf("store %q is already linked under another address", conn.Peer.Name)
+	}
+	defer p.removeLink(report.RelayId)
+	for caller.GetSilence() < linkTimeout {
+		caller.Start(wire.Frame{Type: store.TypeAnnounce}, p.newAnnouncement(report.RelayId, link),
+			func(frame wire.Frame, err error) {
+				if reply := (&pb.RelayReport{}); err == nil && conn.Parse(frame, reply) == nil {
+					p.mutex.Lock()
+					defer p.mutex.Unlock()
+					link.versions = reply.Versions
+				}
+			})
+		caller.Flush()
+		if !wakeup.Wait(ctx, conn.Context().Done(), announcementInterval) || conn.Context().Err() != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (p *Publisher) addLink(relayID uint64, link *relayLink) (isAdded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.relays[relayID] != nil {
+		return false
+	}
+	p.relays[relayID] = link
+	return true
+}
+
+func (p *Publisher) removeLink(relayID uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.relays, relayID)
+}
+
+func (p *Publisher) newAnnouncement(relayID uint64, link *relayLink) *pb.Announcement {
+	status := &pb.SequencerStatus{HotKeys: p.getHotKeys()}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, relay := range p.relays {
+		for _, count := range relay.versions {
+			status.Versions = addVersionCount(status.Versions, count.MaxVersion, count.Build, count.NodeCount)
+		}
+	}
+	return &pb.Announcement{Origin: p.origin, RelayId: relayID, LossCount: link.lossCount, Status: status}
+}
