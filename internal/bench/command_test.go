@@ -85,7 +85,7 @@ func TestEachWorkloadPassesItsCheck(t *testing.T) {
 func TestShardedRunWithTLSHasRequiredFieldsAndProfiles(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	output, err := runCommand(t, slices.Concat(smallRun, []string{"--stores=4", "--tls", "--rate=100", "--profile-dir=" + directory})...)
+	output, err := runCommand(t, slices.Concat(smallRun, []string{"--stores=4", "--tls", "--rate=100", nodeSequencerFlag, "--profile-dir=" + directory})...)
 	require.NoError(t, err)
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(output, &fields))
@@ -128,17 +128,28 @@ func TestLoadRefusesToOverwriteOtherData(t *testing.T) {
 	require.ErrorContains(t, err, `key "player/00000007/item/1", which no benchmark wrote`)
 }
 
+// nodeSequencerFlag keeps the lease off the stores.
+const nodeSequencerFlag = "--store-flag=--sequencer-priority=0"
+
 // takeoverMilliseconds is the least silence after which a standby replaces the sequencer.
 const takeoverMilliseconds = 300.0
 
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
-	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0])
+	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0],
+		nodeSequencerFlag)
 	require.Len(t, report.Events, 4)
 	require.Len(t, report.Events[0].Trials[0].Victims, 2)
 	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds, "a paused sequencer must stall commits until its standby takes over")
 	require.Positive(t, report.ExcludedCount)
 	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
+}
+
+func TestSequencerInStoreLeaderIsOneVictim(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--event=kill-both,pause-sequencer", "--event-duration=1s")
+	require.Len(t, report.Events[0].Trials[0].Victims, 1)
+	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds)
 }
 
 func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {

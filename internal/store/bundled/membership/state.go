@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -10,10 +9,10 @@ import (
 
 // statePublisher holds the newest known state and addresses for Watch.
 type statePublisher struct {
-	mutex                           sync.Mutex
-	state                           *pb.State
-	storeAddresses, leaderAddresses []string
-	isSharded                       bool
+	mutex sync.Mutex
+	state *pb.State
+	// layout has the addresses of a view, and no state.
+	layout *pb.View
 	// changed is closed and replaced when the lease or an address changes.
 	changed chan struct{}
 }
@@ -45,12 +44,11 @@ func (t *Tracker) OfferState(state *pb.State) {
 }
 
 func (v *statePublisher) setLayout(view *View) {
-	storeAddresses, leaderAddresses := view.getAddresses()
+	layout := view.describeLayout()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !slices.Equal(v.storeAddresses, storeAddresses) || !slices.Equal(v.leaderAddresses, leaderAddresses) ||
-		v.isSharded != view.IsSharded {
-		v.storeAddresses, v.leaderAddresses, v.isSharded = storeAddresses, leaderAddresses, view.IsSharded
+	if !layout.EqualVT(v.layout) {
+		v.layout = layout
 		v.notify()
 	}
 }
@@ -65,15 +63,10 @@ func (v *statePublisher) notify() {
 func (t *Tracker) Watch(ctx context.Context, emit func(*pb.View)) {
 	for {
 		t.states.mutex.Lock()
-		view := &pb.View{
-			State:           t.states.state,
-			StoreAddresses:  t.states.storeAddresses,
-			LeaderAddresses: t.states.leaderAddresses,
-			IsSharded:       t.states.isSharded,
-		}
-		changed := t.states.changed
+		state, view, changed := t.states.state, t.states.layout.CloneVT(), t.states.changed
 		t.states.mutex.Unlock()
-		if view.State != nil && len(view.LeaderAddresses) > 0 {
+		if state != nil && len(view.GetLeaderAddresses()) > 0 {
+			view.State = state
 			emit(view)
 		}
 		select {

@@ -3,6 +3,7 @@ package membership
 import (
 	"slices"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -181,17 +182,21 @@ func (v *View) FindCopies(names []string, extent *clusterpb.Extent) (reports []*
 	return reports
 }
 
-// getAddresses returns the addresses of a view.
-func (v *View) getAddresses() (storeAddresses, leaderAddresses []string) {
+// describeLayout returns the part of a client's view that follows from v.
+func (v *View) describeLayout() *pb.View {
+	layout := &pb.View{IsSharded: v.IsSharded}
 	for _, process := range v.Topology.GetProcesses() {
 		if !process.IsRemoving && !process.IsLogOnly {
-			storeAddresses = append(storeAddresses, process.Address)
+			layout.StoreAddresses = append(layout.StoreAddresses, process.Address)
+		}
+		if topology.IsHolder(v.Topology.Partitions[0].Placement, process.Name) {
+			layout.LogAddresses = append(layout.LogAddresses, process.Address)
 		}
 	}
 	for _, leader := range v.Leaders {
-		leaderAddresses = append(leaderAddresses, topology.FindProcess(v.Topology, leader.Name).GetAddress())
+		layout.LeaderAddresses = append(layout.LeaderAddresses, topology.FindProcess(v.Topology, leader.Name).GetAddress())
 	}
-	return storeAddresses, leaderAddresses
+	return layout
 }
 
 // Describe returns the topology and the reports of the live processes, starting with this one.
