@@ -38,52 +38,60 @@ linters:
             - "**/bundled/{waitlist,codec,transport,topology}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/datadir
-        below-consensus:
+        below-wal:
           list-mode: lax
           files:
             - "**/bundled/{waitlist,codec,transport,topology,datadir}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/wal
+        below-consensus:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal}/**"
+          allow:
+            - github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/consensus
         below-membership:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/membership
         below-partition:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/partition
         below-barrier:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/barrier
         below-feed:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/feed
         below-shard:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
         below-router:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed,shard}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,shard}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
         below-admin:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,consensus,membership,partition,barrier,feed,shard,router}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,shard,router}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:

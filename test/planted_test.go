@@ -66,7 +66,7 @@ var plantedBugs = []plantedBug{
 		rules:  lostCommitRules,
 	},
 	{
-		name: "verdict before fsync", path: "internal/store/bundled/consensus/segments.go",
+		name: "verdict before fsync", path: "internal/store/bundled/wal/segments.go",
 		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); len(data) > 1<<19 && f.handle.SyncData() != nil {",
 		faults: []harness.Fault{harness.PowerLossAll},
 		rules:  lostCommitRules,

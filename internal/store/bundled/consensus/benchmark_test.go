@@ -54,7 +54,7 @@ func BenchmarkReadIndex(b *testing.B) {
 	for role, replica := range map[Role]*testReplica{RoleLeader: c.waitForLeader(), RoleFollower: c.getFollowers()[0]} {
 		b.Run(string(role)+"/serial", func(b *testing.B) {
 			for b.Loop() {
-				_, err := replica.ReadIndex(c.ctx)
+				_, err := replica.awaitReadIndex(c.ctx)
 				require.NoError(b, err)
 			}
 		})
@@ -62,7 +62,7 @@ func BenchmarkReadIndex(b *testing.B) {
 			b.SetParallelism(16)
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
-					if _, err := replica.ReadIndex(c.ctx); err != nil {
+					if _, err := replica.awaitReadIndex(c.ctx); err != nil {
 						b.Error(err)
 					}
 				}

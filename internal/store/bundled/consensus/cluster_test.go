@@ -67,7 +67,7 @@ func (m *checksumMachine) Apply(entries []Entry) error {
 		if entry.Index != m.applied+1 {
 			return fmt.Errorf("got index %d after %d", entry.Index, m.applied)
 		}
-		m.checksums[entry.Index] = crc32.Update(m.checksums[m.applied], castagnoli, entry.Data)
+		m.checksums[entry.Index] = crc32.Update(m.checksums[m.applied], crc32.IEEETable, entry.Data)
 		m.applied, m.terms[entry.Index] = entry.Index, entry.Term
 	}
 	m.changed.Broadcast()
@@ -306,7 +306,7 @@ func (c *testCluster) requireEntry(expected committedEntry, replicas ...*testRep
 	c.t.Helper()
 	for _, replica := range replicas {
 		c.waitUntilReady(replica)
-		index, err := replica.ReadIndex(c.ctx)
+		index, err := replica.awaitReadIndex(c.ctx)
 		require.NoError(c.t, err)
 		require.GreaterOrEqual(c.t, index, expected.index)
 		checksum, _, err := replica.machine.waitForIndex(c.ctx, expected.index)
@@ -320,5 +320,17 @@ func (c *testCluster) compactLog(entry committedEntry, replicas ...*testReplica)
 	c.requireEntry(entry, replicas...)
 	for _, replica := range replicas {
 		require.NoError(c.t, replica.Compact(entry.index, binary.LittleEndian.AppendUint32(nil, entry.checksum)))
+	}
+}
+
+// awaitReadIndex is the blocking form of RequestReadIndex.
+func (r *testReplica) awaitReadIndex(ctx context.Context) (uint64, error) {
+	result := make(chan finishedRead, 1)
+	r.RequestReadIndex(func(index uint64, err error) { result <- finishedRead{index: index, err: err} })
+	select {
+	case read := <-result:
+		return read.index, read.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
 	}
 }

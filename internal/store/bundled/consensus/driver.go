@@ -139,7 +139,7 @@ func (l *Log) runWriter() {
 func (l *Log) writeBatch(next *batch) error {
 	for {
 		start := time.Now()
-		err := l.disk.writeBatch(next)
+		err := l.disk.WriteBatch(next.writes, next.state, next.weight)
 		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 		if l.isWriteRefused.Swap(isFull) != isFull {
 			l.logger.Warn("disk state changed", "is_disk_full", isFull, "error", err)
@@ -158,12 +158,12 @@ func (l *Log) runMaintenance() {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for await(l, ticker.C) {
-		isLow := l.disk.pool.isDiskFull()
+		isLow := l.disk.IsDiskFull()
 		if l.isSpaceLow.Swap(isLow) != isLow {
 			l.logger.Warn("free disk space crossed the reserve", "is_disk_full", isLow)
 		}
 		// A spare file holds no data, so a failure here costs only speed.
-		if err := l.disk.pool.maintainSpares(l.ctx, isLow || l.isWriteRefused.Load()); err != nil {
+		if err := l.disk.MaintainSpares(l.ctx, isLow || l.isWriteRefused.Load()); err != nil {
 			spareFailureLog.Do(func() { l.logger.Warn("cannot maintain spare log files", "error", err) })
 		}
 	}
@@ -238,7 +238,7 @@ func (l *Log) loadEntry(expected position) ([]byte, error) {
 		return stored.entry.Data, nil
 	}
 	if isPresent {
-		data, err := readEntry(stored.location, expected, stored.size)
+		data, err := stored.location.ReadEntry(expected.index, expected.term, stored.size)
 		if err == nil {
 			return data, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 )
 
 // entryOverheadBytes approximates the memory that a cached entry uses besides its data.
@@ -36,7 +37,7 @@ type slot struct {
 	// entry is nil once evicted. Membership entries are never evicted.
 	entry *raftpb.Entry
 	// location is zero until the entry is synced.
-	location location
+	location wal.Location
 }
 
 func getWeight(dataSize int) int64 { return int64(dataSize + entryOverheadBytes) }
@@ -55,6 +56,25 @@ type entryLog struct {
 
 func newEntryLog() *entryLog {
 	return &entryLog{snapshot: &logpb.Snapshot{Membership: &logpb.Membership{}}}
+}
+
+// restoreEntryLog indexes contents, which is nil for an empty log.
+func restoreEntryLog(contents *wal.Contents) (*entryLog, hardState, error) {
+	if contents == nil {
+		return newEntryLog(), hardState{}, nil
+	}
+	log := &entryLog{snapshot: contents.Snapshot}
+	for _, stored := range contents.Entries {
+		next := slot{term: stored.Term, size: stored.Size, location: stored.Location}
+		if stored.IsMembership {
+			next.entry = newRaftEntry(log.getLastIndex()+1, stored.Term, true, stored.Data)
+		}
+		if err := log.appendSlot(next); err != nil {
+			return nil, hardState{}, err
+		}
+	}
+	log.evictedIndex = log.getLastIndex()
+	return log, hardState{term: contents.State.Term, vote: contents.State.Vote, commit: contents.State.Commit}, nil
 }
 
 func (l *entryLog) getLastIndex() uint64 { return l.snapshot.Index + uint64(len(l.slots)) }
@@ -159,7 +179,7 @@ func (l *entryLog) compact(index uint64, data []byte) *logpb.Snapshot {
 }
 
 // setLocation records where entry was synced, unless it has left the log since.
-func (l *entryLog) setLocation(entry *raftpb.Entry, stored location) {
+func (l *entryLog) setLocation(entry *raftpb.Entry, stored wal.Location) {
 	if index := entry.GetIndex(); index > l.snapshot.Index && index <= l.getLastIndex() && l.getSlot(index).entry == entry {
 		l.getSlot(index).location = stored
 	}
@@ -169,7 +189,7 @@ func (l *entryLog) setLocation(entry *raftpb.Entry, stored location) {
 func (l *entryLog) evictEntries(limitBytes int64) {
 	for l.getWeightAfter(l.evictedIndex) > limitBytes {
 		oldest := l.getSlot(l.evictedIndex + 1)
-		if oldest.location.segment == nil {
+		if oldest.location == (wal.Location{}) {
 			return
 		}
 		if !isMembershipEntry(oldest.entry) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -21,7 +22,7 @@ type Log struct {
 	config  Config
 	logger  *slog.Logger
 	metrics *groupMetrics
-	disk    *diskLog
+	disk    *wal.WAL
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
@@ -49,9 +50,14 @@ func Open(config Config) (*Log, error) {
 			config.Name, config.Address, config.Dir, config.CacheBytes)
 	}
 	logger := slog.With("group", config.Group, "replica", config.Name)
-	disk, entries, state, err := loadDiskLog(config.FS, config.Dir, logger)
+	// The log may be old or empty. Recovery does not depend on which.
+	disk, contents, err := wal.Open(config.FS, config.Dir, logger)
 	if err != nil {
 		return nil, fmt.Errorf("open log in %s: %w", config.Dir, err)
+	}
+	entries, state, err := restoreEntryLog(contents)
+	if err != nil {
+		return nil, fmt.Errorf("open log in %s: %w", config.Dir, errors.Join(err, disk.Close()))
 	}
 	l := &Log{
 		config: config, logger: logger, metrics: newGroupMetrics(config.Group), disk: disk,
@@ -63,7 +69,7 @@ func Open(config Config) (*Log, error) {
 	l.leader.Store(&Leader{Term: state.term})
 	l.closeOnce = sync.OnceValue(func() error {
 		l.workers.Wait()
-		return disk.close()
+		return disk.Close()
 	})
 	config.Endpoint.Handle(getServiceName(config.Group), l.serveLink)
 	for _, worker := range []func(){l.runTicker, l.runWriter, l.runApplier, l.runMaintenance} {
@@ -134,18 +140,6 @@ func (l *Log) RequestReadIndex(done func(index uint64, err error)) {
 	}
 }
 
-// ReadIndex is the blocking form of RequestReadIndex.
-func (l *Log) ReadIndex(ctx context.Context) (uint64, error) {
-	result := make(chan finishedRead, 1)
-	l.RequestReadIndex(func(index uint64, err error) { result <- finishedRead{index: index, err: err} })
-	select {
-	case read := <-result:
-		return read.index, read.err
-	case <-ctx.Done():
-		return 0, txn.AsError(ctx.Err())
-	}
-}
-
 // ReadEntries returns committed entries in [from, to): at least one, and more while their data is
 // within maxBytes. It returns txn.ErrTruncated if from is not above the snapshot index.
 func (l *Log) ReadEntries(from, to uint64, maxBytes int) (entries []Entry, err error) {
@@ -197,7 +191,7 @@ func (l *Log) GetStatus() Status {
 
 func (l *Log) getStatus() Status {
 	status := l.replica.getStatus()
-	status.DiskBytes = l.disk.liveBytes.Load()
+	status.DiskBytes = l.disk.GetLiveBytes()
 	if l.isStopped {
 		status.Role = RoleStopped
 	}

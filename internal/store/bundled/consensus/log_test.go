@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -133,7 +135,7 @@ func corruptFiles(t *testing.T, fs *vfs.MemFS, directory string, corrupt func([]
 		_, err = file.Write(corrupt(data))
 		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 	}
-	require.NoError(t, syncDirectory(fs, directory))
+	require.NoError(t, datadir.Sync(fs, directory))
 }
 
 // The damaged replica and the leader are the only ones with the last entries. If the damaged one
@@ -295,7 +297,7 @@ func TestLowSpaceRefusesAllButControlEntries(t *testing.T) {
 			replica.memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: available, TotalBytes: 100 << 30})
 		}
 	}
-	setAvailableBytes(maxReserveBytes - 1)
+	setAvailableBytes(wal.MaxReserveBytes - 1)
 	c.waitForDiskFullError()
 	c.waitUntil(func() error {
 		leader := c.waitForLeader()
@@ -305,7 +307,7 @@ func TestLowSpaceRefusesAllButControlEntries(t *testing.T) {
 		}
 		return err
 	})
-	setAvailableBytes(maxReserveBytes)
+	setAvailableBytes(wal.MaxReserveBytes)
 	c.requireEntry(c.commitEntries(1, 10), c.replicas...)
 }
 

@@ -20,7 +20,7 @@ func (s *simulator) applyEntries(node *simulatedNode) {
 		}
 	}
 	for _, entry := range node.log.collectEntries(nil, node.applied+1, node.commit+1, 1<<30) {
-		node.applied, node.checksum = entry.Index, crc32.Update(node.checksum, castagnoli, s.loadData(node, entry.Index, entry.Data))
+		node.applied, node.checksum = entry.Index, crc32.Update(node.checksum, crc32.IEEETable, s.loadData(node, entry.Index, entry.Data))
 		applied := historyEntry{term: entry.Term, checksum: node.checksum}
 		if entry.Index == uint64(len(s.history)) {
 			s.history = append(s.history, applied)

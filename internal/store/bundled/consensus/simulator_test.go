@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"container/heap"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -9,9 +10,8 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 )
-
-const simulatedSalt = 0x5eed
 
 // plantedBug is a defect that the simulator introduces to show that its checks detect it.
 type plantedBug string
@@ -69,7 +69,7 @@ type simulatedNode struct {
 	incarnation int
 	pausedUntil time.Duration
 	// disk is one segment. Its first syncedLength bytes survive a power loss.
-	disk         []byte
+	disk         wal.Image
 	syncedLength int
 	stalledUntil time.Duration
 	// isDamaged is set from a loss of synced data until the end of the next recovery.
@@ -178,18 +178,11 @@ func (s *simulator) scheduleOnNode(node *simulatedNode, delay time.Duration, inp
 
 // startNode loads the disk with the production decoder and replay.
 func (s *simulator) startNode(node *simulatedNode) {
-	log, state := newEntryLog(), hardState{}
-	node.disk = append(node.disk, make([]byte, max(0, segmentHeaderBytes-len(node.disk)))...)
-	scanned := &scannedSegment{segment: &segment{segmentHeader: segmentHeader{salt: simulatedSalt}}}
-	err := scanned.scanRecords(node.disk)
-	var replay logReplay
-	if replay.applySegment(scanned); err == nil && replay.isComplete() {
-		log, state, err = replay.buildLog()
-	}
-	if err != nil {
+	contents, loadErr := node.disk.Load()
+	log, state, err := restoreEntryLog(contents)
+	if err := errors.Join(loadErr, err); err != nil {
 		s.failf("node %d cannot load its disk: %v", node.number, err)
 	}
-	node.disk = node.disk[:scanned.length]
 	node.incarnation++
 	node.pausedUntil = 0
 	node.replica = newReplica(&node.config, log, state, slog.New(slog.DiscardHandler), rand.New(rand.NewPCG(s.random.Uint64(), 0)))
@@ -308,11 +301,7 @@ func (s *simulator) startWrite(node *simulatedNode) {
 	if next == nil {
 		return
 	}
-	for offset := range next.writes {
-		next.writes[offset].location = location{segment: &segment{}, offset: int64(len(node.disk))}
-		node.disk = appendWriteRecord(node.disk, simulatedSalt, &next.writes[offset])
-	}
-	node.disk = appendStateRecord(node.disk, simulatedSalt, next.state)
+	node.disk.AppendBatch(next.writes, next.state)
 	length, delay := len(node.disk), max(0, node.stalledUntil-s.now)+s.drawDuration(s.maxSyncTime)
 	if s.bug == bugAcknowledgeBeforeSync {
 		s.scheduleOnNode(node, 0, node.finishBatch)
@@ -330,11 +319,11 @@ func (s *simulator) loadData(node *simulatedNode, index uint64, data []byte) []b
 	if !isPlaceholder(data) {
 		return data
 	}
-	decoded, err := decodeRecord(node.disk[node.log.getSlot(index).location.offset:], simulatedSalt)
-	if err != nil || decoded.position != (position{term: node.log.getTerm(index), index: index}) {
+	data, err := node.disk.ReadEntry(node.log.getSlot(index).location, index, node.log.getTerm(index))
+	if err != nil {
 		s.failf("node %d cannot read entry %d: %v", node.number, index, err)
 	}
-	return decoded.data
+	return data
 }
 
 func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
@@ -342,7 +331,7 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 		entry.Data = s.loadData(from, outgoing.message.Index+1+uint64(offset), entry.Data)
 	}
 	body, _ := outgoing.message.MarshalVT()
-	s.trace = crc32.Update(s.trace, castagnoli, body)
+	s.trace = crc32.Update(s.trace, crc32.IEEETable, body)
 	message, err := decodeMessage(body)
 	if err != nil || outgoing.address == "" {
 		s.failf("node %d sent an invalid message to %q: %v", from.number, outgoing.address, err)

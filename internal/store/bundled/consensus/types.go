@@ -1,4 +1,4 @@
-// Package consensus is one replicated log: a Raft group, its segment files and its links.
+// Package consensus is one replicated log: a Raft group and its links, on the files of package wal.
 //
 // Every start is treated as a start from a disk that may be empty, rolled back or damaged. A
 // replica votes, acknowledges entries and answers reads only after it has recovered from its peers.
@@ -7,13 +7,14 @@ package consensus
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
 	// MaxEntryBytes limits the data of one entry.
-	MaxEntryBytes = 32 << 20
+	MaxEntryBytes = wal.MaxEntryBytes
 	// MaxSnapshotBytes limits the data of a snapshot.
 	MaxSnapshotBytes = 16 << 20
 	// BootstrapIndex is the index of the snapshot that Log.Bootstrap creates.

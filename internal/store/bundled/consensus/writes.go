@@ -4,32 +4,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // maxHeldResponses limits the responses that wait for one batch. Raft repeats what is dropped.
 const maxHeldResponses = 4 * maxInflightMessages
 
-// write is one change to the log: an entry or a snapshot.
-type write struct {
-	entry    *raftpb.Entry
-	snapshot *logpb.Snapshot
-	// isReset means that snapshot replaces all entries, not only those through its index.
-	isReset bool
-	// location is where the disk has put entry.
-	location location
-}
-
-// storedState ends a batch. lastIndex reveals entries that were lost with an earlier segment.
-type storedState struct {
-	hardState
-	lastIndex uint64
-}
-
 // batch is one group commit. The disk stores its writes and its state atomically.
 type batch struct {
-	writes []write
-	state  storedState
+	writes []wal.Write
+	state  wal.State
 
 	isDirty   bool
 	weight    int64
@@ -53,9 +38,9 @@ func (w *writeState) getUnsyncedBytes() int64 {
 
 func (w *writeState) isSynced() bool { return !w.open.isDirty && w.writing == nil }
 
-func (w *writeState) addWrite(next write) {
+func (w *writeState) addWrite(next wal.Write) {
 	w.open.writes = append(w.open.writes, next)
-	w.open.weight += getWeight(len(next.entry.GetData()) + len(next.snapshot.GetData()))
+	w.open.weight += getWeight(len(next.Entry.GetData()) + len(next.Snapshot.GetData()))
 	w.open.isDirty = true
 }
 
@@ -68,7 +53,7 @@ func (r *replica) appendEntries(entries []*raftpb.Entry) {
 		return
 	}
 	for _, entry := range entries {
-		r.addWrite(write{entry: entry})
+		r.addWrite(wal.Write{Entry: entry})
 	}
 }
 
@@ -76,7 +61,7 @@ func (r *replica) installSnapshot(snapshot *logpb.Snapshot) {
 	r.log.reset(snapshot)
 	r.commit = max(r.commit, snapshot.Index)
 	r.trackMembers(snapshot.Membership)
-	r.addWrite(write{snapshot: snapshot, isReset: true})
+	r.addWrite(wal.Write{Snapshot: snapshot, IsReset: true})
 	r.logger.Info("installed snapshot", "index", snapshot.Index)
 }
 
@@ -86,7 +71,7 @@ func (r *replica) compact(index uint64, data []byte) error {
 	}
 	// With a stalled disk the snapshots would only accumulate. A later call compacts instead.
 	if index > r.log.snapshot.Index && r.getUnsyncedBytes() <= 4*maxPendingBytes {
-		r.addWrite(write{snapshot: r.log.compact(index, data)})
+		r.addWrite(wal.Write{Snapshot: r.log.compact(index, data)})
 	}
 	return nil
 }
@@ -124,7 +109,8 @@ func (r *replica) takeBatch() *batch {
 		return nil
 	}
 	r.writing, r.open = r.open, &batch{}
-	r.writing.state, r.writing.startTick = storedState{hardState: r.hardState, lastIndex: r.log.getLastIndex()}, r.now
+	r.writing.state = wal.State{Term: r.term, Vote: r.vote, Commit: r.commit, LastIndex: r.log.getLastIndex()}
+	r.writing.startTick = r.now
 	return r.writing
 }
 
@@ -133,8 +119,8 @@ func (r *replica) finishBatch() {
 	finished := r.writing
 	r.writing = nil
 	for _, written := range finished.writes {
-		if written.entry != nil {
-			r.log.setLocation(written.entry, written.location)
+		if written.Entry != nil {
+			r.log.setLocation(written.Entry, written.Location)
 		}
 	}
 	r.log.evictEntries(r.cacheBytes)

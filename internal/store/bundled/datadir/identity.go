@@ -59,5 +59,5 @@ func (d *Directory) WriteIdentity(layout *clusterpb.Topology) error {
 	if err := d.FS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDirectory(d.FS, d.path)
+	return Sync(d.FS, d.path)
 }

@@ -22,7 +22,7 @@ func (d *Directory) QuarantineStorage() error {
 		if err := d.FS.Rename(d.FS.PathJoin(d.path, StorageDirectoryName), target); err != nil {
 			return err
 		}
-		return syncDirectory(d.FS, d.path)
+		return Sync(d.FS, d.path)
 	}
 }
 

@@ -1,10 +1,12 @@
-package consensus
+package wal
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 )
@@ -83,13 +85,25 @@ func encodeSegmentHeader(buffer []byte, header segmentHeader) []byte {
 }
 
 func decodeSegmentHeader(data []byte) (header segmentHeader, err error) {
-	if len(data) < segmentHeaderBytes || string(data[:8]) != segmentMagic || binary.LittleEndian.Uint32(data[12:]) != computeHeaderChecksum(data) {
+	if len(data) < segmentHeaderBytes || string(data[:8]) != segmentMagic ||
+		binary.LittleEndian.Uint32(data[12:]) != computeHeaderChecksum(data) {
 		return header, errChecksum
 	}
 	if version := binary.LittleEndian.Uint32(data[8:]); version != segmentFormatVersion {
-		return header, fmt.Errorf("segment has format version %d, but this release reads version %d", version, segmentFormatVersion)
+		return header, fmt.Errorf(
+			"segment has format version %d, but this release reads version %d",
+			version,
+			segmentFormatVersion,
+		)
 	}
-	readUint64s(data[16:], &header.sequence, &header.salt, &header.previousSalt, &header.previousLength, &header.firstSequence)
+	readUint64s(
+		data[16:],
+		&header.sequence,
+		&header.salt,
+		&header.previousSalt,
+		&header.previousLength,
+		&header.firstSequence,
+	)
 	return header, nil
 }
 
@@ -102,36 +116,48 @@ func appendRecord(buffer []byte, salt uint64, kind recordKind, data []byte, numb
 	return buffer
 }
 
-func appendWriteRecord(buffer []byte, salt uint64, change *write) []byte {
-	if entry := change.entry; entry != nil {
+func appendWriteRecord(buffer []byte, salt uint64, change *Write) []byte {
+	if entry := change.Entry; entry != nil {
 		kind := recordEntry
-		if isMembershipEntry(entry) {
+		if entry.GetType() == raftpb.EntryConfChange {
 			kind = recordMembershipEntry
 		}
 		return appendRecord(buffer, salt, kind, entry.Data, entry.GetIndex(), entry.GetTerm())
 	}
 	kind := recordCompaction
-	if change.isReset {
+	if change.IsReset {
 		kind = recordReset
 	}
-	data, _ := change.snapshot.MarshalVT()
+	data, _ := change.Snapshot.MarshalVT()
 	return appendRecord(buffer, salt, kind, data)
 }
 
-func appendStateRecord(buffer []byte, salt uint64, state storedState) []byte {
-	return appendRecord(buffer, salt, recordState, nil, state.term, state.vote, state.commit, state.lastIndex)
+func appendStateRecord(buffer []byte, salt uint64, state State) []byte {
+	return appendRecord(buffer, salt, recordState, nil, state.Term, state.Vote, state.Commit, state.LastIndex)
+}
+
+// appendBatch appends the records of one batch to buffer, which starts at target.length in target.
+// It sets the locations in writes.
+func appendBatch(buffer []byte, target *segment, writes []Write, state State) []byte {
+	for offset := range writes {
+		change := &writes[offset]
+		change.Location = Location{segment: target, offset: target.length + int64(len(buffer))}
+		buffer = appendWriteRecord(buffer, target.salt, change)
+		target.maxIndex = max(target.maxIndex, change.Entry.GetIndex())
+	}
+	return appendStateRecord(buffer, target.salt, state)
 }
 
 // record is a decoded record. Its kind says which other fields are set.
 type record struct {
 	kind recordKind
 	// length includes the record header.
-	length int
-	position
+	length      int
+	index, term uint64
 	// data aliases the input.
 	data     []byte
 	snapshot *logpb.Snapshot
-	state    storedState
+	state    State
 }
 
 // decodeRecord decodes the record at the start of data. Any error but errChecksum means that the
@@ -141,7 +167,8 @@ func decodeRecord(data []byte, salt uint64) (record, error) {
 		return record{}, errChecksum
 	}
 	length := recordHeaderBytes + int64(binary.LittleEndian.Uint32(data[4:]))
-	if length > int64(len(data)) || binary.LittleEndian.Uint32(data) != crc32.Update(uint32(salt), castagnoli, data[4:length]) {
+	if length > int64(len(data)) ||
+		binary.LittleEndian.Uint32(data) != crc32.Update(uint32(salt), castagnoli, data[4:length]) {
 		return record{}, errChecksum
 	}
 	decoded, payload := record{kind: recordKind(data[8]), length: int(length)}, data[recordHeaderBytes:length:length]
@@ -158,11 +185,26 @@ func decodeRecord(data []byte, salt uint64) (record, error) {
 		isValid = decoded.snapshot.UnmarshalVT(payload) == nil && decoded.snapshot.Membership != nil
 	case recordState:
 		if isValid = len(payload) == stateBytes; isValid {
-			readUint64s(payload, &decoded.state.term, &decoded.state.vote, &decoded.state.commit, &decoded.state.lastIndex)
+			readUint64s(payload, &decoded.state.Term, &decoded.state.Vote, &decoded.state.Commit, &decoded.state.LastIndex)
 		}
 	}
 	if !isValid {
 		return record{}, fmt.Errorf("cannot decode record of kind %d with %d payload bytes", decoded.kind, len(payload))
 	}
 	return decoded, nil
+}
+
+// decodeEntry returns the data of the entry at the start of data, which must have index and term.
+func decodeEntry(data []byte, salt, index, term uint64) ([]byte, error) {
+	decoded, err := decodeRecord(data, salt)
+	if err == nil && (decoded.index != index || decoded.term != term) {
+		return nil, fmt.Errorf(
+			"record has index %d and term %d, expected %d and %d",
+			decoded.index,
+			decoded.term,
+			index,
+			term,
+		)
+	}
+	return decoded.data, err
 }

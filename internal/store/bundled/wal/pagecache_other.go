@@ -1,5 +1,5 @@
 //go:build !linux
 
-package consensus
+package wal
 
 func (*segmentFile) dropCachedPages() {}

@@ -1,4 +1,4 @@
-package consensus
+package wal
 
 import "golang.org/x/sys/unix"
 

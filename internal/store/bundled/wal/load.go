@@ -1,4 +1,4 @@
-package consensus
+package wal
 
 import (
 	"bytes"
@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
@@ -28,62 +27,50 @@ type scannedSegment struct {
 	tailOffset int64
 }
 
-// loadDiskLog opens a directory and returns the newest intact log in it, which may be old or
-// empty. Recovery does not depend on which.
-func loadDiskLog(fs vfs.FS, path string, logger *slog.Logger) (*diskLog, *entryLog, hardState, error) {
-	pool, err := openFilePool(fs, path)
+func (w *WAL) loadSegments(logger *slog.Logger) (*Contents, error) {
+	candidates, err := readSegmentHeaders(w.pool.spares)
 	if err != nil {
-		return nil, nil, hardState{}, err
-	}
-	disk := &diskLog{pool: pool}
-	log, state, err := disk.loadSegments(logger)
-	if err != nil {
-		return nil, nil, hardState{}, errors.Join(err, disk.close())
-	}
-	return disk, log, state, nil
-}
-
-func (d *diskLog) loadSegments(logger *slog.Logger) (*entryLog, hardState, error) {
-	candidates, err := readSegmentHeaders(d.pool.spares)
-	if err != nil {
-		return nil, hardState{}, err
+		return nil, err
 	}
 	if len(candidates) > 0 {
-		d.lastSequence = candidates[len(candidates)-1].sequence
+		w.lastSequence = candidates[len(candidates)-1].sequence
 	}
 	for len(candidates) > 0 {
 		chain, err := scanChain(candidates)
 		if err != nil {
-			return nil, hardState{}, err
+			return nil, err
 		}
 		var replay logReplay
 		for _, scanned := range chain {
 			replay.applySegment(scanned)
 		}
 		if replay.isComplete() {
-			if err := d.adoptSegments(replay.segments, chain[len(chain)-1].tailOffset); err != nil {
-				return nil, hardState{}, err
+			if err := w.adoptSegments(replay.segments, chain[len(chain)-1].tailOffset); err != nil {
+				return nil, err
 			}
-			return replay.buildLog()
+			return replay.getContents()
 		}
 		logger.Warn("ignoring segments that are not a complete log; the replica recovers from its peers",
 			"first_file", chain[0].file.path, "segment_count", len(chain))
-		candidates = slices.DeleteFunc(candidates, func(candidate *scannedSegment) bool { return slices.Contains(chain, candidate) })
+		candidates = slices.DeleteFunc(
+			candidates,
+			func(candidate *scannedSegment) bool { return slices.Contains(chain, candidate) },
+		)
 	}
-	return newEntryLog(), hardState{}, nil
+	return nil, nil
 }
 
-func (d *diskLog) adoptSegments(segments []*segment, tailOffset int64) error {
-	d.segments = segments
+func (w *WAL) adoptSegments(segments []*segment, tailOffset int64) error {
+	w.segments = segments
 	isLive := map[*segmentFile]bool{}
 	for _, live := range segments {
 		isLive[live.file] = true
-		d.liveBytes.Add(live.length)
+		w.liveBytes.Add(live.length)
 	}
-	d.pool.spares = slices.DeleteFunc(d.pool.spares, func(spare spareFile) bool { return isLive[spare.segmentFile] })
+	w.pool.spares = slices.DeleteFunc(w.pool.spares, func(spare spareFile) bool { return isLive[spare.segmentFile] })
 	last := segments[len(segments)-1]
-	d.unconfirmedTail = make([]byte, last.length-tailOffset)
-	return last.file.readAt(d.unconfirmedTail, tailOffset)
+	w.unconfirmedTail = make([]byte, last.length-tailOffset)
+	return last.file.readAt(w.unconfirmedTail, tailOffset)
 }
 
 // readSegmentHeaders returns the files that have a valid header, by ascending sequence.
@@ -187,10 +174,10 @@ func (s *scannedSegment) scanRecords(data []byte) error {
 type logReplay struct {
 	segments []*segment
 	snapshot *logpb.Snapshot
-	// slots are the entries that follow baseIndex.
+	// entries follow baseIndex.
 	baseIndex uint64
-	slots     []slot
-	state     storedState
+	entries   []StoredEntry
+	state     State
 }
 
 func (p *logReplay) applySegment(scanned *scannedSegment) {
@@ -204,48 +191,47 @@ func (p *logReplay) applySegment(scanned *scannedSegment) {
 			p.applySnapshot(next.snapshot, next.kind == recordReset)
 		default:
 			scanned.maxIndex = max(scanned.maxIndex, next.index)
-			p.applyEntry(next, location{segment: scanned.segment, offset: offset})
+			p.applyEntry(next, Location{segment: scanned.segment, offset: offset})
 		}
 		offset += int64(next.length)
 	}
 }
 
-func (p *logReplay) applyEntry(next record, stored location) {
-	if next.index <= p.baseIndex || next.index-p.baseIndex > uint64(len(p.slots))+1 {
+func (p *logReplay) applyEntry(next record, stored Location) {
+	if next.index <= p.baseIndex || next.index-p.baseIndex > uint64(len(p.entries))+1 {
 		p.baseIndex = next.index - 1
 	}
-	added := slot{term: next.term, size: next.length - recordHeaderBytes - entryHeaderBytes, location: stored}
-	if next.kind == recordMembershipEntry {
-		added.entry = newRaftEntry(next.index, next.term, true, next.data)
+	added := StoredEntry{
+		Term: next.term, Size: next.length - recordHeaderBytes - entryHeaderBytes, Location: stored,
+		IsMembership: next.kind == recordMembershipEntry, Data: next.data,
 	}
-	p.slots = append(p.slots[:next.index-p.baseIndex-1], added)
+	p.entries = append(p.entries[:next.index-p.baseIndex-1], added)
 }
 
 func (p *logReplay) applySnapshot(snapshot *logpb.Snapshot, isReset bool) {
 	p.snapshot = snapshot
 	p.segments = p.segments[countObsoleteSegments(p.segments, snapshot.Index, isReset):]
 	if isReset {
-		p.baseIndex, p.slots = snapshot.Index, nil
+		p.baseIndex, p.entries = snapshot.Index, nil
 	} else if snapshot.Index >= p.baseIndex {
-		p.baseIndex, p.slots = snapshot.Index, p.slots[min(snapshot.Index-p.baseIndex, uint64(len(p.slots))):]
+		p.baseIndex, p.entries = snapshot.Index, p.entries[min(snapshot.Index-p.baseIndex, uint64(len(p.entries))):]
 	}
 }
 
 // isComplete reports whether the replay has a snapshot and every entry that followed it.
 func (p *logReplay) isComplete() bool {
-	return p.snapshot != nil && p.baseIndex == p.snapshot.Index && p.baseIndex+uint64(len(p.slots)) == p.state.lastIndex
+	return p.snapshot != nil && p.baseIndex == p.snapshot.Index && p.baseIndex+uint64(len(p.entries)) == p.state.LastIndex
 }
 
-func (p *logReplay) buildLog() (*entryLog, hardState, error) {
-	log := &entryLog{snapshot: p.snapshot}
-	for _, next := range p.slots {
-		if err := log.appendSlot(next); err != nil {
-			return nil, hardState{}, err
-		}
+// getContents requires isComplete.
+func (p *logReplay) getContents() (*Contents, error) {
+	if p.state.Commit < p.snapshot.Index || p.state.Commit > p.state.LastIndex {
+		return nil, fmt.Errorf(
+			"commit index %d is outside the log [%d, %d]",
+			p.state.Commit,
+			p.snapshot.Index,
+			p.state.LastIndex,
+		)
 	}
-	log.evictedIndex = log.getLastIndex()
-	if p.state.commit < p.snapshot.Index || p.state.commit > log.getLastIndex() {
-		return nil, hardState{}, fmt.Errorf("commit index %d is outside the log [%d, %d]", p.state.commit, p.snapshot.Index, log.getLastIndex())
-	}
-	return log, p.state.hardState, nil
+	return &Contents{Snapshot: p.snapshot, Entries: p.entries, State: p.state}, nil
 }

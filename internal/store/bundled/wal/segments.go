@@ -1,4 +1,4 @@
-package consensus
+package wal
 
 import (
 	"errors"
@@ -33,10 +33,24 @@ type segment struct {
 	maxIndex uint64
 }
 
-// location is the record of one entry.
-type location struct {
+// Location is the record of one entry. The zero value is that of an entry that is not synced.
+type Location struct {
 	segment *segment
 	offset  int64
+}
+
+// ReadEntry returns the size bytes of the entry with index and term. It may run beside any method of
+// WAL, and fails if the file has been recycled.
+func (l Location) ReadEntry(index, term uint64, size int) ([]byte, error) {
+	data := make([]byte, recordHeaderBytes+entryHeaderBytes+size)
+	err := l.segment.file.readAt(data, l.offset)
+	if err == nil {
+		if data, err = decodeEntry(data, l.segment.salt, index, term); err == nil {
+			return data, nil
+		}
+	}
+	return nil, fmt.Errorf("read entry %d at offset %d of %s: %w",
+		index, l.offset, l.segment.file.path, errors.Join(errChecksum, err))
 }
 
 // segmentFile is an open file that may be read while it is being closed.
@@ -80,22 +94,9 @@ func (f *segmentFile) close() error {
 	return handle.Close()
 }
 
-// readEntry returns the data of the entry that is expected at stored.
-func readEntry(stored location, expected position, size int) ([]byte, error) {
-	buffer := make([]byte, recordHeaderBytes+entryHeaderBytes+size)
-	err := stored.segment.file.readAt(buffer, stored.offset)
-	if err == nil {
-		var decoded record
-		if decoded, err = decodeRecord(buffer, stored.segment.salt); err == nil && decoded.position == expected {
-			return decoded.data, nil
-		}
-	}
-	return nil, fmt.Errorf("read entry %d at offset %d of %s: %w",
-		expected.index, stored.offset, stored.segment.file.path, errors.Join(errChecksum, err))
-}
-
-// diskLog appends batches to a chain of segments. One goroutine at a time may call its methods.
-type diskLog struct {
+// WAL appends batches to a chain of segments. One goroutine at a time may call WriteBatch, and another
+// MaintainSpares. Close must follow both.
+type WAL struct {
 	pool *filePool
 	// segments are those that the log needs, oldest first.
 	segments     []*segment
@@ -110,46 +111,40 @@ type diskLog struct {
 	liveBytes       atomic.Int64
 }
 
-// writeBatch stores and syncs a batch and sets the locations of its entries. After an error it may
-// be called again with the same batch.
-func (d *diskLog) writeBatch(next *batch) error {
-	if len(d.unconfirmedTail) > 0 {
-		last := d.segments[len(d.segments)-1]
-		if err := last.file.writeAndSync(d.unconfirmedTail, last.length-int64(len(d.unconfirmedTail))); err != nil {
+// WriteBatch stores and syncs a batch of about batchBytes and sets the locations in writes. After an
+// error it may be called again with the same batch.
+func (w *WAL) WriteBatch(writes []Write, state State, batchBytes int64) error {
+	if len(w.unconfirmedTail) > 0 {
+		last := w.segments[len(w.segments)-1]
+		if err := last.file.writeAndSync(w.unconfirmedTail, last.length-int64(len(w.unconfirmedTail))); err != nil {
 			return err
 		}
-		d.unconfirmedTail = nil
+		w.unconfirmedTail = nil
 	}
-	current, err := d.selectSegment(next.weight)
+	current, err := w.selectSegment(batchBytes)
 	if err != nil {
 		return err
 	}
-	buffer := d.buffer[:0]
+	buffer := w.buffer[:0]
 	if current.length == 0 {
 		buffer = encodeSegmentHeader(buffer, current.segmentHeader)
 	}
-	for offset := range next.writes {
-		change := &next.writes[offset]
-		change.location = location{segment: current, offset: current.length + int64(len(buffer))}
-		buffer = appendWriteRecord(buffer, current.salt, change)
-		current.maxIndex = max(current.maxIndex, change.entry.GetIndex())
-	}
-	buffer = appendStateRecord(buffer, current.salt, next.state)
+	buffer = appendBatch(buffer, current, writes, state)
 	// A write that ends within an uncached page of a recycled file would read that page first.
 	end := current.length + int64(len(buffer))
 	padded := append(buffer, make([]byte, max(0, min(-end&(pageBytes-1), current.file.size-end)))...)
 	if cap(padded) <= maxRetainedBufferBytes {
-		d.buffer = padded
+		w.buffer = padded
 	}
 	if err := current.file.writeAndSync(padded, current.length); err != nil {
 		return err
 	}
 	current.length += int64(len(buffer))
-	d.liveBytes.Add(int64(len(buffer)))
-	d.pool.writtenBytes.Add(int64(len(buffer)))
-	for _, change := range next.writes {
-		if change.snapshot != nil {
-			d.releaseSegments(countObsoleteSegments(d.segments, change.snapshot.Index, change.isReset))
+	w.liveBytes.Add(int64(len(buffer)))
+	w.pool.writtenBytes.Add(int64(len(buffer)))
+	for _, change := range writes {
+		if change.Snapshot != nil {
+			w.releaseSegments(countObsoleteSegments(w.segments, change.Snapshot.Index, change.IsReset))
 		}
 	}
 	return nil
@@ -157,34 +152,36 @@ func (d *diskLog) writeBatch(next *batch) error {
 
 // selectSegment returns the segment for a batch of about batchBytes. Overwriting a spare file is
 // preferred to growing the current one, because its sync needs no journal commit.
-func (d *diskLog) selectSegment(batchBytes int64) (*segment, error) {
-	header := segmentHeader{sequence: d.lastSequence + 1, firstSequence: d.lastSequence + 1}
+func (w *WAL) selectSegment(batchBytes int64) (*segment, error) {
+	header := segmentHeader{sequence: w.lastSequence + 1, firstSequence: w.lastSequence + 1}
 	var last *segment
-	if len(d.segments) > 0 {
-		last = d.segments[len(d.segments)-1]
-		if d.isAppendable && (last.length == 0 || last.length+batchBytes <= last.file.size) {
+	if len(w.segments) > 0 {
+		last = w.segments[len(w.segments)-1]
+		if w.isAppendable && (last.length == 0 || last.length+batchBytes <= last.file.size) {
 			return last, nil
 		}
-		header.previousSalt, header.previousLength, header.firstSequence = last.salt, uint64(last.length), d.segments[0].sequence
+		header.previousSalt, header.previousLength, header.firstSequence = last.salt, uint64(
+			last.length,
+		), w.segments[0].sequence
 	}
-	file := d.pool.takeSpare()
-	if file == nil && d.isAppendable && last.length < maxSegmentBytes {
+	file := w.pool.takeSpare()
+	if file == nil && w.isAppendable && last.length < maxSegmentBytes {
 		return last, nil
 	}
 	if file == nil {
 		var err error
-		if file, err = d.pool.createFile(); err != nil {
+		if file, err = w.pool.createFile(); err != nil {
 			return nil, err
 		}
 	}
 	header.salt = rand.Uint64() | 1
-	d.segments = append(d.segments, &segment{segmentHeader: header, file: file})
-	d.lastSequence, d.isAppendable = header.sequence, true
-	if index := len(d.segments) - 1 - cachedSegmentCount; index >= 0 {
+	w.segments = append(w.segments, &segment{segmentHeader: header, file: file})
+	w.lastSequence, w.isAppendable = header.sequence, true
+	if index := len(w.segments) - 1 - cachedSegmentCount; index >= 0 {
 		// This takes milliseconds, and nothing depends on it.
-		go d.segments[index].file.dropCachedPages()
+		go w.segments[index].file.dropCachedPages()
 	}
-	return d.segments[len(d.segments)-1], nil
+	return w.segments[len(w.segments)-1], nil
 }
 
 // countObsoleteSegments returns the length of the prefix that a snapshot in the last segment replaces.
@@ -196,15 +193,16 @@ func countObsoleteSegments(segments []*segment, snapshotIndex uint64, isReset bo
 	return count
 }
 
-func (d *diskLog) releaseSegments(count int) {
-	for _, obsolete := range d.segments[:count] {
-		d.liveBytes.Add(-obsolete.length)
-		d.pool.addSpare(obsolete.file)
+func (w *WAL) releaseSegments(count int) {
+	for _, obsolete := range w.segments[:count] {
+		w.liveBytes.Add(-obsolete.length)
+		w.pool.addSpare(obsolete.file)
 	}
-	d.segments = d.segments[count:]
+	w.segments = w.segments[count:]
 }
 
-func (d *diskLog) close() error {
-	d.releaseSegments(len(d.segments))
-	return d.pool.close()
+// Close closes the files and releases the lock.
+func (w *WAL) Close() error {
+	w.releaseSegments(len(w.segments))
+	return w.pool.close()
 }

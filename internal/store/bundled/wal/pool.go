@@ -1,4 +1,4 @@
-package consensus
+package wal
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 )
 
 const (
@@ -25,9 +27,9 @@ const (
 	zeroFillPause     = 10 * time.Millisecond
 	// spareRetention is how long unused files beyond the first are kept for recycling.
 	spareRetention = 2 * time.Minute
-	// maxReserveBytes, or 1/reserveDivisor of a smaller file system, is the free space below which
+	// MaxReserveBytes, or 1/reserveDivisor of a smaller file system, is the free space below which
 	// the disk counts as full.
-	maxReserveBytes = 512 << 20
+	MaxReserveBytes = 512 << 20
 	reserveDivisor  = 20
 )
 
@@ -49,32 +51,9 @@ type filePool struct {
 	spares []spareFile
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory creates path and any missing parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(path); err == nil || parent == path {
-		return nil
-	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
-}
-
 // openFilePool locks the directory and opens its files as spares.
 func openFilePool(fs vfs.FS, path string) (*filePool, error) {
-	if err := createDirectory(fs, path); err != nil {
+	if err := datadir.Create(fs, path); err != nil {
 		return nil, err
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
@@ -111,7 +90,7 @@ func (p *filePool) openExistingFiles() error {
 		file.size = info.Size()
 	}
 	// An earlier process may have ended between creating a file and syncing the directory.
-	return syncDirectory(p.fs, p.path)
+	return datadir.Sync(p.fs, p.path)
 }
 
 func formatFileName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentFileSuffix) }
@@ -127,7 +106,7 @@ func (p *filePool) createFile() (*segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(p.fs, p.path); err != nil {
+	if err := datadir.Sync(p.fs, p.path); err != nil {
 		return nil, errors.Join(err, p.deleteFile(file))
 	}
 	return file, nil
@@ -160,7 +139,7 @@ func (p *filePool) takeSpare() *segmentFile {
 // report its usage is full only when a write fails.
 func (p *filePool) isDiskFull() bool {
 	usage, err := p.fs.GetDiskUsage(p.path)
-	return err == nil && usage.AvailBytes < min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
+	return err == nil && usage.AvailBytes < min(MaxReserveBytes, usage.TotalBytes/reserveDivisor)
 }
 
 // maintainSpares deletes one surplus file, or prepares one if there is none.

@@ -1,0 +1,42 @@
+# Splitting the bundled store into packages
+
+## Problem
+
+`raftstore` was one package with one object. `Backend` had 74 methods in 22 files, and the replica, the
+storage, the log reader, the monitor and the read execution each held a pointer back to it. Any part could
+reach any state, so none could be built without a whole process, and the dependencies were not visible.
+The `routing` struct mixed three decisions: who is live and who leads, which entries to admit, and which
+copy to read. The freshness barrier was spread over `barrier.go`, `vote.go` and `replica.go`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Move the files and give each package one large interface that `Backend` implements | Rejected: the pointer back remains under another name. |
+| Give each part its own state, and pass the lower parts as small interfaces or functions | Chosen. `Backend.createParts` builds them in dependency order. |
+| Put the barrier in `consensus` | Rejected: two of its three paths need peers and batch positions, which are above Raft. It is the package `barrier`, and its users see a one-method interface. |
+| Send the health as a new enum field | Not done, because this change alters no format. `membership.Health` decodes the two strings of protocol 3 in one place, and a test freezes them. |
+
+`waitlist`, `codec`, `transport`, `datadir` and `admin` were not planned. The first four are used by several
+packages that must not import each other, and `admin` keeps the controller out of the composition.
+
+## Decisions
+
+- `routing` became `membership.View`, `partition.Admission` and the router's table. They are three atomic
+  pointers instead of one. The table embeds the view that it was built from, so one read never mixes two
+  views. The monitor publishes the view last, so a process that reports itself ready already routes by it.
+- `membership.Leader` has `IsLocal` instead of a pointer to the replica. That pointer was the only reason
+  for membership to depend on partitions.
+- The forwarding queue and the read latency moved from the peer to the router, their only user.
+- `wal` returns plain contents, from which `consensus` builds its index. The Raft simulator uses `wal.Image`,
+  so it still runs the production encoder, decoder and replay.
+- The protobuf messages `Holdings` and `Vote` keep their names, because `buf breaking` refuses a rename.
+
+## Method and checks
+
+The parts were first decoupled inside the one package, where the compiler checks every edit. A program on
+`go/types` then moved the files, and exported and qualified exactly the names used across packages.
+
+The golden files are unchanged. The planted bugs "stale read" and "unconfirmed speculative read" are still
+found in the first round. An upward import added to `topology` and to `waitlist` fails the linter.
+No speed was measured: the read path gains interface calls and one map lookup per forwarded call.
