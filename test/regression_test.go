@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,25 +26,50 @@ import (
 
 const leaseDuration = 2 * time.Second
 
-// holdRequests holds the requests of one type that sender sends to any store. waitForHeld returns
-// once one is held.
-func holdRequests(t *testing.T, cluster *harness.Cluster, sender string, frameType wire.Type) (waitForHeld, release func()) {
-	held := make(chan struct{})
-	reportHeld := sync.OnceFunc(func() { close(held) })
+// holdRequests holds the requests of one type that sender sends to any store. isHeld reports whether
+// one has been held.
+func holdRequests(cluster *harness.Cluster, sender string, frameType wire.Type) (isHeld func() bool, release func()) {
+	var hasHeld atomic.Bool
 	release = cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
-		isHeld := link.From == sender && link.Service == store.Service && link.FrameType == frameType
-		if isHeld {
-			reportHeld()
+		isMatch := link.From == sender && link.Service == store.Service && link.FrameType == frameType
+		if isMatch {
+			hasHeld.Store(true)
 		}
-		return isHeld
+		return isMatch
 	}})
-	return func() {
-		select {
-		case <-held:
-		case <-time.After(harness.RecoveryTimeout):
-			t.Fatalf("%s sent no frame of type %d", sender, frameType)
+	return hasHeld.Load, release
+}
+
+// holdSequencerBatches holds the batches of the sequencer, and the lease updates of all other nodes
+// so that none of them can replace it. A loaded machine can cause a takeover at any time before
+// that, so it starts again with the new sequencer until it has held a batch within one epoch.
+func holdSequencerBatches(
+	t *testing.T, cluster *harness.Cluster,
+) (status clusterStatus, releaseBatches, releaseLeaseUpdates func()) {
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status = getStatus(t, cluster)
+		name := status.sequencer.Name
+		releaseLeaseUpdates = cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+			return link.From != name && link.Service == store.Service && link.FrameType == store.TypeUpdate
+		}})
+		var isHeld func() bool
+		isHeld, releaseBatches = holdRequests(cluster, name, store.TypeCommit)
+		for ctx.Err() == nil {
+			wasHeld := isHeld()
+			// getStatus would wait for a sequencer, and the held updates may leave the lease vacant.
+			current, err := cluster.Clients[len(cluster.Clients)-1].DB.GetStatus(ctx)
+			if err != nil || current.Sequencer != name || current.Epoch != status.epoch {
+				break
+			}
+			if wasHeld {
+				return nil
+			}
 		}
-	}, release
+		releaseBatches()
+		releaseLeaseUpdates()
+		return fmt.Errorf("no batch of %s was held in epoch %d", name, status.epoch)
+	}))
+	return status, releaseBatches, releaseLeaseUpdates
 }
 
 // TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
@@ -85,9 +111,7 @@ func TestPausedSequencerResumesWithBatchesInFlight(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, nodeSequencerOptions)
 	stop := startWorkload(t, cluster.Clients, 1)
-	before := getStatus(t, cluster)
-	waitForHeld, release := holdRequests(t, cluster, before.sequencer.Name, store.TypeCommit)
-	waitForHeld()
+	before, release, releaseLeaseUpdates := holdSequencerBatches(t, cluster)
 
 	// These commits wait on every node, the sequencer's own among them.
 	outcomes := make([]history.Outcome, len(cluster.Clients))
@@ -98,6 +122,7 @@ func TestPausedSequencerResumesWithBatchesInFlight(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	require.NoError(t, before.sequencer.Signal(syscall.SIGSTOP))
 	pauseTime := time.Now()
+	releaseLeaseUpdates()
 	waitForEpochAfter(t, cluster, before.epoch)
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.GetClientsExcept(before.sequencer)))
 	release()
@@ -120,10 +145,10 @@ func TestHeldSubmissionLosesToQuery(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
 	submitter, querier := cluster.Clients[3], cluster.Clients[0]
 	id := cluster.Recorder.NewID(0)
-	waitForHeld, release := holdRequests(t, cluster, submitter.Name, store.TypeEnqueue)
+	isHeld, release := holdRequests(cluster, submitter.Name, store.TypeEnqueue)
 	submitted := make(chan history.Outcome, 1)
 	go func() { submitted <- commitWithID(t, submitter, id, newPut("held", "1")) }()
-	waitForHeld()
+	require.Eventually(t, isHeld, harness.RecoveryTimeout, time.Millisecond)
 
 	aborted := history.Outcome{ID: id, Status: history.Aborted}
 	require.Equal(t, &aborted, callUntilAnswered(t, func(ctx context.Context) history.Operation { return querier.GetOutcome(ctx, id) }).Outcome)
