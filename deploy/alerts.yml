@@ -7,6 +7,17 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Store {{ $labels.instance }} is down. With three replicas, a second failure stops commits."}
+      - alert: SeqkvStoresNotScraped
+        expr: absent(up{job="seqkv-store"})
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The job seqkv-store has no targets, so no other seqkv alert can fire."}
+      # The stores report this, because nodes may be down or not scraped. The range needs two scrapes.
+      - alert: SeqkvNoSequencer
+        expr: max(changes(seqkv_store_batch_sequence{job="seqkv-store"}[2m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No batch commits, so every commit fails. 'seqkv status --ask-stores' has the state."}
       - alert: SeqkvLogWithoutLeader
         expr: max by (group) (seqkv_log_leader) == 0
         for: 30s
@@ -16,6 +27,16 @@ groups:
         expr: seqkv_log_disk_full == 1
         labels: {severity: page}
         annotations: {summary: "Store {{ $labels.instance }} refuses writes until disk space is freed."}
+      - alert: SeqkvCheckpointStalled
+        expr: seqkv_storage_checkpoint_age_seconds > 300
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Store {{ $labels.instance }} has not checkpointed for 5 minutes. Writes will stop."}
+      - alert: SeqkvStoreRefusing
+        expr: sum(rate(seqkv_store_refused_enqueues_total[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Stores refuse {{ $value }} commits per second. 'seqkv status' has the cause."}
       - alert: SeqkvCommitLatency
         expr: histogram_quantile(0.99, sum by (le) (rate(seqkv_node_request_seconds_bucket{stage="commit"}[5m]))) > 0.05
         for: 5m
@@ -31,6 +52,16 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Transactions wait more than 4 s in the queue, or clients get no verdicts."}
+      - alert: SeqkvMissingCopies
+        expr: max(seqkv_store_missing_copies) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} copies of shards are missing. 'seqkv cluster status' lists them."}
+      - alert: SeqkvCompactionBehind
+        expr: seqkv_storage_level0_sublevels >= 20
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Compaction on {{ $labels.instance }} is behind. Checkpoints wait at 24 sublevels."}
       - alert: SeqkvReplicaRecovering
         expr: seqkv_log_recovering == 1
         for: 5m
@@ -75,3 +106,7 @@ groups:
         expr: (seqkv_tls_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+      - alert: SeqkvAuthorityExpiring
+        expr: (seqkv_tls_authority_expiry_timestamp_seconds > 0) - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate authority of {{ $labels.instance }} expires within 90 days."}

@@ -31,6 +31,7 @@ const (
 // GenerateCertificates writes a new CertificateFile and KeyFile to directory, signed by the
 // authority there, which it creates if there is none. The certificate is valid for internal links,
 // for loopback and for hosts. With no hosts, those of the certificate being replaced are kept.
+// The certificate expires after validity, or with the authority if that is earlier.
 func GenerateCertificates(directory string, hosts []string, validity time.Duration) (*x509.Certificate, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -90,6 +91,10 @@ func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, e
 	if err != nil {
 		return nil, fmt.Errorf("cannot sign with the authority in %s: %w", certificatePath, err)
 	}
+	if expiry := authority.Leaf.NotAfter; time.Now().After(expiry) {
+		return nil, fmt.Errorf("the authority in %s expired on %s; create a new one in another directory",
+			certificatePath, expiry.Format(time.DateOnly))
+	}
 	return &authority, nil
 }
 
@@ -103,6 +108,7 @@ func issueCertificate(template *x509.Certificate, validity time.Duration, author
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
+	template.NotAfter = selectEarlier(authority.Leaf.NotAfter, template.NotAfter)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
 	if err != nil {
 		return nil, err

@@ -3,27 +3,11 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync/atomic"
-
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/seqkv/seqkv/internal/metrics"
 )
-
-// lastIdentity is the Identity that the expiry metric reports on.
-var lastIdentity atomic.Pointer[Identity]
-
-var _ = metrics.Factory.NewGaugeFunc(prometheus.GaugeOpts{
-	Name: "seqkv_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate expires, or 0 without TLS.",
-}, func() float64 {
-	if identity := lastIdentity.Load(); identity != nil {
-		return float64(identity.certificate.getValue().Leaf.NotAfter.Unix())
-	}
-	return 0
-})
 
 // File names in a TLS directory.
 const (
@@ -37,27 +21,41 @@ const (
 const PeerName = "peer.seqkv.internal"
 
 // Authority is the trusted certificate authorities of a TLS directory, reloaded when they change.
-type Authority struct{ pool *reloader[x509.CertPool] }
+type Authority struct {
+	trusted *reloader[trustedCertificates]
+}
+
+// trustedCertificates has a list beside the pool, which cannot be enumerated.
+type trustedCertificates struct {
+	pool         *x509.CertPool
+	certificates []*x509.Certificate
+}
 
 // LoadAuthority reads AuthorityFile in directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	path := filepath.Join(directory, AuthorityFile)
-	pool, err := newReloader(func(contents [][]byte) (*x509.CertPool, error) {
-		pool := x509.NewCertPool()
-		if !pool.AppendCertsFromPEM(contents[0]) {
+	trusted, err := newReloader(func(contents [][]byte) (*trustedCertificates, error) {
+		trusted := &trustedCertificates{pool: x509.NewCertPool()}
+		for block, rest := pem.Decode(contents[0]); block != nil; block, rest = pem.Decode(rest) {
+			if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
+				trusted.pool.AddCert(certificate)
+				trusted.certificates = append(trusted.certificates, certificate)
+			}
+		}
+		if len(trusted.certificates) == 0 {
 			return nil, fmt.Errorf("%s contains no PEM certificate", path)
 		}
-		return pool, nil
+		return trusted, nil
 	}, path)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pool: pool}, nil
+	return &Authority{trusted: trusted}, nil
 }
 
 // NewAPIClientConfig returns the configuration for one connection to the network API.
 func (a *Authority) NewAPIClientConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: a.pool.getValue()}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: a.trusted.getValue().pool}
 }
 
 func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
@@ -65,7 +63,8 @@ func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage
 		return errors.New("peer sent no certificate")
 	}
 	options := x509.VerifyOptions{
-		DNSName: PeerName, Roots: a.pool.getValue(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+		DNSName: PeerName, Roots: a.trusted.getValue().pool,
+		Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)

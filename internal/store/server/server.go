@@ -200,6 +200,7 @@ func (s *Server) observeView(ctx context.Context, view *pb.View) {
 	if view.State == nil {
 		return
 	}
+	batchSequence.Set(float64(view.State.Sequence))
 	s.mutex.Lock()
 	s.arbiter.Observe(time.Since(s.start), view)
 	if previous := s.view.Swap(view); previous == nil || !store.IsEquivalentView(previous, view) {
