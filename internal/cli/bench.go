@@ -42,8 +42,9 @@ check fails.`,
 		Example: `  seqkv bench --workload trade --nodes 400 --rate 60000 --duration 60s
   seqkv bench --nodes 16 --rate 50000 --search
   seqkv bench --nodes 400 --rate 20000 --event kill-sequencer,rolling-restart --trials 10`,
-		GroupID: groupOperate,
-		Args:    cobra.NoArgs,
+		GroupID:     groupOperate,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{startsClusterAnnotation: ""},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -75,7 +76,8 @@ check fails.`,
 	stores := flags.StringSlice("stores", nil, "number of store processes to start (default 3), or addresses of a running cluster")
 	flags.IntVar(&options.ShardCount, "shards", 0, "shards of equal player counts (default: one per store if there are more stores than replicas)")
 	addLayoutFlags(flags, &options.Cluster)
-	memoryMebibytes := flags.Int64("store-memory-mib", 0, "memory budget of each store (default: a share of 60% of memory)")
+	flags.Var((*mebibytes)(&options.Cluster.StoreMemoryBytes), "store-memory-mib",
+		"memory budget of each store (default: a share of 60% of memory)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates and use mutual TLS on every link")
 	flags.IntVar(&options.NodeCores, "node-cores", bench.AutomaticNodeCores,
 		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about half of 16 or more cores")
@@ -97,7 +99,6 @@ check fails.`,
 		if *startSeconds != 0 {
 			options.StartTime = time.Unix(*startSeconds, 0)
 		}
-		options.Cluster.StoreMemoryBytes = *memoryMebibytes << 20
 		options.Connection.TLSDirectory, options.Connection.Insecure = app.tlsDirectory, app.insecure
 		options.Progress = command.ErrOrStderr()
 		if options.Binary, err = os.Executable(); err != nil {

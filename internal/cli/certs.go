@@ -36,9 +36,14 @@ If the authority exists, only the certificate is replaced. Running processes rel
 		if *validity <= 0 {
 			return newUsageError("--validity is %s, expected a positive duration", *validity)
 		}
+		requestedExpiry := time.Now().Add(*validity).Truncate(time.Second)
 		certificate, err := security.GenerateCertificates(app.tlsDirectory, *hosts, *validity)
 		if err != nil {
 			return err
+		}
+		if certificate.NotAfter.Before(requestedExpiry) {
+			fmt.Fprintln(command.ErrOrStderr(), "The certificate ends before --validity, when its authority expires. "+
+				"Replace the authority before then; docs/security.md has the steps.")
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote a certificate for %s to %s. It expires on %s.
   Stores and nodes need ca.crt, tls.crt and tls.key.
@@ -78,6 +83,9 @@ one of the prefixes. To revoke a token, delete its line.`,
 		prefixes := append(*prefixFlags, arguments[1:]...)
 		if err := security.ValidatePrefixes(role, prefixes); err != nil {
 			return newUsageError("--prefix: %w", err)
+		}
+		if err := checkAppendable(*path); err != nil {
+			return err
 		}
 		file, err := os.OpenFile(*path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {

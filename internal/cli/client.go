@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -47,13 +46,12 @@ func (app *application) addConnectionFlags(flags *pflag.FlagSet) *clientFlags {
 
 // runSession connects to a node and calls run.
 func (f *clientFlags) runSession(command *cobra.Command, run func(context.Context, *session) error) error {
-	config := seqkv.DialConfig{Endpoints: f.endpoints, TLSDirectory: f.app.tlsDirectory, Token: f.token, Insecure: f.app.insecure}
-	if f.tokenFile != "" {
-		content, err := os.ReadFile(f.tokenFile)
-		if err != nil {
-			return newUsageError("--token-file: %w", err)
-		}
-		config.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	token, err := f.loadToken(command.Flags())
+	if err != nil {
+		return err
+	}
+	config := seqkv.DialConfig{
+		Endpoints: f.endpoints, TLSDirectory: f.app.tlsDirectory, Token: token, Insecure: f.app.insecure,
 	}
 	db, err := seqkv.DialWithConfig(command.Context(), config)
 	switch {

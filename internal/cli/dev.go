@@ -52,9 +52,10 @@ func newDevCommand(app *application) *cobra.Command {
 
 Once the cluster is ready, DIR/cluster.json lists each process with its address, its PID and the
 command that restarts it. The same --dir keeps its data and addresses.`,
-		Example: "  seqkv dev --dir ./data --nodes 5",
-		GroupID: groupProcess,
-		Args:    cobra.NoArgs,
+		Example:     "  seqkv dev --dir ./data --nodes 5",
+		GroupID:     groupProcess,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{startsClusterAnnotation: ""},
 	}
 	flags := command.Flags()
 	addLayoutFlags(flags, &options)
@@ -62,12 +63,13 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 	flags.IntVar(&options.StoreCount, "stores", 0, "number of store processes (default 3)")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "API port of the first node; 0 selects free ports")
 	flags.StringSliceVar(&options.SplitKeys, "split-keys", nil, "first keys of the second and later shards of a new cluster")
-	memoryMebibytes := flags.Int64("store-memory-mib", devStoreMemoryBytes>>20, "memory budget of each store")
+	options.StoreMemoryBytes = devStoreMemoryBytes
+	flags.Var((*mebibytes)(&options.StoreMemoryBytes), "store-memory-mib", "memory budget of each store")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("base-port") && options.Directory != "" && devcluster.Exists(options.Directory) {
 			options.BasePort = 0
 		}
-		options.TLSDirectory, options.StoreMemoryBytes = app.tlsDirectory, *memoryMebibytes<<20
+		options.TLSDirectory = app.tlsDirectory
 		return runDevCluster(command.Context(), options, command.OutOrStdout())
 	}
 	return command
@@ -124,7 +126,13 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 		go func() {
 			status := process.GetChild().GetExitStatus()
 			if ctx.Err() == nil {
-				fmt.Fprintf(output, "%s exited (%s). Its log is %s. To restart it:\n%s\n", process.Name, status, process.LogPath, quoteCommand(process.Command))
+				restart := quoteCommand(process.Command)
+				if strings.Contains(restart, "--postgres-url") {
+					// The URL may have a password, and only this user can read the file.
+					restart = "run its command from " + filepath.Join(options.Directory, "cluster.json")
+				}
+				fmt.Fprintf(output, "%s exited (%s). Its log is %s. To restart it:\n%s\n",
+					process.Name, status, process.LogPath, restart)
 			}
 		}()
 	}
@@ -184,7 +192,8 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster, options devc
 		return
 	}
 	var flags string
-	if address := cluster.Nodes[0].Address; address != defaultEndpoint {
+	// Without the flag, an exported endpoint would send the example to another cluster.
+	if address := cluster.Nodes[0].Address; address != defaultEndpoint || os.Getenv(getVariableName("endpoint")) != "" {
 		flags = " --endpoint " + address
 	}
 	if options.TLSDirectory != "" {

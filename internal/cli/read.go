@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +72,9 @@ func newScanCommand(app *application) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := seqkv.ScanRequest{Prefix: []byte(*prefix), Start: []byte(*start), End: []byte(*end), Reverse: *reverse}
 		if len(arguments) > 0 {
+			if isOnCommandLine(flags, "prefix") {
+				return newUsageError("expected either the argument PREFIX or --prefix")
+			}
 			request.Prefix = []byte(arguments[0])
 		}
 		keyRange, err := request.GetRange()
@@ -78,10 +83,23 @@ func newScanCommand(app *application) *cobra.Command {
 		}
 		request.Prefix, request.Start, request.End = nil, keyRange.Start, keyRange.End
 		return client.runSession(command, func(ctx context.Context, s *session) error {
-			return s.printScan(ctx, request, int(*limit))
+			return s.printScan(ctx, request, int(min(*limit, math.MaxInt)))
 		})
 	}
 	return command
+}
+
+// formatScanFlags returns the flags, quoted for a POSIX shell, that scan the range of request. A
+// limit below 1 means all rows.
+func formatScanFlags(request seqkv.ScanRequest, limit int) string {
+	flags := []string{"--quoted", "--start", formatBytes(request.Start), "--end", formatBytes(request.End)}
+	if request.Reverse {
+		flags = append(flags, "--reverse")
+	}
+	if limit > 0 {
+		flags = append(flags, "--limit", strconv.Itoa(limit))
+	}
+	return quoteCommand(flags)
 }
 
 // printScan prints up to limit rows, or all for 0, page by page.
@@ -94,7 +112,8 @@ func (s *session) printScan(ctx context.Context, request seqkv.ScanRequest, limi
 		}
 		page, err := s.db.Scan(ctx, request)
 		if errors.Is(err, seqkv.ErrSnapshotExpired) {
-			return fmt.Errorf("%w after %d rows; continue at a newer snapshot with --start %q --end %q", err, rowCount, request.Start, request.End)
+			return fmt.Errorf("%w after %d rows; continue at a newer snapshot with %s",
+				err, rowCount, formatScanFlags(request, limit-rowCount))
 		}
 		if err != nil {
 			return err

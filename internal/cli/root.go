@@ -10,13 +10,11 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
 )
@@ -109,12 +107,13 @@ func newRootCommand(app *application) *cobra.Command {
 		Short: "A transactional key-value store",
 		Long: `seqkv is a transactional key-value store. Start with 'seqkv dev'.
 
-Every flag can also be set as an environment variable: --tls-dir is SEQKV_TLS_DIR.`,
+Every flag can also be set as an environment variable: --tls-dir is SEQKV_TLS_DIR.
+The exception is the flags with which 'dev' and 'bench' select a cluster.`,
 		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			if err := applyEnvironmentVariables(command.Flags()); err != nil {
+			if err := applyEnvironmentVariables(command); err != nil {
 				return err
 			}
 			return app.configureLogging(command.ErrOrStderr())
@@ -133,20 +132,17 @@ Every flag can also be set as an environment variable: --tls-dir is SEQKV_TLS_DI
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor(app))
 	}
+	configureInput(root)
 	return root
 }
 
-// applyEnvironmentVariables sets each flag that is not on the command line from SEQKV_<FLAG>.
-func applyEnvironmentVariables(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "SEQKV_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if setErr := flags.Set(flag.Name, value); setErr != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
-			}
-		}
-	})
-	return err
+// configureInput applies the rules for arguments to command and its subcommands.
+func configureInput(command *cobra.Command) {
+	addQuotedFlag(command)
+	checkFlagValues(command)
+	for _, subcommand := range command.Commands() {
+		configureInput(subcommand)
+	}
 }
 
 func (app *application) configureLogging(output io.Writer) error {

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
-	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/storeprocess"
@@ -51,7 +51,7 @@ type storeSettings struct {
 
 // applyMemoryBudget gives memoryBytes its default and configures the garbage collector for it.
 func (s *storeSettings) applyMemoryBudget() error {
-	s.memoryBytes = cmp.Or(s.memoryBytes, devcluster.GetPhysicalMemoryBytes()/4, fallbackMemoryBytes)
+	s.memoryBytes = cmp.Or(s.memoryBytes, platform.GetMemoryBytes()/4, fallbackMemoryBytes)
 	if s.memoryBytes < bundled.MinMemoryBytes {
 		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(bundled.MinMemoryBytes)))
 	}
@@ -101,7 +101,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
 	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
 	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention, "time for which outcomes can be queried")
-	flags.Var((*byteSize)(&settings.memoryBytes), "memory", "memory budget of the process, such as 16GiB (default a quarter of the machine's)")
+	flags.Var((*byteSize)(&settings.memoryBytes), "memory",
+		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")
 	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
 		"priority of this store for the sequencer lease, which it wins over a node of equal --priority; 0 excludes it")
 	openers := make(map[string]openBackendFunc)

@@ -2,11 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"net"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -47,36 +43,4 @@ func checkAddresses(flagName string, addresses []string) error {
 		}
 	}
 	return nil
-}
-
-// byteSize is a flag value such as 512MiB.
-type byteSize int64
-
-var byteUnits = []struct {
-	suffix string
-	size   int64
-}{{"TiB", 1 << 40}, {"GiB", 1 << 30}, {"MiB", 1 << 20}, {"KiB", 1 << 10}, {"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"kB", 1e3}, {"B", 1}, {"", 1}}
-
-func (s *byteSize) Type() string { return "size" }
-
-func (s *byteSize) String() string {
-	for _, unit := range byteUnits {
-		if *s != 0 && int64(*s)%unit.size == 0 {
-			return fmt.Sprintf("%d%s", int64(*s)/unit.size, unit.suffix)
-		}
-	}
-	return "0"
-}
-
-func (s *byteSize) Set(text string) error {
-	for _, unit := range byteUnits {
-		if number, ok := strings.CutSuffix(text, unit.suffix); ok {
-			value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-			if value *= float64(unit.size); err == nil && value >= 1 && value < math.MaxInt64/2 {
-				*s = byteSize(value)
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("expected a positive size such as 512MiB or 4GiB")
 }

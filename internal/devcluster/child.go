@@ -30,10 +30,11 @@ var getStarter = sync.OnceValue(func() chan<- func() {
 	return requests
 })
 
-// NewCommand returns a command whose environment is that of this process plus environment.
+// NewCommand returns a command whose environment is that of this process, without the
+// variables that set flags, plus environment.
 func NewCommand(arguments, environment []string) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), environment...)
+	command.Env = getChildEnvironment(environment)
 	return command
 }
 

@@ -144,7 +144,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		arguments = append(arguments, "--dedicated-log")
 	}
 	if len(c.options.SplitKeys) > 0 {
-		arguments = append(arguments, "--split-keys", strings.Join(c.options.SplitKeys, ","))
+		arguments = append(arguments, "--split-keys", formatList(c.options.SplitKeys))
 	}
 	if _, err := c.RunCommand(ctx, arguments...); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 // standard output.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, c.getTLSFlags())...)
-	command.Env = append(os.Environ(), c.options.Environment...)
+	command.Env = getChildEnvironment(c.options.Environment)
 	var standardError bytes.Buffer
 	command.Stderr = &standardError
 	output, err := command.Output()

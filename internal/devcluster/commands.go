@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"encoding/csv"
 	"fmt"
 	"net"
 	"os"
@@ -115,6 +116,8 @@ func (c *Cluster) setStoreCommand(store *Process, advertised string) {
 		store.Command = append(store.Command, "--backend", "postgres", "--postgres-url", c.options.PostgresURL)
 	} else {
 		store.DataDirectory = c.getPath(store.Name)
+		// A user's shell may run this command with another backend in its environment.
+		store.Command = append(store.Command, "--backend", BackendBundled)
 		store.Command = append(store.Command, "--data-dir", store.DataDirectory, "--peers", strings.Join(c.StoreAddresses, ","))
 		if c.options.StoreMemoryBytes != 0 {
 			store.Command = append(store.Command, "--memory", strconv.FormatInt(c.options.StoreMemoryBytes>>20, 10)+"MiB")
@@ -163,4 +166,11 @@ func (c *Cluster) releasePorts() {
 	for _, port := range c.ports {
 		port.Release()
 	}
+}
+
+// formatList returns the value of a list flag, which is one CSV record.
+func formatList(elements []string) string {
+	var record strings.Builder
+	_ = csv.NewWriter(&record).WriteAll([][]string{elements})
+	return strings.TrimSuffix(record.String(), "\n")
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+
+	"github.com/seqkv/seqkv/internal/platform"
 )
 
 const (
@@ -70,7 +72,7 @@ type Options struct {
 // GetStoreMemoryShare returns the memory budget per store with which storeCount stores use 60% of
 // physical memory, or zero if the amount of physical memory is unknown.
 func GetStoreMemoryShare(storeCount int) int64 {
-	return GetPhysicalMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, DefaultStoreCount))
+	return platform.GetMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, DefaultStoreCount))
 }
 
 // Normalize validates o and makes its paths absolute, so that commands work from any directory.

@@ -21,21 +21,6 @@ func bindToParent(command *exec.Cmd) {
 	}
 }
 
-// GetPhysicalMemoryBytes returns the memory that this process can use, or zero if it is unknown.
-func GetPhysicalMemoryBytes() int64 {
-	var info syscall.Sysinfo_t
-	if syscall.Sysinfo(&info) != nil {
-		return 0
-	}
-	total := int64(info.Totalram) * int64(info.Unit)
-	// In a container the cgroup limit is lower. Without a limit the file is absent or has "max".
-	content, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
-		return min(total, limit)
-	}
-	return total
-}
-
 // findByCommand returns the processes of this user and network namespace whose command line is
 // exactly command. The handles are pidfds, so a reused PID is never signaled.
 func findByCommand(command []string) []*os.Process {
