@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -20,30 +19,7 @@ const (
 	maxBatchesInFlight = 8
 	// commitTimeout is how long a restore waits for one batch.
 	commitTimeout = 2 * time.Minute
-
-	// versionsPerMicrosecond is above the commit rate of any cluster. It keeps versions below 2^53,
-	// the largest exact integer of JavaScript, until the year 2041.
-	versionsPerMicrosecond = 4
-	// versionMargin is added when the clock cannot be trusted. It is 70 days of 180,000 commits per second.
-	versionMargin = 1 << 40
 )
-
-// chooseBaseVersion returns a version above any that the source of the backup has issued, also
-// after the backup.
-//
-// The backup cannot tell how far its cluster went on, or whether it was restored before. But a new
-// cluster starts at 0, a restored one starts at this multiple of its restore time, and both issue
-// versions more slowly than that multiple grows. So the multiple of the current time is above all
-// of them.
-func chooseBaseVersion(summary Summary, now int64) uint64 {
-	base := uint64(now) * versionsPerMicrosecond
-	if now >= summary.Time && base > summary.Version {
-		return base
-	}
-	slog.Warn("the backup is dated after the time of the new cluster; check the clocks",
-		"backup_time", time.UnixMicro(summary.Time).UTC(), "cluster_time", time.UnixMicro(now).UTC())
-	return max(uint64(max(now, summary.Time))*versionsPerMicrosecond, summary.Version) + versionMargin
-}
 
 // Verify checks the whole backup in input, which has byteCount bytes.
 func Verify(ctx context.Context, input io.Reader, byteCount int64, progressOutput io.Writer) (Summary, error) {
@@ -71,8 +47,9 @@ func Restore(ctx context.Context, log store.Log, input io.Reader, summary Summar
 		return 0, err
 	}
 	r := &restorer{
-		ctx: ctx, log: log, state: state.CloneVT(), baseVersion: chooseBaseVersion(summary, log.Now()),
-		horizon: min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
+		ctx: ctx, log: log, state: state.CloneVT(),
+		baseVersion: store.ChooseBaseVersion(summary.Version, summary.Time, log.Now()),
+		horizon:     min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
 	}
 	advance, finish := progress.Start(progressOutput, "restore", summary.ByteCount, progress.Bytes)
 	defer finish()

@@ -148,11 +148,3 @@ func TestInterruptedRestoreServesNothing(t *testing.T) {
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
-
-func TestBaseVersionWithClockBehindTheBackup(t *testing.T) {
-	const backupTime = 1_800_000_000_000_000
-	summary := Summary{Time: backupTime, Version: backupTime*versionsPerMicrosecond - 5}
-	require.Greater(t, chooseBaseVersion(summary, backupTime-time.Hour.Microseconds()), summary.Version+versionMargin)
-	summary.Version *= 2
-	require.Equal(t, summary.Version+versionMargin, chooseBaseVersion(summary, backupTime+1))
-}

@@ -25,6 +25,8 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	flags.StringVar(&config.Schema, "postgres-schema", postgres.DefaultSchema, "schema of the cluster's tables, created on the first start")
 	flags.StringSliceVar(&config.IgnoredSettings, "postgres-ignore-setting", nil,
 		"start although this setting is unsafe: "+strings.Join(postgres.IgnorableSettings, " or "))
+	flags.StringVar(&config.AcceptLostCommits, "postgres-accept-lost-commits", "",
+		"ID of a cluster whose database has lost commits: give them up and continue as a new cluster")
 	return func(ctx context.Context, settings storeSettings) (store.Backend, error) {
 		if config.URL == "" {
 			return nil, newUsageError("the postgres backend requires --postgres-url")

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // Limits of admission. Outcome queries may exceed each by 1/queryAllowanceDivisor.
@@ -41,10 +42,15 @@ func (g *Gateway) Enqueue(entry txn.Entry, done func(error)) {
 		case exceeds(depth, maxQueueDepth):
 			return txn.ErrOverloaded.Withf("queue has %d entries, limit is %d", depth, maxQueueDepth)
 		case exceeds(retained, g.getRetentionLimit()):
-			return txn.ErrOverloaded.Withf("%d bytes are not yet flushed to PostgreSQL's tables, limit is %d", retained, g.getRetentionLimit())
+			return g.newRetentionError(retained)
 		}
 		return nil
 	})
+}
+
+func (g *Gateway) newRetentionError(retained int64) error {
+	return txn.ErrOverloaded.Withf("%d bytes are not yet flushed to PostgreSQL's tables, limit is %d",
+		retained, g.getRetentionLimit())
 }
 
 // getRetentionLimit leaves half of the memory budget to the garbage collector.
@@ -72,7 +78,15 @@ func (g *Gateway) Commit(batch *pb.Batch, done func(error)) {
 // appendRecord calls a procedure whose leading parameters are the time and the token. finish is
 // called when the record is confirmed or its fate is unknown, unless the fence refused it.
 func (g *Gateway) appendRecord(s *session, finish func(error), call string, arguments ...any) (isRefused bool, err error) {
-	token, startTime := g.unconfirmed.add(finish), time.Now()
+	report := func(err error) {
+		if previous := g.appendError.get(); (previous == nil) != (err == nil) {
+			// The other gateways and the nodes learn of the change without delay.
+			defer wakeup.Notify(g.heartbeatRequested)
+		}
+		g.appendError.set(err)
+		finish(err)
+	}
+	token, startTime := g.unconfirmed.add(report), time.Now()
 	ctx, cancel := g.database.limitContext(g.ctx, roundTimeout)
 	defer cancel()
 	var position *int64
@@ -86,7 +100,7 @@ func (g *Gateway) appendRecord(s *session, finish func(error), call string, argu
 		// A round finds the new primary, if there is one.
 		g.rounds.request()
 		if g.unconfirmed.remove(token) {
-			finish(classifyAppendError(err))
+			report(classifyAppendError(err))
 		}
 		return false, wrapUnavailable(err)
 	case position == nil:
@@ -109,22 +123,36 @@ func (g *Gateway) runEntryAppender() {
 	s := g.database.newSession()
 	defer s.close()
 	defer func() { g.entries.stop(g.getStopError()) }()
-	var list []byte
+	var buffer []byte
+	// Without entries, an empty record is appended at intervals, so that CheckReady knows whether
+	// the log can be written.
+	probeTimer := time.NewTimer(0)
+	defer probeTimer.Stop()
 	for g.ctx.Err() == nil {
 		entries := g.entries.take(maxAppendBytes)
 		if len(entries) == 0 {
-			_ = g.waitFor(g.ctx, g.entries.wake)
-			continue
+			select {
+			case <-probeTimer.C:
+			case <-g.entries.wake:
+				continue
+			case <-g.ctx.Done():
+				return
+			}
 		}
 		startTime := time.Now()
-		list = list[:0]
-		for _, pending := range entries {
-			list = appendElement(list, pending.entry)
+		var list []byte
+		if len(entries) > 0 {
+			buffer = buffer[:0]
+			for _, pending := range entries {
+				buffer = appendElement(buffer, pending.entry)
+			}
+			list = buffer
 		}
 		finish := func(err error) { finishAll(entries, err) }
 		if _, err := g.appendRecord(s, finish, `CALL append_entries($1, $2, $3, $4, NULL)`, list, len(entries)); err != nil {
 			g.entries.failAll(err)
 		}
+		probeTimer.Reset(heartbeatInterval)
 		time.Sleep(minEntryInterval - time.Since(startTime))
 	}
 }

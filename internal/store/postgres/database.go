@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,8 +21,6 @@ const (
 // defaults nor a reload changes them.
 var sessionSettings = map[string]string{
 	"synchronous_commit": "on",
-	// A canceled wait for the standby is reported only by a warning.
-	"client_min_messages": "warning",
 	// Each statement after an advisory lock needs a new snapshot.
 	"default_transaction_isolation": "read committed",
 	"statement_timeout":             "0",
@@ -133,8 +130,6 @@ type session struct {
 	database   *database
 	connection *pgx.Conn
 	server     server
-	// warning is the last warning that the server sent on connection.
-	warning *atomic.Pointer[pgconn.Notice]
 }
 
 func (d *database) newSession() *session { return &session{database: d} }
@@ -152,14 +147,11 @@ func (s *session) connect(ctx context.Context, hostIndex int) error {
 	s.close()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	config := s.database.hosts[hostIndex].Copy()
-	var warning atomic.Pointer[pgconn.Notice]
-	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warning.Store(notice) }
-	connection, err := pgx.ConnectConfig(ctx, config)
+	connection, err := pgx.ConnectConfig(ctx, s.database.hosts[hostIndex])
 	if err != nil {
 		return err
 	}
-	s.connection, s.server.hostIndex, s.warning = connection, hostIndex, &warning
+	s.connection, s.server.hostIndex = connection, hostIndex
 	names, values := []string{"search_path"}, []string{pgx.Identifier{s.database.schema}.Sanitize()}
 	for name, value := range sessionSettings {
 		names, values = append(names, name), append(values, value)
@@ -208,44 +200,6 @@ func (s *session) send(ctx context.Context, batch *pgx.Batch) error {
 		s.close()
 	}
 	return err
-}
-
-// sendConfirmed runs batch, which must end in an open transaction, and commits that. A nil result
-// means that everything the batch wrote or saw is flushed on the server and its synchronous standby.
-//
-// PostgreSQL shows commits that no standby has: after a canceled wait, after a restart, and when
-// they are asynchronous. But the WAL is replicated in order, so the confirmation of a later commit
-// covers them. It also proves that the server has not been deposed. The logical message makes even
-// a transaction that only read wait for the standby, and leaves no row to vacuum.
-func (s *session) sendConfirmed(ctx context.Context, batch *pgx.Batch) error {
-	var settings durability
-	batch.Queue(`SELECT pg_logical_emit_message(true, 'seqkv', '')`)
-	batch.Queue(`COMMIT`)
-	// Clearing synchronous_standby_names releases waiting commits without a warning, so the
-	// settings are read after the commit.
-	batch.Queue(durabilityQuery).QueryRow(settings.scan)
-	s.warning.Store(nil)
-	if err := s.send(ctx, batch); err != nil {
-		return err
-	}
-	// The message is translated and the code is generic, so any warning counts.
-	if warning := s.warning.Load(); warning != nil {
-		return fmt.Errorf("commit is not confirmed: PostgreSQL warned: %s", warning.Message)
-	}
-	return s.database.checkDurability(settings)
-}
-
-// runConfirmed runs the statements that queue adds as one confirmed transaction on the primary.
-func (s *session) runConfirmed(ctx context.Context, timeout time.Duration, queue func(*pgx.Batch)) error {
-	ctx, cancel := s.database.limitContext(ctx, timeout)
-	defer cancel()
-	if err := s.followPrimary(ctx); err != nil {
-		return err
-	}
-	batch := &pgx.Batch{}
-	batch.Queue(`BEGIN`)
-	queue(batch)
-	return s.sendConfirmed(ctx, batch)
 }
 
 // scanInto returns a callback for pgx.QueuedQuery.QueryRow.

@@ -31,6 +31,8 @@ type faultFixture struct {
 	servers *pgcluster.Cluster
 	config  Config
 	batch   *pb.Batch
+	// secondID is that of the transaction in batch.
+	secondID txn.ID
 }
 
 func newFaultFixture(t *testing.T) *faultFixture {
@@ -39,7 +41,8 @@ func newFaultFixture(t *testing.T) *faultFixture {
 	f.config = newConfig(f.servers)
 	f.Driver = storetest.NewDriver(t, openGateways(t, f.config, 2))
 	f.Apply(f.NewWinner(storetest.Put("key", "first"), storetest.Add("counter", 1)))
-	f.batch = f.Prepare(f.NewWinner(storetest.Put("key", "second"), storetest.Add("counter", 1)))
+	second := f.NewWinner(storetest.Put("key", "second"), storetest.Add("counter", 1))
+	f.batch, f.secondID = f.Prepare(second), second.Transaction.ID
 	for _, backend := range f.Backends {
 		f.Read(backend, &pb.ReadRequest{})
 	}

@@ -78,6 +78,8 @@ func (l *lookup) getCost() int {
 }
 
 type fetchJob struct {
+	// ctx is that of the caller.
+	ctx     context.Context
 	lookups []*lookup
 	done    chan struct{}
 	// tables and err are valid once done is closed.
@@ -88,7 +90,7 @@ type fetchJob struct {
 // fetch runs lookups in a round trip that it shares with other calls. After an error the lookups
 // may still be written to.
 func (g *Gateway) fetch(ctx context.Context, lookups ...*lookup) (tableRange, error) {
-	job := &fetchJob{lookups: lookups, done: make(chan struct{})}
+	job := &fetchJob{ctx: ctx, lookups: lookups, done: make(chan struct{})}
 	select {
 	case g.fetchQueue <- job:
 	default:
@@ -100,29 +102,40 @@ func (g *Gateway) fetch(ctx context.Context, lookups ...*lookup) (tableRange, er
 	return job.tables, job.err
 }
 
+// takeFetchJobs waits for the jobs of one round trip. It drops those whose callers have left, because
+// after an overload they would delay the new ones until their callers leave too.
+func (g *Gateway) takeFetchJobs() (jobs []*fetchJob, lookups []*lookup) {
+	var job *fetchJob
+	select {
+	case <-g.ctx.Done():
+		return nil, nil
+	case job = <-g.fetchQueue:
+	}
+	for cost := 0; ; {
+		if job.ctx.Err() == nil {
+			jobs, lookups = append(jobs, job), append(lookups, job.lookups...)
+			for _, current := range job.lookups {
+				cost += current.getCost()
+			}
+		}
+		if cost >= maxFetchCost {
+			return jobs, lookups
+		}
+		select {
+		case job = <-g.fetchQueue:
+		default:
+			return jobs, lookups
+		}
+	}
+}
+
 func (g *Gateway) runFetcher() {
 	s := g.database.newSession()
 	defer s.close()
-	for {
-		var jobs []*fetchJob
-		select {
-		case <-g.ctx.Done():
-			return
-		case job := <-g.fetchQueue:
-			jobs = append(jobs, job)
-		}
-		var lookups []*lookup
-		for index, cost := 0, 0; index < len(jobs); index++ {
-			for _, current := range jobs[index].lookups {
-				lookups, cost = append(lookups, current), cost+current.getCost()
-			}
-			if cost < maxFetchCost {
-				select {
-				case job := <-g.fetchQueue:
-					jobs = append(jobs, job)
-				default:
-				}
-			}
+	for g.ctx.Err() == nil {
+		jobs, lookups := g.takeFetchJobs()
+		if len(jobs) == 0 {
+			continue
 		}
 		startTime := time.Now()
 		ctx, cancel := g.database.limitContext(g.ctx, fetchTimeout)

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -41,6 +40,12 @@ const deleteRangeQuery = `WITH deleted AS (
 		DELETE FROM rows WHERE key = ANY(ARRAY(SELECT key FROM rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3)) RETURNING key)
 	SELECT (SELECT count(*) FROM deleted), (SELECT key FROM deleted ORDER BY key DESC LIMIT 1)`
 
+// terminateFlushesQuery ends the transactions of generation $1, for which a claim would wait. No
+// timeout of the server ends one whose gateway was paused while it sent a statement.
+const terminateFlushesQuery = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+	WHERE locktype = 'advisory' AND mode = 'ShareLock' AND classid = 'checkpoint'::regclass AND objid = 0
+		AND datname = current_database() AND usename = session_user AND (SELECT generation FROM checkpoint) = $1`
+
 // flusher writes segments to the tables while its gateway owns the checkpoint.
 //
 // A flush raises the target, deletes ranges, writes rows in parallel, and then stores the outcomes
@@ -51,8 +56,7 @@ type flusher struct {
 	gateway  *Gateway
 	sessions [flushSessionCount]*session
 	// claimed is the checkpoint as this flusher left it. Its generation is 0 without ownership.
-	claimed      checkpoint
-	lastRotation time.Time
+	claimed checkpoint
 }
 
 func (g *Gateway) runFlusher() {
@@ -68,7 +72,7 @@ func (g *Gateway) runFlusher() {
 			g.logFailure("flush failed", err)
 			f.release()
 		}
-		g.flushError.Store(&err)
+		g.flushError.set(err)
 		if err != nil {
 			wakeup.Sleep(g.ctx, heartbeatInterval)
 		}
@@ -97,9 +101,6 @@ func (f *flusher) flushDueSegments(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := f.rotateLog(ctx); err != nil {
-			return err
-		}
 		due := g.replica.Load().overlay.getFlushable(f.claimed.state.Sequence, g.config.timing.flushDelay)
 		if due == nil {
 			return nil
@@ -117,11 +118,12 @@ func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 	var generation *int64
 	var current checkpoint
 	err := f.sessions[0].runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
+		batch.Queue(terminateFlushesQuery, expectedGeneration)
 		batch.Queue(`SELECT claim_checkpoint($1, $2)`, f.gateway.config.Name, expectedGeneration).QueryRow(scanInto(&generation))
 		queueCheckpointQuery(batch, &current)
 	})
 	if err == nil && generation != nil {
-		f.claimed, f.lastRotation = current, time.Now()
+		f.claimed = current
 		wakeup.Notify(f.gateway.heartbeatRequested)
 		slog.Info("gateway owns the checkpoint", "generation", current.generation, "sequence", current.state.Sequence)
 	}
@@ -134,26 +136,6 @@ func (f *flusher) runFenced(ctx context.Context, s *session, queue func(*pgx.Bat
 		batch.Queue(`SELECT check_generation($1)`, f.claimed.generation)
 		queue(batch)
 	})
-}
-
-// rotateLog truncates before it rotates, so that a table is kept for at least rotationInterval
-// after its last record.
-func (f *flusher) rotateLog(ctx context.Context) error {
-	if time.Since(f.lastRotation) < f.gateway.config.timing.rotationInterval {
-		return nil
-	}
-	s := f.sessions[0]
-	err := f.runFenced(ctx, s, func(batch *pgx.Batch) {
-		batch.Queue(`SELECT truncate_log($1, $2)`, f.claimed.state.Sequence, store.GetCursor(f.claimed.state, 0))
-	})
-	if err != nil {
-		return err
-	}
-	f.lastRotation = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	_, err = s.connection.Exec(ctx, `CALL rotate_log()`)
-	return err
 }
 
 // flushSegment writes the changes of due that follow the checkpoint, which may lie inside it
@@ -177,7 +159,9 @@ func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
 	times, lists := packOutcomes(due, f.claimed.state.Sequence)
 	return f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
 		batch.Queue(`INSERT INTO outcomes SELECT * FROM unnest($1::bigint[], $2::bytea[])`, times, lists)
-		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`, last.Horizon, maxDeleteRows)
+		// The limit exceeds the number of new rows, so that expiry keeps up with any load.
+		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`,
+			last.Horizon, len(times)+maxDeleteRows)
 		batch.Queue(`UPDATE checkpoint SET sequence = $1, progress = $2`, last.Sequence, encodeProgress(last))
 	})
 }
@@ -187,7 +171,7 @@ func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
 func (f *flusher) deleteRanges(ctx context.Context, due *segment) error {
 	var ranges []txn.Range
 	isOpen := false
-	due.intervals.Scan(func(key string, deletes *rangeDelete) bool {
+	due.getIntervals(due.getLastState().Sequence).Scan(func(key string, deletes *rangeDelete) bool {
 		isDeleted := deletes != nil && deletes.sequence > f.claimed.state.Sequence
 		if isDeleted && !isOpen {
 			ranges = append(ranges, txn.Range{Start: append([]byte{}, key...)})

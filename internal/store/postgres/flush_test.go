@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/pgcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -30,6 +31,13 @@ func waitForFlush(t *testing.T, d *storetest.Driver) {
 			return err == nil && s.floor.Sequence == d.State.Sequence
 		}, storetest.Timeout, retryDelay)
 	}
+}
+
+// waitForEmptyLog waits until every batch has been deleted from the log.
+func waitForEmptyLog(t *testing.T, server *pgcluster.Server, schema string) {
+	t.Helper()
+	waitForCondition(t, server, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1
+		UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log WHERE batches IS NOT NULL)`, schema))
 }
 
 // pauseRounds blocks the rounds of gateway, in the callback of an enqueue, until resume is called.
@@ -160,8 +168,7 @@ func TestFlushedData(t *testing.T) {
 		release := pauseRounds(paused)
 		defer release()
 		d.Apply(d.NewWinner(storetest.Put("key", "new"), storetest.Put("other", "new")))
-		waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1
-			UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log WHERE batches IS NOT NULL)`, config.Schema))
+		waitForEmptyLog(t, servers.GetPrimary(), config.Schema)
 		request := storetest.NewKeyRequest("other")
 		request.Version = &old.LastVersion
 		result := paused.Read(t.Context(), []*pb.ReadRequest{request})[0]

@@ -3,7 +3,8 @@
 // The queue, the batches and the lease are records of one append-only log. Appends are short,
 // asynchronous transactions (append.go, update.go). A round reads the new records and commits
 // synchronously, in one round trip (round.go). Nothing is acknowledged, drained, followed or read
-// before a round that saw it is confirmed (session.sendConfirmed).
+// before the standbys have flushed a round that saw it (confirm.go). A server that lacks a confirmed
+// record is marked, and no gateway uses it until an operator accepts the loss (loss.go).
 //
 // A batch is committed once its record is in the log. Every gateway expands the batches into an
 // in-memory overlay (overlay.go). One gateway writes batches older than txn.SnapshotAge to the rows
@@ -57,6 +58,9 @@ type Config struct {
 	LeaseDuration, OutcomeRetention time.Duration
 	// IgnoredSettings is a subset of IgnorableSettings.
 	IgnoredSettings []string
+	// AcceptLostCommits is a cluster ID. If the schema has that ID, Open gives up the commits that the
+	// database has lost, and continues as a new cluster. Otherwise it has no effect.
+	AcceptLostCommits string
 	// WallClock defaults to time.Now. It sets cluster time only if no other gateway is running.
 	WallClock func() time.Time
 
@@ -74,9 +78,14 @@ type timing struct {
 	// rotationInterval is the lifetime of the active log table, and the least time for which a
 	// record stays in the log.
 	rotationInterval time.Duration
+	// stallTimeout is how long a flush may be overdue, without progress, before no gateway is ready.
+	stallTimeout time.Duration
 }
 
-var defaultTiming = timing{segmentDuration: time.Second, flushDelay: txn.SnapshotAge, rotationInterval: 4 * time.Second}
+var defaultTiming = timing{
+	segmentDuration: time.Second, flushDelay: txn.SnapshotAge, rotationInterval: 4 * time.Second,
+	stallTimeout: 10 * time.Second,
+}
 
 // Gateway is one store process on PostgreSQL. It is safe for concurrent use.
 type Gateway struct {
@@ -103,9 +112,11 @@ type Gateway struct {
 	head       atomic.Pointer[logRecord]
 	replica    atomic.Pointer[replica]
 	membership atomic.Pointer[membership]
-	// roundError and flushError are the results of the last round and the last flush.
-	roundError, flushError atomic.Pointer[error]
-	isShuttingDown         atomic.Bool
+	// newestConfirmed is head, or a later record that Update has confirmed.
+	newestConfirmed atomic.Pointer[logRecord]
+	// Each of these has the result of the last attempt.
+	roundError, appendError, heartbeatError, flushError lastError
+	isShuttingDown                                      atomic.Bool
 
 	entriesAdded, batchesAdded, batchApplied, viewChanged, heartbeatSent signal
 	heartbeatRequested                                                   chan struct{}
@@ -118,6 +129,7 @@ var _ store.Backend = (*Gateway)(nil)
 func Open(ctx context.Context, config Config) (*Gateway, error) {
 	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.timing = cmp.Or(config.timing, defaultTiming)
+	config.timing.stallTimeout = cmp.Or(config.timing.stallTimeout, defaultTiming.stallTimeout)
 	if config.WallClock == nil {
 		config.WallClock = time.Now
 	}
@@ -146,7 +158,11 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.leaseSession <- g.database.newSession()
 	g.membership.Store(&membership{})
-	for _, run := range []func(){g.runRounds, g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer, g.runHeartbeats, g.runFlusher} {
+	g.appendError.set(errNoAppend)
+	for _, run := range []func(){
+		g.runRounds, g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer,
+		g.runHeartbeats, g.runFlusher, g.runLogCleaner, g.runTableUpgrade,
+	} {
 		g.goroutines.Go(run)
 	}
 	for range fetchSessionCount {
@@ -162,7 +178,8 @@ func (g *Gateway) retryInitialize(ctx context.Context) error {
 	for attempt := 0; ; attempt++ {
 		err := g.initialize(ctx, s, attempt)
 		// The classes are authorization, unknown database, and access rule or syntax.
-		if err == nil || errors.Is(err, errIncompatible) || hasErrorClass(err, "28", "3D", "42") {
+		if err == nil || errors.Is(err, errIncompatible) || errors.Is(err, errLostCommits) ||
+			hasErrorClass(err, "28", "3D", "42") {
 			return err
 		}
 		if time.Now().After(deadline) {
@@ -181,14 +198,19 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
 	defer cancel()
-	if err := g.database.checkServer(ctx, s.connection); err != nil {
+	if err := s.checkServer(ctx); err != nil {
 		return err
 	}
-	if err := g.database.createSchema(ctx, s.connection); err != nil {
+	if err := s.createSchema(ctx); err != nil {
 		return err
 	}
 	if g.clusterID, err = g.database.readControl(ctx, s.connection); err != nil {
 		return err
+	}
+	if g.clusterID == g.config.AcceptLostCommits {
+		if g.clusterID, err = g.acceptLostCommits(ctx, s); err != nil {
+			return err
+		}
 	}
 	g.database.setPrimary(s.server)
 	var head *logRecord
@@ -196,9 +218,13 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 		queueCheckpointQuery(batch, &flushed)
 		queueHeadQuery(batch, &head)
-	}); err != nil {
+	}); hasErrorClass(err, lostCommitsCode) {
+		// Only a confirmation shows that this server is the primary, and not a deposed one.
+		return g.describeLoss(s.runConfirmed(ctx, roundTimeout, func(*pgx.Batch) {}))
+	} else if err != nil {
 		return err
 	}
+	g.noteConfirmed(head)
 	g.head.Store(head)
 	g.replica.Store(newReplica(flushed.state))
 	g.clock.Observe(head.time)
@@ -214,39 +240,6 @@ func (g *Gateway) Context() context.Context { return g.ctx }
 
 // Now implements store.Log.
 func (g *Gateway) Now() int64 { return g.clock.Now() }
-
-// CheckReady implements store.Backend.
-func (g *Gateway) CheckReady() error {
-	if err := g.checkActive(); err != nil {
-		return err
-	}
-	if known := g.membership.Load(); known.checkpoint.owner == "" || !slices.Contains(known.addresses, g.config.Address) {
-		return txn.ErrUnavailable.Withf("gateway has not registered itself yet")
-	}
-	return nil
-}
-
-// checkActive returns nil if the gateway can serve and is not shutting down.
-func (g *Gateway) checkActive() error {
-	if g.isShuttingDown.Load() {
-		return txn.ErrUnavailable.Withf("gateway is shutting down")
-	}
-	return g.checkServing()
-}
-
-func (g *Gateway) checkServing() error {
-	switch roundError := g.roundError.Load(); {
-	case g.ctx.Err() != nil:
-		return g.getStopError()
-	case roundError != nil && *roundError != nil:
-		return *roundError
-	case roundError == nil || !g.replica.Load().isCurrent.Load():
-		return errReplaying
-	}
-	return nil
-}
-
-var errReplaying = txn.ErrUnavailable.Withf("gateway is replaying the log")
 
 func (g *Gateway) getStopError() error {
 	return txn.ErrUnavailable.Withf("gateway has stopped: %v", context.Cause(g.ctx))

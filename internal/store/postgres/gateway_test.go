@@ -97,6 +97,9 @@ func TestOpen(t *testing.T) {
 		config := newConfig(servers)
 		require.NoError(t, primary.Query(t.Context(), "CREATE ROLE game LOGIN PASSWORD 'secret'; CREATE SCHEMA "+config.Schema+" AUTHORIZATION game"))
 		config.URL, config.timing = fmt.Sprintf("postgres://game:secret@%s/postgres", primary.Address), fastTiming
+		_, err := Open(t.Context(), config)
+		require.ErrorContains(t, err, `GRANT pg_read_all_stats TO "game"`)
+		require.NoError(t, primary.Query(t.Context(), `GRANT pg_read_all_stats TO "game"`))
 		d := storetest.NewDriver(t, openGateways(t, config, 1))
 		d.Apply(d.NewWinner(storetest.Put("key", "value")))
 		waitForFlush(t, d)

@@ -32,9 +32,11 @@ type membership struct {
 	// members are sorted by name.
 	members []*pb.Member
 	// addresses are those of the members that are ready.
-	addresses    []string
-	checkpoint   checkpoint
-	standbyNames string
+	addresses  []string
+	checkpoint checkpoint
+	// checkpointTime is when a heartbeat first read the sequence number of checkpoint.
+	checkpointTime           time.Time
+	standbyNames, autovacuum string
 }
 
 // needsOwner reports whether the gateway called name, which does not own the checkpoint, should claim it.
@@ -52,10 +54,8 @@ func (g *Gateway) newMember(health string) *pb.Member {
 
 func (g *Gateway) describeSelf() *pb.Member {
 	member := g.newMember(healthReady)
-	if err := g.checkActive(); err != nil {
+	if err := g.checkWriting(); err != nil {
 		member.Health = err.Error()
-	} else if flushError := g.flushError.Load(); flushError != nil && *flushError != nil {
-		member.Health = fmt.Sprint("flush failed: ", *flushError)
 	}
 	return member
 }
@@ -66,9 +66,11 @@ func (g *Gateway) runHeartbeats() {
 	for g.ctx.Err() == nil {
 		// The round detects a failed server in an idle cluster, and covers a lost notification.
 		g.rounds.request()
-		if err := g.sendHeartbeat(s); err != nil {
+		err := g.sendHeartbeat(s)
+		if err != nil {
 			g.logFailure("heartbeat failed", err)
 		}
+		g.heartbeatError.set(err)
 		select {
 		case <-g.ctx.Done():
 		case <-g.heartbeatRequested:
@@ -89,8 +91,10 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 			g.config.Name, g.Now(), marshal(g.describeSelf()))
 		batch.Queue(`DELETE FROM members WHERE name IN (SELECT name FROM members WHERE cluster_time < $1 FOR UPDATE SKIP LOCKED)`,
 			g.Now()-memberRetention.Microseconds())
-		batch.Queue(`UPDATE control SET requires_standby = true WHERE NOT requires_standby AND current_setting('synchronous_standby_names') <> ''`)
-		batch.Queue(`SELECT current_setting('synchronous_standby_names')`).QueryRow(scanInto(&next.standbyNames))
+		batch.Queue(`UPDATE control SET requires_standby = true WHERE NOT requires_standby AND $1`,
+			g.database.requiresStandby.Load())
+		batch.Queue(`SELECT current_setting('synchronous_standby_names'), current_setting('autovacuum')`).
+			QueryRow(scanInto(&next.standbyNames, &next.autovacuum))
 		queueCheckpointQuery(batch, &next.checkpoint)
 		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
 			var heartbeatTime int64
@@ -117,7 +121,13 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 			next.addresses = append(next.addresses, member.Address)
 		}
 	}
-	if previous := g.membership.Swap(next); !slices.Equal(previous.addresses, next.addresses) {
+	previous := g.membership.Load()
+	next.checkpointTime = next.startTime
+	if previous.checkpoint.state != nil && previous.checkpoint.state.Sequence == next.checkpoint.state.Sequence {
+		next.checkpointTime = previous.checkpointTime
+	}
+	g.membership.Store(next)
+	if !slices.Equal(previous.addresses, next.addresses) {
 		g.viewChanged.broadcast()
 	}
 	g.heartbeatSent.broadcast()
@@ -176,8 +186,13 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 	} else {
 		status.Members = append(status.Members, g.describeSelf())
 	}
-	if err != nil {
-		status.Warnings = append(status.Warnings, err.Error())
+	for _, warning := range []error{err, g.checkFlushProgress()} {
+		if warning != nil {
+			status.Warnings = append(status.Warnings, warning.Error())
+		}
+	}
+	if known.autovacuum == "off" {
+		status.Warnings = append(status.Warnings, "autovacuum is off: the rows and outcomes tables grow without limit")
 	}
 	if known.checkpoint.state != nil && known.standbyNames == "" {
 		status.Warnings = append(status.Warnings, standbySetting+" is empty: commits are durable on one PostgreSQL server only")

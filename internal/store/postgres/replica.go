@@ -19,8 +19,8 @@ type queueEntry struct {
 // replica is a gateway's copy of the confirmed log after a checkpoint, and its expansion.
 type replica struct {
 	overlay overlay
-	// position and token are those of the last record added. Only runRounds uses them.
-	position, token int64
+	// position is that of the last record added. Only runRounds uses it.
+	position int64
 	// isCurrent is set once the overlay has reached the head for the first time.
 	isCurrent atomic.Bool
 	logBytes  atomic.Int64
@@ -50,7 +50,7 @@ func (r *replica) addRecords(records []*logRecord) (hasEntries, hasBatches bool,
 		if err = r.addRecord(record); err != nil {
 			break
 		}
-		r.position, r.token = record.position, record.token
+		r.position = record.position
 	}
 	return len(r.entries) > entryCount, len(r.batches) > batchCount, err
 }
@@ -141,8 +141,8 @@ func (r *replica) trim(flushedSequence uint64) {
 
 // waitForRecords ends a stream while rounds fail, so that its client moves to another gateway.
 func (g *Gateway) waitForRecords(ctx context.Context, added <-chan struct{}) error {
-	if roundError := g.roundError.Load(); roundError != nil && *roundError != nil {
-		return *roundError
+	if err := g.roundError.get(); err != nil {
+		return err
 	}
 	return g.waitFor(ctx, added)
 }

@@ -21,10 +21,6 @@ const (
 	maxLogReadBytes = 16 << 20
 )
 
-// errLostCommits is the result of a promotion of a standby that was behind, or of a recovery from
-// a backup, under a running gateway.
-var errLostCommits = errors.New("PostgreSQL has lost confirmed commits")
-
 // barrier is the result of one round for those who asked for it before it began.
 type barrier struct {
 	done chan struct{}
@@ -98,7 +94,9 @@ func (g *Gateway) runRounds() {
 		startTime := time.Now()
 		cause := g.executeRound(s, hostIndex)
 		barrier.sequence, barrier.err = g.head.Load().state.Sequence, wrapUnavailable(cause)
-		if previous := g.roundError.Swap(&barrier.err); previous != nil && *previous != nil && cause == nil {
+		previous := g.roundError.get()
+		g.roundError.set(barrier.err)
+		if previous != nil && cause == nil {
 			host := g.database.hosts[s.server.hostIndex]
 			slog.Info("PostgreSQL confirms commits again", "host", host.Host, "port", host.Port)
 		}
@@ -125,21 +123,18 @@ func (g *Gateway) runRounds() {
 
 // executeRound reads the new records in a confirmed transaction, and then publishes them.
 func (g *Gateway) executeRound(s *session, hostIndex int) error {
-	current, known := g.replica.Load(), g.head.Load()
-	afterPosition := current.position
 	if s.connection == nil {
 		if err := g.reconnect(s, hostIndex); err != nil {
 			return err
 		}
-		// The last known record is read again, to compare its token.
-		afterPosition = max(0, afterPosition-1)
 	}
+	current, known := g.replica.Load(), g.newestConfirmed.Load()
 	var head *logRecord
 	var records []*logRecord
 	batch := &pgx.Batch{}
 	batch.Queue(`BEGIN`)
 	queueHeadQuery(batch, &head)
-	batch.Queue(`SELECT * FROM read_log($1, $2)`, afterPosition, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
+	batch.Queue(`SELECT * FROM read_log($1, $2)`, current.position, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
 		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
 		return err
 	})
@@ -148,8 +143,9 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	if err := s.sendConfirmed(ctx, batch); err != nil {
 		return err
 	}
-	if head.position < known.position || (len(records) > 0 && records[0].position == current.position && records[0].token != current.token) {
-		return fmt.Errorf("%w: its log ends at position %d and lacks the record confirmed at position %d", errLostCommits, head.position, known.position)
+	if head.isBehind(known) {
+		// The next round reconnects, and then marks the server.
+		return fmt.Errorf("log ends at position %d, before the record confirmed at position %d", head.position, known.position)
 	}
 	if len(records) > 0 && records[len(records)-1].position > head.position {
 		head = records[len(records)-1]
@@ -166,16 +162,20 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
 	defer cancel()
 	clusterID, err := g.database.readControl(ctx, s.connection)
-	if err == nil && clusterID != g.clusterID {
-		err = fmt.Errorf("schema %q belongs to cluster %s, expected cluster %s", g.config.Schema, clusterID, g.clusterID)
+	if err != nil {
+		return err
 	}
-	return err
+	if clusterID != g.clusterID {
+		return fmt.Errorf("schema %q belongs to cluster %s, expected cluster %s", g.config.Schema, clusterID, g.clusterID)
+	}
+	return g.checkLog(ctx, s)
 }
 
 // publishRecords adds the result of a confirmed round.
 func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
 	g.database.setPrimary(s.server)
 	g.clock.Observe(head.time)
+	g.noteConfirmed(head)
 	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()
 	}

@@ -57,12 +57,13 @@ func (s *scanner) getNextPage() *page {
 	s.snapshot.mutex.RLock()
 	defer s.snapshot.mutex.RUnlock()
 	for _, current := range s.snapshot.segments {
+		intervals := current.getIntervals(s.snapshot.state.Sequence)
 		if s.reverse {
-			if start, _ := current.findInterval(p.end); current.findRangeDelete(p.end, s.snapshot.state.Sequence) != nil {
+			if start, deleted := findInterval(intervals, p.end); deleted != nil {
 				p.end = start
 			}
-		} else if current.findRangeDelete(p.start, s.snapshot.state.Sequence) != nil {
-			current.intervals.Ascend(p.start+"\x00", func(end string, _ *rangeDelete) bool {
+		} else if _, deleted := findInterval(intervals, p.start); deleted != nil {
+			intervals.Ascend(p.start+"\x00", func(end string, _ *rangeDelete) bool {
 				p.start = end
 				return false
 			})

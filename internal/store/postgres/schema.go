@@ -5,7 +5,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"text/template"
 
@@ -19,15 +18,16 @@ import (
 const (
 	schemaVersion    = 1
 	minServerVersion = 150000
-
-	standbySetting = "synchronous_standby_names"
 )
-
-// IgnorableSettings are the settings whose check Config.IgnoredSettings can turn off.
-var IgnorableSettings = []string{"full_page_writes", standbySetting}
 
 //go:embed schema.sql
 var schemaTemplate string
+
+// tableOptionStatements sets the options that a schema of the first release lacks. No statement of
+// a gateway depends on them, so they are no part of schemaVersion.
+//
+//go:embed table_options.sql
+var tableOptionStatements string
 
 // formatSchema returns the statements that create the tables and functions.
 func formatSchema() (string, error) {
@@ -39,47 +39,16 @@ func formatSchema() (string, error) {
 // errIncompatible marks a database that retries cannot make usable.
 var errIncompatible = errors.New("cannot use this PostgreSQL database")
 
-// durability is the server settings on which a confirmed commit depends.
-type durability struct {
-	fsync, fullPageWrites, standbyNames string
-}
-
-const durabilityQuery = `SELECT current_setting('fsync'), current_setting('full_page_writes'), current_setting('synchronous_standby_names')`
-
-func (d *durability) scan(row pgx.Row) error {
-	return row.Scan(&d.fsync, &d.fullPageWrites, &d.standbyNames)
-}
-
-// checkDurability returns an error that names a setting with which the server can lose commits.
-func (d *database) checkDurability(settings durability) error {
-	switch {
-	case settings.fsync != "on":
-		return fmt.Errorf("%w: fsync is off, so a power loss would lose acknowledged commits; set fsync = on", errIncompatible)
-	case settings.fullPageWrites != "on" && !slices.Contains(d.ignoredSettings, "full_page_writes"):
-		return fmt.Errorf("%w: full_page_writes is off, so a power loss could corrupt acknowledged commits; set it to on, "+
-			"or pass --postgres-ignore-setting full_page_writes if the storage writes pages atomically", errIncompatible)
-	case settings.standbyNames != "":
-		d.requiresStandby.Store(true)
-	case d.requiresStandby.Load() && !slices.Contains(d.ignoredSettings, standbySetting):
-		return fmt.Errorf("%w: %s is empty although the server has or had a standby, so a failover would lose acknowledged commits; "+
-			"set it, or pass --postgres-ignore-setting %[2]s if no standby will be promoted", errIncompatible, standbySetting)
-	}
-	return nil
-}
-
 // checkServer refuses a server that is too old or whose settings can lose commits.
-func (d *database) checkServer(ctx context.Context, connection *pgx.Conn) error {
+func (s *session) checkServer(ctx context.Context) error {
 	var settings durability
-	var serverVersion, replicaCount int
+	var serverVersion int
 	var synchronousCommit string
-	if err := settings.scan(connection.QueryRow(ctx, durabilityQuery)); err != nil {
-		return err
-	}
-	err := connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::integer,
-		(SELECT count(*) FROM pg_stat_replication AS r WHERE state IS DISTINCT FROM 'backup'
-		 AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical')),
-		(SELECT reset_val FROM pg_settings WHERE name = 'synchronous_commit')`).Scan(&serverVersion, &replicaCount, &synchronousCommit)
-	if err != nil {
+	batch := &pgx.Batch{}
+	settings.queueQuery(batch)
+	batch.Queue(`SELECT current_setting('server_version_num')::integer, reset_val
+		FROM pg_settings WHERE name = 'synchronous_commit'`).QueryRow(scanInto(&serverVersion, &synchronousCommit))
+	if err := s.send(ctx, batch); err != nil {
 		return err
 	}
 	if serverVersion < minServerVersion {
@@ -89,22 +58,30 @@ func (d *database) checkServer(ctx context.Context, connection *pgx.Conn) error 
 		return fmt.Errorf("%w: synchronous_commit is %s, which can lose acknowledged commits; set it to on for the server or for this role",
 			errIncompatible, synchronousCommit)
 	}
-	if replicaCount > 0 {
-		d.requiresStandby.Store(true)
-	}
-	return d.checkDurability(settings)
+	return s.database.checkDurability(&settings)
 }
 
-// createSchema creates the tables of a new cluster, unless they exist. Its commit is asynchronous,
-// like an append: the first confirmed transaction covers it.
-func (d *database) createSchema(ctx context.Context, connection *pgx.Conn) error {
-	return pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
-		_, err := transaction.Exec(ctx, `SELECT set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock(hashtext($1))`, "seqkv "+d.schema)
+func (d *database) getSchemaLockName() string { return "seqkv " + d.schema }
+
+// changeSchema runs change in a transaction that excludes other calls for the same schema. Its
+// commit is asynchronous, like an append: the next confirmed transaction covers it.
+func (s *session) changeSchema(ctx context.Context, change func(pgx.Tx) error) error {
+	return pgx.BeginFunc(ctx, s.connection, func(transaction pgx.Tx) error {
+		_, err := transaction.Exec(ctx, `SELECT set_config('synchronous_commit', 'off', true),
+			pg_advisory_xact_lock(hashtext($1))`, s.database.getSchemaLockName())
 		if err != nil {
 			return err
 		}
+		return change(transaction)
+	})
+}
+
+// createSchema creates the tables of a new cluster, unless they exist.
+func (s *session) createSchema(ctx context.Context) error {
+	d := s.database
+	return s.changeSchema(ctx, func(transaction pgx.Tx) error {
 		var hasSchema, hasTables bool
-		err = transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
+		err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
 			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`, d.schema).Scan(&hasSchema, &hasTables)
 		if err != nil || hasTables {
 			return err
@@ -116,7 +93,7 @@ func (d *database) createSchema(ctx context.Context, connection *pgx.Conn) error
 		if !hasSchema {
 			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + statements
 		}
-		if _, err := transaction.Exec(ctx, statements); err != nil {
+		if _, err := transaction.Exec(ctx, statements+tableOptionStatements); err != nil {
 			return err
 		}
 		batch := &pgx.Batch{}

@@ -234,8 +234,8 @@ BEGIN
     COMMIT;
 END $$;
 
--- truncate_log empties the tables that the checkpoint has made obsolete. It skips one that is in
--- use, for example by pg_dump.
+-- truncate_log empties the tables that the checkpoint has made obsolete. Only gateways of protocol
+-- version 3 call it; later ones delete the records.
 CREATE FUNCTION truncate_log(checkpoint_sequence bigint, checkpoint_cursor bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     obsolete_index integer;

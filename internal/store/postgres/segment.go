@@ -59,14 +59,6 @@ type pointWrite struct {
 	previous int32
 }
 
-// rangeDelete is a linked list, newest first, of the range deletes that cover an interval.
-type rangeDelete struct {
-	sequence uint64
-	// writeCount is the number of point writes of the segment that came before this delete.
-	writeCount int32
-	previous   *rangeDelete
-}
-
 type storedOutcome struct {
 	record   txn.Record
 	sequence uint64
@@ -88,9 +80,9 @@ type segment struct {
 	filter []uint64
 	// newKeys has each key, in the order of its first write.
 	newKeys []string
-	// intervals maps a key to the range deletes that cover the keys from it up to the next one.
-	intervals btree.Map[string, *rangeDelete]
-	outcomes  map[txn.ID]storedOutcome
+	// intervalVersions has one element per batch with a range delete, oldest first.
+	intervalVersions []intervalVersion
+	outcomes         map[txn.ID]storedOutcome
 
 	// keys has the first orderedCount of newKeys. Only scans and flushes need it, so it is updated
 	// in the background.
@@ -194,53 +186,13 @@ func (s *segment) visitKeys(pivot string, reverse bool, visit func(key string) b
 	}
 }
 
-func (s *segment) deleteRange(start, end string, sequence uint64) {
-	if start >= end {
-		return
-	}
-	for _, bound := range []string{start, end} {
-		_, deletes := s.findInterval(bound)
-		s.intervals.Set(bound, deletes)
-	}
-	var covered []string
-	s.intervals.Ascend(start, func(key string, _ *rangeDelete) bool {
-		if key < end {
-			covered = append(covered, key)
-		}
-		return key < end
-	})
-	for _, key := range covered {
-		previous, _ := s.intervals.Get(key)
-		s.intervals.Set(key, &rangeDelete{sequence, int32(len(s.writes)), previous})
-	}
-	s.byteCount += int64(len(covered) * indexBytes)
-}
-
-// findInterval returns the start and the range deletes of the interval that contains key.
-func (s *segment) findInterval(key string) (start string, deletes *rangeDelete) {
-	s.intervals.Descend(key, func(foundStart string, found *rangeDelete) bool {
-		start, deletes = foundStart, found
-		return false
-	})
-	return start, deletes
-}
-
-// findRangeDelete returns the last range delete of key up to batch sequence, or nil.
-func (s *segment) findRangeDelete(key string, sequence uint64) *rangeDelete {
-	if s.intervals.Len() == 0 {
-		return nil
-	}
-	_, found := s.findInterval(key)
-	for found != nil && found.sequence > sequence {
-		found = found.previous
-	}
-	return found
-}
-
 // findWrite returns the last point write of key up to batch sequence, unless a range delete
 // followed it. isChanged reports whether there was either.
 func (s *segment) findWrite(key string, hash, sequence uint64) (write *pointWrite, isChanged bool) {
-	deleted := s.findRangeDelete(key, sequence)
+	var deleted *rangeDelete
+	if len(s.intervalVersions) > 0 {
+		_, deleted = findInterval(s.getIntervals(sequence), key)
+	}
 	for index := s.findNewestWrite(hash); index != noIndex && (deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
 		if write := &s.writes[index]; write.sequence <= sequence && write.key == key {
 			return write, true
