@@ -217,6 +217,15 @@ func (c *Cluster) Promote(ctx context.Context) error {
 	if received[1] > received[0] {
 		promoted, remaining = remaining, promoted
 	}
+	if err := c.PromoteUnchecked(ctx, promoted); err != nil {
+		return err
+	}
+	return remaining.setPrimary(ctx, remaining.formatConnectionInfo())
+}
+
+// PromoteUnchecked makes a running standby the primary, even if it lacks confirmed commits. The
+// other servers need Rebuild to become its standbys.
+func (c *Cluster) PromoteUnchecked(ctx context.Context, promoted *Server) error {
 	if err := c.account.writeFile(filepath.Join(c.primary.DataDirectory, deposedFileName), ""); err != nil {
 		return err
 	}
@@ -227,7 +236,7 @@ func (c *Cluster) Promote(ctx context.Context) error {
 		return err
 	}
 	c.primary = promoted
-	return remaining.setPrimary(ctx, remaining.formatConnectionInfo())
+	return nil
 }
 
 // Close stops the servers and releases the ports. It keeps the data.

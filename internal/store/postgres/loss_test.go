@@ -100,11 +100,11 @@ func (f *faultFixture) checkAcceptedLoss(gateway *Gateway) {
 // A gateway that never saw the lost commits must stop with the one that did.
 func TestLostCommitsStopEveryGateway(t *testing.T) {
 	f := newFaultFixture(t)
-	require.NoError(t, f.Backends[1].Close())
-	witness := f.Backends[0].(*Gateway)
-	require.NoError(t, witness.Close())
+	for _, backend := range f.Backends {
+		require.NoError(t, backend.Close())
+	}
 	f.config.IgnoredSettings = []string{standbySetting}
-	witness = openGateway(t, f.config, "witness")
+	witness := openGateway(t, f.config, "witness")
 	f.Backends = []store.Backend{witness}
 	uninformed := openGateway(t, f.config, "uninformed")
 	waitForReady(t, uninformed)

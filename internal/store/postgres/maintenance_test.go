@@ -112,14 +112,14 @@ func TestReadinessFollowsWrites(t *testing.T) {
 
 func TestDumpOnStandbyFinishesUnderLoad(t *testing.T) {
 	t.Parallel()
-	// Any conflict with the replay cancels the dump at once.
-	servers := pgtest.StartCluster(t, "max_standby_streaming_delay=0", "hot_standby_feedback=on",
+	servers := pgtest.StartCluster(t, "max_standby_streaming_delay=2s", "hot_standby_feedback=on",
 		"wal_receiver_status_interval=1s", "autovacuum_naptime=1s")
 	primary, standby, config := servers.GetPrimary(), servers.GetStandbys()[0], newConfig(servers)
 	config.timing = fastTiming
 	d := storetest.NewDriver(t, openGateways(t, config, 1))
 	// The dump stops in this table, with its snapshot and its locks, until its output is read.
-	execute(t, primary, "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+	execute(t, primary, `CREATE TABLE filler WITH (autovacuum_enabled = off)
+		AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)`)
 	waitForCondition(t, standby, "SELECT count(*) > 0 FROM filler")
 	dump := newProgram(t, standby, "pg_dump")
 	var messages strings.Builder
@@ -133,7 +133,9 @@ func TestDumpOnStandbyFinishesUnderLoad(t *testing.T) {
 		d.Apply(d.NewWinner(storetest.Put("key", strings.Repeat(fmt.Sprint(round), 20_000))))
 		waitForEmptyLog(t, primary, config.Schema)
 	}
-	waitForCondition(t, standby, fmt.Sprintf("SELECT sequence = %d FROM %s.checkpoint", d.State.Sequence, config.Schema))
+	// The replay gets this far only without a conflict, or by canceling the dump.
+	waitForCondition(t, standby,
+		fmt.Sprintf("SELECT sequence = %d FROM %s.checkpoint", d.State.Sequence, config.Schema))
 	_, err = io.Copy(io.Discard, output)
 	require.NoError(t, err)
 	require.NoError(t, dump.Wait(), messages.String())

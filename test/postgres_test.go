@@ -1,0 +1,136 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+// startMixedPostgres starts the previous release, which creates the schema.
+func startMixedPostgres(t *testing.T) (*mixedCluster, *pgcluster.Cluster) {
+	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("the previous release is built from git history, and this is not a git checkout")
+	}
+	database := pgtest.StartCluster(t, "wal_level=logical")
+	oldBinary, err := buildPreviousBinary()
+	require.NoError(t, err)
+	options := devcluster.Options{Binary: oldBinary, PostgresURL: database.GetURL()}
+	return &mixedCluster{
+		Cluster: startCluster(t, harness.Options{Options: options}), t: t, oldBinary: oldBinary, newBinary: getBinary(t),
+		decided: map[string]*history.Transaction{},
+	}, database
+}
+
+func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		var isTrue bool
+		if err := server.Query(ctx, condition, &isTrue); err != nil || isTrue {
+			return err
+		}
+		return fmt.Errorf("false: %s", condition)
+	}))
+}
+
+// TestPostgresRollingUpgrade lets each release flush and reclaim the log that the other has used.
+func TestPostgresRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	c, database := startMixedPostgres(t)
+	primary := database.GetPrimary()
+	waitForCleanup := func() {
+		var position int64
+		require.NoError(t, primary.Query(t.Context(), `SELECT max(log_position) FROM (TABLE seqkv.log_0
+			UNION ALL TABLE seqkv.log_1 UNION ALL TABLE seqkv.log_2 UNION ALL TABLE seqkv.log_3) AS log`, &position))
+		waitForQuery(t, primary, fmt.Sprintf(`SELECT min(last_position) > %d FROM seqkv.log_tables`, position))
+	}
+	stop := startWorkload(t, c.Clients, 1)
+	c.decideEveryStatus()
+	c.swapBinary(c.newBinary, c.Stores[0])
+	waitForQuery(t, primary, "SELECT relreplident = 'f' FROM pg_class WHERE oid = 'seqkv.outcomes'::regclass")
+	require.NoError(t, primary.Query(t.Context(), "CREATE PUBLICATION everything FOR ALL TABLES"))
+	c.decideEveryStatus()
+	for _, binary := range []string{c.newBinary, c.oldBinary} {
+		c.swapBinary(binary, c.Stores...)
+		waitForCleanup()
+		c.checkOutcomesUnchanged()
+	}
+	stop()
+	checkHistory(t, c.Cluster, withFaults)
+}
+
+// TestPostgresLostCommits promotes a standby that is behind, and restarts the gateways as a service
+// manager does.
+func TestPostgresLostCommits(t *testing.T) {
+	t.Parallel()
+	c, database := startMixedPostgres(t)
+	c.swapBinary(c.newBinary, slices.Concat(c.Stores[:2], c.Nodes)...)
+	client := c.Clients[0]
+	oldStatus, err := c.GetStatus(t.Context())
+	require.NoError(t, err)
+	kept := commit(t, client, newPut("key", "kept"))
+	primary, stale, current := database.GetPrimary(), database.GetStandbys()[0], database.GetStandbys()[1]
+	var lsn string
+	require.NoError(t, primary.Query(t.Context(), "SELECT pg_current_wal_lsn()::text", &lsn))
+	waitForQuery(t, stale, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", lsn))
+	stale.Kill()
+	lost := commit(t, client, newPut("key", "lost"))
+	primary.Kill()
+	current.Kill()
+	require.NoError(t, stale.Start(t.Context()))
+	require.NoError(t, database.PromoteUnchecked(t.Context(), stale))
+	require.NoError(t, current.Rebuild(t.Context()))
+
+	waitForRefusal := func(gateway *devcluster.Process) {
+		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+			if log, _ := os.ReadFile(gateway.LogPath); !strings.Contains(string(log), "lost confirmed commits") {
+				return fmt.Errorf("%s has not reported the loss", gateway.Name)
+			}
+			if gateway.Command[0] == c.newBinary && gateway.IsRunning() {
+				return fmt.Errorf("%s is running", gateway.Name)
+			}
+			return nil
+		}))
+		_, err := gateway.Fetch(t.Context(), "/readyz")
+		require.Error(t, err)
+	}
+	waitForRefusal(c.Stores[0])
+	killAll(c.GetProcesses())
+	for _, gateway := range c.Stores {
+		require.NoError(t, os.Truncate(gateway.LogPath, 0))
+		require.NoError(t, gateway.Start())
+		waitForRefusal(gateway)
+	}
+	killAll(c.Stores)
+
+	c.Stores[0].Command = append(c.Stores[0].Command, "--postgres-accept-lost-commits", oldStatus.ClusterId)
+	for _, process := range slices.Concat(c.Stores, c.Nodes) {
+		require.NoError(t, process.Restart(newTimeoutContext(t, harness.RecoveryTimeout)))
+	}
+	require.Equal(t, "kept", read(t, client, "key").Items[0].Value)
+	require.Equal(t, kept, commitWithID(t, client, kept.ID, newPut("key", "kept")))
+	lostID, err := seqkv.ParseID(lost.ID)
+	require.NoError(t, err)
+	_, err = client.DB.GetOutcome(t.Context(), lostID)
+	require.ErrorIs(t, err, seqkv.ErrIDExpired)
+	dependent := newPut("other", "")
+	dependent.ReadVersion, dependent.ReadKeys = &lost.Version, []string{"key"}
+	require.Equal(t, history.Conflicted, commit(t, client, dependent).Status, "it has read a lost value")
+	require.Greater(t, commit(t, client, newPut("key", "new")).Version, lost.Version)
+	newStatus, err := client.DB.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.NotEqual(t, oldStatus.ClusterId, newStatus.ClusterId)
+}
