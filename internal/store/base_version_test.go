@@ -10,6 +10,7 @@ import (
 func TestBaseVersionWithClockBehindTheSource(t *testing.T) {
 	const sourceTime = 1_800_000_000_000_000
 	const version uint64 = sourceTime*versionsPerMicrosecond - 5
-	require.Greater(t, ChooseBaseVersion(version, sourceTime, sourceTime-time.Hour.Microseconds()), version+versionMargin)
+	earlier := sourceTime - time.Hour.Microseconds()
+	require.Greater(t, ChooseBaseVersion(version, sourceTime, earlier), version+versionMargin)
 	require.Equal(t, 2*version+versionMargin, ChooseBaseVersion(2*version, sourceTime, sourceTime+1))
 }

@@ -119,7 +119,9 @@ func (d *database) checkDurability(state *durability) error {
 	case d.isIgnored(standbySetting):
 		return nil
 	}
-	if state.standbyNames != "" || slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isStandby }) {
+	hasStandby := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isStandby })
+	isHidden := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isHidden })
+	if state.standbyNames != "" || hasStandby {
 		d.requiresStandby.Store(true)
 	}
 	switch {
@@ -127,7 +129,7 @@ func (d *database) checkDurability(state *durability) error {
 		return fmt.Errorf("%w: %s is empty although the server has or had a standby, so a failover would lose "+
 			"acknowledged commits; set it, or pass --postgres-ignore-setting %[2]s if no standby will be promoted",
 			errIncompatible, standbySetting)
-	case state.standbyNames != "" && slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isHidden }):
+	case state.standbyNames != "" && isHidden:
 		return fmt.Errorf("%w: the role cannot read what the standbys have flushed; run GRANT pg_read_all_stats TO %s",
 			errIncompatible, pgx.Identifier{d.hosts[0].User}.Sanitize())
 	}

@@ -160,8 +160,8 @@ func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
 	return f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
 		batch.Queue(`INSERT INTO outcomes SELECT * FROM unnest($1::bigint[], $2::bytea[])`, times, lists)
 		// The limit exceeds the number of new rows, so that expiry keeps up with any load.
-		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`,
-			last.Horizon, len(times)+maxDeleteRows)
+		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(
+			SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`, last.Horizon, len(times)+maxDeleteRows)
 		batch.Queue(`UPDATE checkpoint SET sequence = $1, progress = $2`, last.Sequence, encodeProgress(last))
 	})
 }

@@ -36,8 +36,9 @@ func waitForFlush(t *testing.T, d *storetest.Driver) {
 // waitForEmptyLog waits until every batch has been deleted from the log.
 func waitForEmptyLog(t *testing.T, server *pgcluster.Server, schema string) {
 	t.Helper()
-	waitForCondition(t, server, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1
-		UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log WHERE batches IS NOT NULL)`, schema))
+	waitForCondition(t, server, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM (TABLE %[1]s.log_0
+		UNION ALL TABLE %[1]s.log_1 UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log
+		WHERE batches IS NOT NULL)`, schema))
 }
 
 // pauseRounds blocks the rounds of gateway, in the callback of an enqueue, until resume is called.

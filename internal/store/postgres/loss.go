@@ -104,7 +104,8 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 	err = s.changeSchema(ctx, func(transaction pgx.Tx) error {
 		var isMarked bool
 		err := transaction.QueryRow(ctx, `SELECT cluster_id, EXISTS (SELECT FROM pg_tables
-			WHERE schemaname = current_schema() AND tablename = 'lost_commits') FROM control`).Scan(&clusterID, &isMarked)
+			WHERE schemaname = current_schema() AND tablename = 'lost_commits') FROM control`).
+			Scan(&clusterID, &isMarked)
 		if err != nil || clusterID != g.config.AcceptLostCommits {
 			return err
 		}

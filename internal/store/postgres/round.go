@@ -134,7 +134,8 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	batch := &pgx.Batch{}
 	batch.Queue(`BEGIN`)
 	queueHeadQuery(batch, &head)
-	batch.Queue(`SELECT * FROM read_log($1, $2)`, current.position, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
+	const query = `SELECT * FROM read_log($1, $2)`
+	batch.Queue(query, current.position, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
 		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
 		return err
 	})
@@ -145,7 +146,8 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	}
 	if head.isBehind(known) {
 		// The next round reconnects, and then marks the server.
-		return fmt.Errorf("log ends at position %d, before the record confirmed at position %d", head.position, known.position)
+		return fmt.Errorf("log ends at position %d, before the record confirmed at position %d",
+			head.position, known.position)
 	}
 	if len(records) > 0 && records[len(records)-1].position > head.position {
 		head = records[len(records)-1]
@@ -166,7 +168,8 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 		return err
 	}
 	if clusterID != g.clusterID {
-		return fmt.Errorf("schema %q belongs to cluster %s, expected cluster %s", g.config.Schema, clusterID, g.clusterID)
+		return fmt.Errorf("schema %q belongs to cluster %s, expected cluster %s",
+			g.config.Schema, clusterID, g.clusterID)
 	}
 	return g.checkLog(ctx, s)
 }
