@@ -21,7 +21,7 @@ import (
 func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
 
 // openDatabase opens Pebble. All data reaches it by ingestion, so it needs no log and no memtable.
-func (e *Engine) openDatabase() (err error) {
+func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	paced := &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
 	e.fs = paced
 	options := &pebble.Options{
@@ -38,7 +38,7 @@ func (e *Engine) openDatabase() (err error) {
 		LBaseMaxBytes:              max(e.options.MemoryBytes, 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(newDamageError(info.Path, info.Details)) },
 			BackgroundError: e.reportCompactionError,
 			CompactionBegin: e.compactions.recordBegin,
 			CompactionEnd: func(info pebble.CompactionInfo) {
@@ -61,6 +61,9 @@ func (e *Engine) openDatabase() (err error) {
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	// Row blocks take 40% less CPU to write than columnar blocks, and are smaller here.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	for _, override := range overrides {
+		override(options)
+	}
 	options.EnsureDefaults()
 	// A slow pebble.Open can start a compaction and wait for it, so compactions are not paced until
 	// watchDatabase takes its first sample.
@@ -68,6 +71,7 @@ func (e *Engine) openDatabase() (err error) {
 	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
 		// Pebble does not mark missing and truncated files, or a damaged name in OPTIONS, as corruption.
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+			errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, io.ErrUnexpectedEOF) ||
 			strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), " name from file ") {
 			return ErrCorrupt.Withf("storage is corrupt: %w", err)
 		}
@@ -108,7 +112,7 @@ func classifyError(err error) error {
 	if _, isClassified := errors.AsType[*txn.Error](err); isClassified {
 		return err
 	}
-	if pebble.IsCorruptionError(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+	if pebble.IsCorruptionError(err) {
 		return ErrCorrupt.Withf("storage is corrupt: %w", err)
 	}
 	if isDiskFull(err) {
@@ -119,7 +123,7 @@ func classifyError(err error) error {
 
 // reportError classifies err and reports the first corruption.
 func (e *Engine) reportError(err error) error {
-	if err = classifyError(err); errors.Is(err, ErrCorrupt) && !e.isCorrupt.Swap(true) {
+	if err = classifyError(err); errors.Is(err, ErrCorrupt) && e.corruption.CompareAndSwap(nil, new(err)) {
 		e.options.Logger.Error("storage is corrupt", "directory", e.options.Dir, "error", err)
 		if e.options.OnCorruption != nil {
 			e.options.OnCorruption(err)

@@ -25,8 +25,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// ErrCorrupt means that stored data is damaged. The caller closes the engine, removes its
-// directory and imports a copy from a peer.
+// ErrCorrupt means that stored data is damaged. The caller closes the engine and calls Repair.
 var ErrCorrupt = &txn.Error{Code: txn.CodeUnavailable, Reason: "STORAGE_CORRUPT", Message: "storage is corrupt"}
 
 // ErrClosed is the error of calls on a closed engine.
@@ -68,7 +67,10 @@ type Engine struct {
 	writerOptions sstable.WriterOptions
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
-	isCorrupt     atomic.Bool
+	// corruption is the first ErrCorrupt.
+	corruption atomic.Pointer[error]
+	// isExcising is set while a repair removes a span.
+	isExcising atomic.Bool
 
 	pool           *pagePool
 	poolBytes      int64
