@@ -90,7 +90,7 @@ func (e *Engine) dropRange(ctx context.Context, t *table, keyRange txn.Range) (e
 		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
 			c := cursor{table: t, stamp: stampLatest}
 			defer c.release()
-			start = e.writers.writers[0].deleteInSegment(&c, start, end)
+			start = e.writers.writers[0].deleteRangeStep(&c, start, end)
 			return nil
 		})
 	}
@@ -165,5 +165,10 @@ func (e *Engine) write(options writeOptions, change func(*Position) error) error
 	h.publish(next, now, options.discardsHistory)
 	e.expireSnapshots(now, maxExpiriesPerWrite)
 	e.scheduleMaintenance(next)
+	for index := range e.writers.writers {
+		for _, hint := range e.writers.writers[index].tombstoneHints {
+			e.reportTombstones(hint.key, hint.location)
+		}
+	}
 	return nil
 }

@@ -32,7 +32,8 @@ func (e *Engine) advanceBase(next *baseSnapshot) {
 type storedReader struct {
 	keyspace keyspace
 	iterator *pebble.Iterator
-	// base is set if the snapshot is a base.
+	// engine and base are set if the snapshot is a base.
+	engine       *Engine
 	base         *baseSnapshot
 	lower, upper []byte
 }
@@ -49,7 +50,7 @@ func (e *Engine) openBase(space keyspace) (*storedReader, error) {
 	defer e.baseMutex.RUnlock()
 	base := e.base.Load()
 	reader, err := newStoredReader(base.data, space)
-	reader.base = base
+	reader.engine, reader.base = e, base
 	return reader, err
 }
 
@@ -66,13 +67,33 @@ func (r *storedReader) iterate(start, end []byte, reverse bool, visit func(key, 
 	if reverse {
 		first, next = r.iterator.Last, r.iterator.Prev
 	}
-	for isValid := first(); isValid; isValid = next() {
+	r.iterator.ResetStats()
+	for isValid := first(); ; isValid = next() {
+		if r.engine != nil && r.keyspace == rowKeyspace {
+			r.reportTombstones(start, end, reverse)
+		}
+		if !isValid {
+			return r.iterator.Error()
+		}
 		version, value, err := decodeStoredValue(r.iterator.Value())
 		if err != nil || !visit(r.iterator.Key()[1:], value, version) {
 			return err
 		}
 	}
-	return r.iterator.Error()
+}
+
+// reportTombstones tells the engine if the iterator's last move within [start, end) passed a run of
+// tombstones.
+func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
+	pointCount := r.iterator.Stats().InternalStats.PointCount
+	if r.iterator.ResetStats(); pointCount < minTombstoneRun {
+		return
+	}
+	var key []byte
+	if r.iterator.Valid() {
+		key = r.iterator.Key()[1:]
+	}
+	r.engine.reportTombstones(getKeyInRun(key, start, end, reverse), tombstonesInPebble)
 }
 
 // get returns versionAbsent for a missing key. The value is valid until the next call.

@@ -5,8 +5,10 @@ package storage
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -28,6 +31,7 @@ var (
 	runDuration   = flag.Duration("duration", 35*time.Second, "duration of BenchmarkReplica")
 	memoryMiB     = flag.Int64("memory", 4096, "memory budget of the benchmarks in MiB")
 	usesInventory = flag.Bool("inventory", false, "scan, insert and delete instead of reading and rewriting keys")
+	settleDelay   = flag.Duration("settle", time.Second, "time between the last delete and the first scan of BenchmarkQueueHead")
 )
 
 const (
@@ -283,4 +287,45 @@ func BenchmarkReplica(b *testing.B) {
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "warm-s")
 	require.NoError(b, engine.Close())
+}
+
+// BenchmarkQueueHead deletes 400 MB of a queue, and compares a scan of its head with a scan from its
+// first row. Run it with -benchtime 1x.
+func BenchmarkQueueHead(b *testing.B) {
+	const rowCount, deletedCount, scanCount = 2_010_000, 2_000_000, 21
+	for name, consume := range queueConsumers {
+		for _, isCached := range []bool{true, false} {
+			b.Run(fmt.Sprintf("%s,cached=%t", name, isCached), func(b *testing.B) {
+				e := openEngine(b, Options{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 2 << 30})
+				fillQueue(b, e, rowCount, 200)
+				if makeCheckpoint(b, e); !isCached {
+					evictAllRows(b, e)
+				}
+				consume(b, e, deletedCount)
+				reportScans := func(state string) {
+					var durations [2][]time.Duration
+					for index := range 2 * scanCount {
+						scan := &pb.ScanRange{Start: [][]byte{[]byte(queuePrefix), makeKey(deletedCount)}[index%2], Limit: 500}
+						start := time.Now()
+						require.Len(b, e.Read(&pb.ReadRequest{Scan: scan}).Rows, 500)
+						durations[index%2] = append(durations[index%2], time.Since(start))
+					}
+					b.ReportMetric(float64(durations[0][0].Microseconds()), state+"-first-µs")
+					slices.Sort(durations[0])
+					slices.Sort(durations[1])
+					b.ReportMetric(float64(durations[0][scanCount/2])/float64(durations[1][scanCount/2]), state+"-ratio")
+				}
+				time.Sleep(*settleDelay)
+				reportScans("running")
+				e = reopenEngine(b, e)
+				reportScans("restarted")
+				start := time.Now()
+				for getTableBytes(e) > 10<<20 && time.Since(start) < 20*time.Second {
+					time.Sleep(10 * time.Millisecond)
+				}
+				b.ReportMetric(time.Since(start).Seconds(), "reclaim-s")
+				b.ReportMetric(float64(getTableBytes(e))/1e6, "disk-MB")
+			})
+		}
+	}
 }

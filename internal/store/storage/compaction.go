@@ -7,10 +7,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // Checkpoints and imports wait while level 0 has too many sublevels. Pebble schedules compactions by
@@ -22,13 +21,24 @@ import (
 // the levels below are within their target sizes.
 const minScheduledFillFactor = 2
 
+// Pebble also leaves tombstones above the rows that they delete for as long as no level is full. The
+// engine compacts a table whose tombstones free at least minGarbageBytes, and a share of the bytes in
+// its key range. The share is higher under writes, whose compactions soon free the space anyway.
+const (
+	minGarbageBytes       = 1 << 20
+	minIdleGarbagePercent = 15
+	minGarbagePercent     = 50
+	// Pebble has no event for the end of a snapshot or for a new estimate of garbage.
+	garbagePollInterval = 2 * time.Second
+)
+
 // compactionTracker follows Pebble's compaction events, which run under Pebble's lock.
 type compactionTracker struct {
 	mutex sync.Mutex
 	// running has the compactions in progress by job ID.
 	running map[int]pebble.CompactionInfo
-	// onLevel0Begin, if set, is called when a compaction of level 0 begins.
-	onLevel0Begin func()
+	// onBegin, if set, is called when a compaction begins.
+	onBegin func(pebble.CompactionInfo)
 }
 
 func readsLevel0(info pebble.CompactionInfo) bool {
@@ -42,8 +52,8 @@ func (t *compactionTracker) recordBegin(info pebble.CompactionInfo) {
 		t.running = map[int]pebble.CompactionInfo{}
 	}
 	t.running[info.JobID] = info
-	if t.onLevel0Begin != nil && readsLevel0(info) {
-		t.onLevel0Begin()
+	if t.onBegin != nil {
+		t.onBegin(info)
 	}
 }
 
@@ -53,10 +63,10 @@ func (t *compactionTracker) recordEnd(info pebble.CompactionInfo) {
 	delete(t.running, info.JobID)
 }
 
-func (t *compactionTracker) setLevel0Callback(callback func()) {
+func (t *compactionTracker) setBeginCallback(callback func(pebble.CompactionInfo)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.onLevel0Begin = callback
+	t.onBegin = callback
 }
 
 // isAnyRunning reports whether a compaction in progress satisfies matches.
@@ -73,51 +83,93 @@ func (t *compactionTracker) isAnyRunning(matches func(pebble.CompactionInfo) boo
 
 // runForcedCompactions starts the compactions that the engine needs and Pebble does not schedule.
 func (e *Engine) runForcedCompactions() {
+	poll := time.NewTicker(garbagePollInterval)
+	defer poll.Stop()
 	for {
 		select {
 		case <-e.compactionSignal:
+		case <-poll.C:
 		case <-e.lifetime.Done():
 			return
 		}
-		if !e.isLevel0Stalled() {
-			continue
+		sample := e.db.Metrics()
+		garbage := sample.Table.Garbage
+		hasGarbage := garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate >= minGarbageBytes
+		var err error
+		switch {
+		case e.isLevel0Stalled(sample):
+			err = e.compactLongestChain()
+		// A snapshot other than the base may need the deleted rows.
+		case hasGarbage && sample.Compact.NumInProgress == 0 && sample.Snapshots.Count == 1:
+			err = e.compactGarbage()
 		}
-		if err := e.compactLongestChain(); err != nil {
+		if err != nil {
 			e.reportCompactionError(err)
-			e.sleep(checkpointRetryDelay)
-			wakeup.Notify(e.compactionSignal)
 		}
 	}
 }
 
 // isLevel0Stalled reports whether level 0 has urgentSublevels, and no compaction is about to reduce them.
-func (e *Engine) isLevel0Stalled() bool {
-	if e.sublevelCount.Load() < urgentSublevels || e.compactions.isAnyRunning(readsLevel0) {
-		return false
-	}
-	sample := e.db.Metrics()
-	return sample.Levels[0].Sublevels >= urgentSublevels &&
+func (e *Engine) isLevel0Stalled(sample *pebble.Metrics) bool {
+	return sample.Levels[0].Sublevels >= urgentSublevels && !e.compactions.isAnyRunning(readsLevel0) &&
 		(sample.Levels[0].FillFactor < minScheduledFillFactor || sample.Compact.NumInProgress == 0)
 }
 
-// compactLongestChain returns once a compaction of level 0 has begun.
 func (e *Engine) compactLongestChain() error {
 	levels, err := e.db.SSTables()
 	if err != nil || len(levels[0]) == 0 {
 		return err
 	}
 	chain := findLongestChain(levels[0])
+	return e.startCompaction(chain.start, chain.last, readsLevel0)
+}
+
+// compactGarbage starts a compaction of the first table of rows that is worth it, if there is one.
+// Pebble itself compacts the tombstones that have reached the last level.
+func (e *Engine) compactGarbage() error {
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rowKeyspace.getBounds()))
+	if err != nil {
+		return err
+	}
+	minPercent := uint64(minIdleGarbagePercent)
+	if e.history.getCheckpointAge() > 0 {
+		minPercent = minGarbagePercent
+	}
+	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
+		garbageBytes := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
+		if garbageBytes < minGarbageBytes {
+			continue
+		}
+		start, last := table.Smallest.UserKey, table.Largest.UserKey
+		totalBytes, err := e.db.EstimateDiskUsage(start, last)
+		if err != nil {
+			return err
+		}
+		if garbageBytes*100 >= totalBytes*minPercent {
+			return e.startCompaction(start, last, func(pebble.CompactionInfo) bool { return true })
+		}
+	}
+	return nil
+}
+
+// startCompaction requests a compaction of the keys from start through last out of the highest level
+// that has them. It returns once a compaction that satisfies isSufficient has begun.
+func (e *Engine) startCompaction(start, last []byte, isSufficient func(pebble.CompactionInfo) bool) error {
 	// Compact would go on to rewrite the range in every lower level. Cancellation stops it there, and
 	// does not affect a compaction that has begun.
 	ctx, cancel := context.WithCancel(e.lifetime)
 	defer cancel()
-	e.compactions.setLevel0Callback(cancel)
-	defer e.compactions.setLevel0Callback(nil)
+	e.compactions.setBeginCallback(func(info pebble.CompactionInfo) {
+		if isSufficient(info) {
+			cancel()
+		}
+	})
+	defer e.compactions.setBeginCallback(nil)
 	forcedCompactionCounter.Inc()
-	if err = e.db.Compact(ctx, chain.start, getSuccessor(chain.last), false); errors.Is(err, context.Canceled) {
-		return nil
+	if err := e.db.Compact(ctx, start, getSuccessor(last), false); !errors.Is(err, context.Canceled) {
+		return err
 	}
-	return err
+	return nil
 }
 
 // tableChain is a sequence of tables, each of which overlaps the previous one and is newer. Its keys

@@ -21,7 +21,7 @@ func (c *cursor) lockSegment(key []byte, isStrict bool) {
 	c.release()
 	c.segment = c.table.lockSegment(key, isStrict)
 	for c.stamp < c.segment.predecessorEnd {
-		predecessor := c.segment.predecessor
+		predecessor := c.segment.predecessor.findSegment(key, isStrict)
 		c.release()
 		predecessor.mutex.Lock()
 		c.segment = predecessor
@@ -164,15 +164,29 @@ func (c *cursor) makeRoom(size int) {
 		case c.leaf.hasRoom(size - int(c.leaf.garbageBytes)):
 			c.leaf.truncate(c.leaf.getRowCount())
 		case c.segment.leafCount == maxSegmentLeaves:
-			c.splitSegment()
+			c.splitSegment(maxSegmentLeaves / 2)
 		default:
-			c.splitLeaf()
+			c.splitLeaf(c.leaf.chooseSplit(c.slot))
 		}
 	}
 }
 
-func (c *cursor) splitSegment() {
-	kept, other := c.table.splitSegment(c.segment)
+// splitAt moves to key, and makes it the lower bound of a segment.
+func (c *cursor) splitAt(key []byte) {
+	if c.materialize(key); c.slot > 0 {
+		if c.segment.leafCount == maxSegmentLeaves {
+			c.splitSegment(maxSegmentLeaves / 2)
+		}
+		c.splitLeaf(c.slot)
+	}
+	if c.leafIndex > 0 {
+		c.splitSegment(c.leafIndex)
+	}
+}
+
+// splitSegment moves the leaves from leafIndex on to a new segment. The current row stays current.
+func (c *cursor) splitSegment(leafIndex int) {
+	kept, other := c.table.splitSegment(c.segment, leafIndex)
 	if c.leafIndex >= kept.leafCount {
 		c.leafIndex -= kept.leafCount
 		kept, other = other, kept
@@ -181,8 +195,9 @@ func (c *cursor) splitSegment() {
 	c.segment = kept
 }
 
-func (c *cursor) splitLeaf() {
-	s, split, index := c.segment, c.leaf.chooseSplit(c.slot), c.leafIndex+1
+// splitLeaf moves the rows from the slot split on to a new leaf. The current row stays current.
+func (c *cursor) splitLeaf(split int) {
+	s, index := c.segment, c.leafIndex+1
 	id := c.table.pool.allocate()
 	right := c.table.pool.getLeaf(id)
 	right.copyRows(c.leaf, split, c.leaf.getRowCount())

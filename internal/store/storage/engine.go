@@ -86,6 +86,8 @@ type Engine struct {
 
 	evictionSignal, checkpointSignal, metricsSignal, compactionSignal chan struct{}
 
+	tombstoneHints chan tombstoneHint
+
 	// checkpointRequests is guarded by history.mutex.
 	checkpointRequests                     []*checkpointRequest
 	isCheckpointScheduled, isCheckpointDue atomic.Bool
@@ -113,6 +115,7 @@ func Open(options Options) (*Engine, error) {
 		options: options, poolBytes: max(options.MemoryBytes*poolPercent/100, minPoolBytes),
 		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1),
 		metricsSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
+		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints),
 	}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(); err != nil {
@@ -142,6 +145,7 @@ func (e *Engine) open() error {
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
 	e.users.Go(e.runForcedCompactions)
+	e.users.Go(e.runTombstoneMerges)
 	openEngines.Store(e, nil)
 	if hasCheckpoint {
 		warmingGauge.Inc()

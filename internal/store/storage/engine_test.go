@@ -40,19 +40,19 @@ func makeNextBatch(e *Engine, writes ...store.Write) *store.Changes {
 	return &store.Changes{Batch: &pb.Batch{Sequence: applied.Sequence + 1, LastVersion: applied.Version + 2}, Writes: writes}
 }
 
-func applyWrites(t *testing.T, e *Engine, writes ...store.Write) {
+func applyWrites(t testing.TB, e *Engine, writes ...store.Write) {
 	t.Helper()
 	require.NoError(t, e.Apply(t.Context(), makeNextBatch(e, writes...), nil))
 }
 
-func makeCheckpoint(t *testing.T, e *Engine) {
+func makeCheckpoint(t testing.TB, e *Engine) {
 	t.Helper()
 	_, err := e.Checkpoint(t.Context())
 	require.NoError(t, err)
 }
 
 // reopenEngine makes a checkpoint and restarts e.
-func reopenEngine(t *testing.T, e *Engine) *Engine {
+func reopenEngine(t testing.TB, e *Engine) *Engine {
 	t.Helper()
 	makeCheckpoint(t, e)
 	require.NoError(t, e.Close())

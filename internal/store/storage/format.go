@@ -38,6 +38,9 @@ func (k keyspace) appendEnd(buffer, end []byte) []byte {
 	return k.appendKey(buffer, end)
 }
 
+// getBounds returns the range of Pebble keys that has the whole keyspace.
+func (k keyspace) getBounds() (start, end []byte) { return []byte{byte(k)}, []byte{byte(k) + 1} }
+
 // encodeIDBound returns the lowest key above all IDs that are dated before clusterTime.
 func encodeIDBound(clusterTime int64) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(max(clusterTime, 0)+999)/1000<<16)

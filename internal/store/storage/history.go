@@ -30,8 +30,9 @@ type snapshot struct {
 
 	// The remaining fields are guarded by history.mutex.
 	supersededAt time.Time
-	// garbage is freed when this snapshot becomes the oldest.
-	garbage []pageID
+	// garbage and replacedRuns are freed when this snapshot becomes the oldest.
+	garbage      []pageID
+	replacedRuns []*replacedRun
 	// checkpoint, if set, has the content of this snapshot, and becomes the base when this
 	// snapshot becomes the oldest.
 	checkpoint *baseSnapshot
@@ -139,7 +140,10 @@ func (e *Engine) expireSnapshots(now time.Time, limit int) {
 		}
 		h.snapshots[0], h.snapshots = nil, h.snapshots[1:]
 		garbage, checkpoint := h.snapshots[0].garbage, h.snapshots[0].checkpoint
-		h.snapshots[0].garbage, h.snapshots[0].checkpoint = nil, nil
+		for _, run := range h.snapshots[0].replacedRuns {
+			run.segments.Store(nil)
+		}
+		h.snapshots[0].garbage, h.snapshots[0].checkpoint, h.snapshots[0].replacedRuns = nil, nil, nil
 		h.garbagePages -= len(garbage)
 		if checkpoint != nil {
 			h.pendingBases--
@@ -158,6 +162,16 @@ func (h *history) getBaseAdvanceDelay() (delay time.Duration, isPending bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return max(txn.SnapshotAge-time.Since(h.snapshots[0].supersededAt), minExpiryInterval), h.pendingBases > 0
+}
+
+// getCheckpointAge returns the age of the oldest write that no checkpoint has, or 0.
+func (h *history) getCheckpointAge() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.dirtySince.IsZero() {
+		return 0
+	}
+	return time.Since(h.dirtySince)
 }
 
 // GetApplied returns the position of the latest snapshot.

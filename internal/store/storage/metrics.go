@@ -2,7 +2,6 @@ package storage
 
 import (
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,6 +28,7 @@ var (
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
 	checkpointFailureCounter = newCounter("checkpoint_failures_total", "Checkpoints that failed.")
 	forcedCompactionCounter  = newCounter("forced_compactions_total", "Compactions that the engine requested.")
+	tombstoneMergeCounter    = newCounter("tombstone_merges_total", "Runs of deleted keys replaced by a range delete.")
 	earlyExpiryCounter       = newCounter("snapshots_expired_early_total", "Snapshots removed before their time for lack of memory.")
 
 	memoryGauge    = newGauge("memory_bytes", "Memory used by cached rows, dirty rows and history.")
@@ -54,12 +54,7 @@ var openEngines sync.Map
 // getCheckpointAgeSeconds is evaluated at each scrape, so it grows while the engine is blocked.
 func getCheckpointAgeSeconds() (seconds float64) {
 	for key := range openEngines.Range {
-		h := &key.(*Engine).history
-		h.mutex.Lock()
-		if !h.dirtySince.IsZero() {
-			seconds = max(seconds, time.Since(h.dirtySince).Seconds())
-		}
-		h.mutex.Unlock()
+		seconds = max(seconds, key.(*Engine).history.getCheckpointAge().Seconds())
 	}
 	return seconds
 }

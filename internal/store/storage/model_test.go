@@ -164,8 +164,14 @@ func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
 
 func (m *model) appendRandomWrites(writes []store.Write, random *rand.Rand, version uint64) []store.Write {
 	index, count := random.IntN(len(m.keys)), 1+random.IntN(10)
-	if random.IntN(30) == 0 {
+	switch random.IntN(60) {
+	case 0, 1:
 		count = 400
+	case 2:
+		// The engine merges such a run into a range delete.
+		for _, key := range m.keys[index:min(index+random.IntN(4*minTombstoneRun), len(m.keys))] {
+			writes = append(writes, store.Write{Kind: txn.MutationDelete, Key: []byte(key), Version: version})
+		}
 	}
 	for range count {
 		index = (index + random.IntN(3)) % len(m.keys)

@@ -34,7 +34,8 @@ func (e *Engine) SetCaughtUp(isCaughtUp bool) { e.writers.isCaughtUp.Store(isCau
 // begin prepares the writers for a new snapshot.
 func (g *writerGroup) begin(context writeContext) {
 	for index := range g.writers {
-		g.writers[index].writeContext, g.writers[index].garbage = context, g.writers[index].garbage[:0]
+		w := &g.writers[index]
+		w.writeContext, w.garbage, w.replacedRuns, w.tombstoneHints = context, w.garbage[:0], nil, nil
 	}
 }
 
@@ -43,6 +44,7 @@ func (g *writerGroup) finish(s *snapshot) {
 	for index := range g.writers {
 		w := &g.writers[index]
 		s.garbage = append(s.garbage, w.garbage...)
+		s.replacedRuns = append(s.replacedRuns, w.replacedRuns...)
 		s.dirtiedBytes += w.dirtiedBytes
 	}
 }

@@ -101,7 +101,7 @@ func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 func (e *Engine) warmCache() {
 	defer warmingGauge.Dec()
 	defer e.isWarming.Store(false)
-	storedBytes, err := e.db.EstimateDiskUsage(rowKeyspace.appendKey(nil, nil), rowKeyspace.appendEnd(nil, maxKey))
+	storedBytes, err := e.db.EstimateDiskUsage(rowKeyspace.getBounds())
 	if err != nil || e.isAbove(int64(storedBytes), 100) {
 		return
 	}

@@ -29,6 +29,8 @@ type scanner struct {
 
 	result  rowBuffer
 	hasMore bool
+	// leadingTombstoneCount is the deleted rows in memory that came before the first row of result.
+	leadingTombstoneCount int
 
 	window window
 	// windowIndex is the next row of window to merge.
@@ -39,9 +41,21 @@ type scanner struct {
 
 // scan replaces s.result with the first rows of keyRange.
 func (e *Engine) scan(s *scanner, keyRange txn.Range) error {
-	s.result.reset()
-	s.hasMore = false
 	start, end := keyRange.Start, normalizeEnd(keyRange.End)
+	err := e.scanBounds(s, start, end)
+	if s.leadingTombstoneCount >= minTombstoneRun && s.table == e.rows {
+		var key []byte
+		if s.result.getRowCount() > 0 {
+			key = s.result.getKey(0)
+		}
+		e.reportTombstones(getKeyInRun(key, start, end, s.reverse), tombstonesInMemory)
+	}
+	return err
+}
+
+func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
+	s.result.reset()
+	s.hasMore, s.leadingTombstoneCount = false, 0
 	isMiss := false
 	for !s.hasMore && isBelow(start, end) && !s.walk(start, end, false) {
 		if s.reverse {
@@ -71,7 +85,7 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 		if err != nil {
 			return err
 		}
-		maxRows := min(max(s.maxRows-s.result.getRowCount()+1, minWindowRows), maxWindowRows)
+		maxRows := min(max(s.maxRows-s.result.getRowCount()+1, minWindowRows, s.leadingTombstoneCount), maxWindowRows)
 		err = reader.readWindow(&s.window, start, end, s.reverse, maxRows, min(s.maxBytes, maxWindowBytes))
 		reader.close()
 		if err != nil {
@@ -180,6 +194,9 @@ func (s *scanner) visitRow(r *row, hasWindow bool) bool {
 			s.result.finishRow(len(key), state.version)
 		}
 	case state.version == versionAbsent:
+		if s.result.getRowCount() == 0 {
+			s.leadingTombstoneCount++
+		}
 	case !hasWindow:
 		return false
 	case isInWindow:

@@ -78,7 +78,7 @@ func (w *sweeper) sweepSegment(policy evictionPolicy, minDelete stamp) (freedPag
 
 // releasePredecessor reports whether s is without a predecessor that a snapshot may still read.
 func (w *sweeper) releasePredecessor(s *segment) bool {
-	if s.predecessorEnd <= w.engine.base.Load().stamp {
+	if s.predecessor != nil && s.predecessor.segments.Load() == nil {
 		s.predecessor, s.predecessorEnd = nil, 0
 	}
 	return s.predecessor == nil
@@ -86,7 +86,7 @@ func (w *sweeper) releasePredecessor(s *segment) bool {
 
 func (w *sweeper) mergeWithNext(s *segment) *segment {
 	for w.releasePredecessor(s) && s.leafCount < maxMergedLeaves && isBelow(s.upper, maxKey) {
-		// Only this goroutine waits for a segment while it holds another.
+		// Segments are locked in ascending order, here and in replaceRange.
 		next := w.table.lockSegment(s.upper, false)
 		if !w.releasePredecessor(next) || s.leafCount+next.leafCount > maxMergedLeaves {
 			next.mutex.Unlock()

@@ -25,9 +25,9 @@ type segment struct {
 	shortBounds [96]byte
 	// lastWrite is the highest stamp of a write, and lastDelete that of a delete.
 	lastWrite, lastDelete stamp
-	// predecessor is a segment that a range delete removed as a whole, at predecessorEnd. It covers
-	// at least this segment's range, and earlier snapshots read it instead.
-	predecessor    *segment
+	// predecessor is what a range delete replaced at predecessorEnd. It covers at least this
+	// segment's range, and earlier snapshots read it instead.
+	predecessor    *replacedRun
 	predecessorEnd stamp
 	// heads has getHead of the first key of each leaf, after the common prefix of the bounds.
 	heads  [maxSegmentLeaves]uint64
@@ -139,12 +139,11 @@ func (t *table) replaceSegments(old []*segment, replacements ...*segment) {
 	}
 }
 
-// splitSegment replaces s, which is locked, with two locked halves.
-func (t *table) splitSegment(s *segment) (left, right *segment) {
-	half := s.leafCount / 2
-	middle := t.getFirstKey(s.leaves[half])
-	left = t.newLockedSegment(s.lower, middle, s.leaves[:half], s)
-	right = t.newLockedSegment(middle, s.upper, s.leaves[half:s.leafCount], s)
+// splitSegment replaces s, which is locked, with two locked segments, of which left has leafCount leaves.
+func (t *table) splitSegment(s *segment, leafCount int) (left, right *segment) {
+	middle := t.getFirstKey(s.leaves[leafCount])
+	left = t.newLockedSegment(s.lower, middle, s.leaves[:leafCount], s)
+	right = t.newLockedSegment(middle, s.upper, s.leaves[leafCount:s.leafCount], s)
 	t.replaceSegments([]*segment{s}, left, right)
 	return left, right
 }

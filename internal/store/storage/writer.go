@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"unsafe"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -32,6 +31,9 @@ type writer struct {
 	undoOffset int
 	// garbage is the pages that only snapshots before stamp need.
 	garbage []pageID
+	// replacedRuns is the segments that only those snapshots need.
+	replacedRuns   []*replacedRun
+	tombstoneHints []tombstoneHint
 	// dirtiedBytes is the total size of the writes to rows that no checkpoint was waiting for.
 	dirtiedBytes int64
 }
@@ -65,9 +67,10 @@ func (w *writer) applyWrite(write *store.Write) {
 		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, write.Version, write.Value)
 	case txn.MutationDelete:
 		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, versionAbsent, nil)
+		w.sampleDelete(&w.rows, write.Key)
 	case txn.MutationDeleteRange:
 		for start, end := write.Key, normalizeEnd(write.Value); isBelow(start, end); {
-			start = w.deleteInSegment(&w.rows, start, end)
+			start = w.deleteRangeStep(&w.rows, start, end)
 		}
 	}
 }
@@ -124,50 +127,4 @@ func (w *writer) saveState(header row, payload []byte) (pageID, int) {
 	copy(record.getPayload(), payload)
 	w.undoOffset += size
 	return w.undoPage, w.undoOffset - size
-}
-
-// deleteInSegment deletes the keys from start up to end or the end of start's segment, and returns
-// the key at which to continue. Its cost does not depend on the rows in Pebble.
-func (w *writer) deleteInSegment(c *cursor, start, end []byte) []byte {
-	isExact := c.seek(start)
-	if bytes.Equal(start, c.segment.lower) && !isBelow(end, c.segment.upper) {
-		w.deleteSegment(c)
-		return c.segment.upper
-	}
-	if !isExact && c.getRow().getGap() == gapUncached {
-		c.materialize(start)
-		isExact = true
-	}
-	var key []byte
-	for hasRow := isExact || c.moveForward(); hasRow; hasRow = c.moveForward() {
-		if key = append(key[:0], c.getRow().getKey()...); bytes.Compare(key, end) >= 0 {
-			return end
-		}
-		w.setRow(c, true, key, versionAbsent, nil)
-		// A gap that was deleted before keeps the earlier stamp.
-		if c.getRow().getGap() == gapUncached {
-			c.recordWrite(w.stamp)
-			w.dirtiedBytes += int64(rowHeaderBytes)
-			if c.setGapUntil(end, w.stamp) {
-				return end
-			}
-		}
-	}
-	return c.segment.upper
-}
-
-// deleteSegment replaces the cursor's segment with one deleted row and gap, without visiting its
-// rows. The cursor must seek before it is used again.
-func (w *writer) deleteSegment(c *cursor) {
-	t, old := c.table, c.segment
-	w.garbage = append(w.garbage, old.leaves[:old.leafCount]...)
-	if old.mayOverflow {
-		t.visitRows(old, func(_ *leaf, r *row) { w.garbage = w.pool.appendChain(w.garbage, r) })
-	}
-	first := newRow(versionAbsent, w.stamp)
-	first.setStamp(w.stamp)
-	s := t.newLockedSegment(old.lower, old.upper, []pageID{t.newLeaf(first, old.lower)})
-	s.lastWrite, s.lastDelete, s.predecessor, s.predecessorEnd = w.stamp, w.stamp, old, w.stamp
-	t.replaceSegments([]*segment{old}, s)
-	c.segment = s
 }
