@@ -40,7 +40,7 @@ Wrong guesses:
 
 - Sampling only deletes by key. Small adjacent range deletes leave the same run.
 - Polling for garbage only while Pebble reports some, or pending estimates. While an estimate is being computed it
-  reports neither, and a quarter of 40 idle engines kept their garbage. The poll is now unconditional.
+  reports neither, and at least 10 of 40 idle engines kept their garbage. The poll is now unconditional.
 - Trusting Pebble's count of skipped entries. A snapshot's iterator also skips the rows of later checkpoints,
   so fresh inserts looked like tombstones. The count is now repeated without a snapshot.
 
