@@ -84,7 +84,8 @@ func TestMisusedIdempotencyKeyIsRefused(t *testing.T) {
 
 		key := []byte("order/1")
 		for _, mutation := range []seqkv.Mutation{
-			{Kind: seqkv.MutationPut, Key: key}, {Kind: seqkv.MutationDelete, Key: key}, {Kind: seqkv.MutationAdd, Key: key},
+			{Kind: seqkv.MutationPut, Key: key}, {Kind: seqkv.MutationDelete, Key: key},
+			{Kind: seqkv.MutationAdd, Key: key},
 			{Kind: seqkv.MutationDeleteRange, Key: []byte("order/"), End: []byte("order0")},
 		} {
 			err := commit(key, mutation)
@@ -92,7 +93,8 @@ func TestMisusedIdempotencyKeyIsRefused(t *testing.T) {
 			require.ErrorContains(t, err, `mutations[1] writes idempotency_key "order/1"`)
 		}
 		require.False(t, getItem(t, db, "gold").Exists)
-		require.NoError(t, commit(key, seqkv.Mutation{Kind: seqkv.MutationDeleteRange, Key: []byte("order/"), End: key}))
+		earlierKeys := seqkv.Mutation{Kind: seqkv.MutationDeleteRange, Key: []byte("order/"), End: key}
+		require.NoError(t, commit(key, earlierKeys))
 	})
 }
 
@@ -108,7 +110,8 @@ func TestNetworkAPIRefusesMisusedIdempotencyKey(t *testing.T) {
 		{"application/json", newJSON(`"idempotency_key": ""`), "key is empty"},
 		{"application/proto", string(emptyKeyMessage) + "\x12\x00", "key is empty"},
 		{"application/json", newJSON(`"idempotency_key": "YQ=="`), "holds ordinary data"},
-		{"application/json", newJSON(`"idempotencyKey": "Yg==", "mutations": [{"put": {"key": "Yg=="}}]`), "writes idem"},
+		{"application/json", newJSON(`"idempotencyKey": "Yg==", "mutations": [{"put": {"key": "Yg=="}}]`),
+			"writes idempotency_key"},
 	} {
 		url := "http://" + cluster.Endpoint + "/seqkv.v1.KVService/Commit"
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(test.body))
