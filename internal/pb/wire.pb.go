@@ -682,9 +682,11 @@ type View struct {
 	// Store processes read from each other, which is faster if batches have a write_filter.
 	IsSharded bool `protobuf:"varint,8,opt,name=is_sharded,json=isSharded,proto3" json:"is_sharded,omitempty"`
 	// Store processes that have a replica of the commit log.
-	LogAddresses  []string `protobuf:"bytes,9,rep,name=log_addresses,json=logAddresses,proto3" json:"log_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogAddresses []string `protobuf:"bytes,9,rep,name=log_addresses,json=logAddresses,proto3" json:"log_addresses,omitempty"`
+	// Per element of store_addresses, the percentage of its nodes that a slow process sheds. It may be empty.
+	StorePenalties []uint32 `protobuf:"varint,10,rep,packed,name=store_penalties,json=storePenalties,proto3" json:"store_penalties,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -776,6 +778,13 @@ func (x *View) GetIsSharded() bool {
 func (x *View) GetLogAddresses() []string {
 	if x != nil {
 		return x.LogAddresses
+	}
+	return nil
+}
+
+func (x *View) GetStorePenalties() []uint32 {
+	if x != nil {
+		return x.StorePenalties
 	}
 	return nil
 }
@@ -2351,7 +2360,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"KIND_RENEW\x10\x03\x12\x0f\n" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
-	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xd1\x02\n" +
+	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xfa\x02\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -2363,7 +2372,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"is_avoided\x18\a \x01(\bR\tisAvoided\x12\x1d\n" +
 	"\n" +
 	"is_sharded\x18\b \x01(\bR\tisSharded\x12#\n" +
-	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\"P\n" +
+	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\x12'\n" +
+	"\x0fstore_penalties\x18\n" +
+	" \x03(\rR\x0estorePenalties\"P\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +

@@ -60,6 +60,9 @@ func (e *Endpoint) GetClusterID() string {
 // SetClusterVersion makes handshakes refuse peers whose highest version is below version.
 func (e *Endpoint) SetClusterVersion(version uint32) { e.clusterVersion.Store(version) }
 
+// GetClusterVersion returns the value given to SetClusterVersion, or 0.
+func (e *Endpoint) GetClusterVersion() uint32 { return e.clusterVersion.Load() }
+
 // Handle registers the handler of a service. It runs in its own goroutine for each accepted
 // connection, which is closed when the handler returns.
 func (e *Endpoint) Handle(service string, handler func(*Conn)) { e.handlers.Store(service, handler) }

@@ -48,6 +48,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
+	b.cluster.AddLatencyToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
 	report.Health = b.cluster.DescribeHealth(report, layout, logProblem, isWarming)
 	return report

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/router"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
 
@@ -50,7 +50,7 @@ func TestCallsThatShareFrameGetOwnResults(t *testing.T) {
 	driver.Apply(decision)
 	reader := cluster.processes[0].Backend
 	for _, p := range reader.cluster.GetView().Peers {
-		p.SetRoundTrip(router.MaxForwardInterval)
+		p.SetRoundTrip(membership.MaxCoalescingInterval)
 	}
 	requests, results := make([]*pb.ReadRequest, keyCount), make([]*pb.ReadResult, keyCount)
 	var readers sync.WaitGroup

@@ -196,12 +196,12 @@ func (c *Client) observeView(view *pb.View) {
 
 // listAddresses returns the known store addresses, starting with the preferred one.
 func (c *Client) listAddresses() []string {
-	addresses := slices.Sorted(slices.Values(c.GetView().StoreAddresses))
+	view := c.GetView()
+	addresses, penalties := view.StoreAddresses, view.StorePenalties
 	if len(addresses) == 0 {
-		addresses = slices.Clone(c.config.Addresses)
+		addresses, penalties = c.config.Addresses, nil
 	}
-	random := rand.New(rand.NewPCG(c.preference, 0))
-	random.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	addresses = orderAddresses(addresses, penalties, c.preference)
 	for _, address := range c.config.Addresses {
 		if !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)

@@ -159,7 +159,8 @@ func (c *Client) maintainHome() {
 	}
 }
 
-// returnToPreferred spreads the clients again after their store process has restarted.
+// returnToPreferred spreads the clients again after their store process has restarted, and follows
+// the penalties of slow processes.
 func (c *Client) returnToPreferred(current *link) {
 	preferred := c.listAddresses()[0]
 	if preferred == current.address {

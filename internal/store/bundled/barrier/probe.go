@@ -33,9 +33,7 @@ func (b *Quorum) probeQuorum() (result partition.Head, isValid bool) {
 	if len(followers) < topology.GetQuorum(view.Topology)-1 {
 		return partition.Head{}, false
 	}
-	first := view.Rank % max(len(followers), 1)
-	asked := slices.Concat([]*membership.Peer{leader}, followers[first:], followers[:first])
-	asked = asked[:topology.GetQuorum(view.Topology)]
+	asked := slices.Concat([]*membership.Peer{leader}, followers)[:topology.GetQuorum(view.Topology)]
 	reports := requestTermReports(asked)
 	if reports == nil || reports[0].Head == nil {
 		return partition.Head{}, false
@@ -46,12 +44,8 @@ func (b *Quorum) probeQuorum() (result partition.Head, isValid bool) {
 			count++
 		}
 	}
-	return partition.Head{
-			Sequence: reports[0].Head.Sequence,
-			Version:  reports[0].Head.Version,
-		}, count > len(
-			reports[0].Voters,
-		)/2
+	head := partition.Head{Sequence: reports[0].Head.Sequence, Version: reports[0].Head.Version}
+	return head, count > len(reports[0].Voters)/2
 }
 
 // requestTermReports returns one report per peer, or nil if any fails or is late.

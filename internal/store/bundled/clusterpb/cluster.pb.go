@@ -886,11 +886,15 @@ type Report struct {
 	Lag    int64         `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	Import *ImportReport `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	// "ready", or the reason why the process is not.
-	Health        string `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
-	IsDiskFull    bool   `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	IsStopping    bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	Build         string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
-	MaxVersion    uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	Health     string `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	IsDiskFull bool   `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsStopping bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Build      string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// Median round trip to the peers, in microseconds.
+	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
+	// From 0 to 100. It grows while latency exceeds that of the other processes.
+	Penalty       uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1044,20 @@ func (x *Report) GetBuild() string {
 func (x *Report) GetMaxVersion() uint32 {
 	if x != nil {
 		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *Report) GetLatency() int64 {
+	if x != nil {
+		return x.Latency
+	}
+	return 0
+}
+
+func (x *Report) GetPenalty() uint32 {
+	if x != nil {
+		return x.Penalty
 	}
 	return 0
 }
@@ -1829,7 +1847,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xfc\x04\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb0\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1851,7 +1869,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"isStopping\x12\x14\n" +
 	"\x05build\x18\x10 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\x11 \x01(\rR\n" +
-	"maxVersion\"F\n" +
+	"maxVersion\x12\x18\n" +
+	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x18\n" +
+	"\apenalty\x18\x1f \x01(\rR\apenalty\"F\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"g\n" +

@@ -301,6 +301,8 @@ func (m *Report) CloneVT() *Report {
 	r.IsStopping = m.IsStopping
 	r.Build = m.Build
 	r.MaxVersion = m.MaxVersion
+	r.Latency = m.Latency
+	r.Penalty = m.Penalty
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -1095,6 +1097,12 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.MaxVersion != that.MaxVersion {
+		return false
+	}
+	if this.Latency != that.Latency {
+		return false
+	}
+	if this.Penalty != that.Penalty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2218,6 +2226,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Penalty != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Penalty))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Latency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latency))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MaxVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
@@ -3420,6 +3442,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.MaxVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
+	}
+	if m.Latency != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Latency))
+	}
+	if m.Penalty != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Penalty))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5814,6 +5842,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Penalty", wireType)
+			}
+			m.Penalty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Penalty |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9530,6 +9596,44 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Penalty", wireType)
+			}
+			m.Penalty = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Penalty |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

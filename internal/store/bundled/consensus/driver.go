@@ -106,6 +106,7 @@ func (l *Log) runTicker() {
 	for await(l, ticker.C) {
 		l.update(func(r *replica) {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
+			r.isPairCommitEnabled = l.config.HasPairCommit && l.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
 			r.tick()
 			if r.now%housekeepingTicks == 0 {
 				l.closeIdleLinks()

@@ -47,7 +47,8 @@ func getRaftType(message *logpb.Message) raftpb.MessageType {
 // acknowledgements and read rounds never queue behind them.
 func isBulkMessage(message *logpb.Message) bool {
 	raftType := getRaftType(message)
-	return raftType == raftpb.MsgApp || raftType == raftpb.MsgSnap || message.Kind == logpb.Kind_KIND_FETCH_REPLY
+	return raftType == raftpb.MsgApp || raftType == raftpb.MsgSnap || message.Kind == logpb.Kind_KIND_FETCH_REPLY ||
+		message.Kind == logpb.Kind_KIND_SYNCED
 }
 
 func hasPlaceholders(message *logpb.Message) bool {

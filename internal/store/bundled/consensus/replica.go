@@ -65,6 +65,7 @@ type replica struct {
 	healthState
 	reads readState
 	writeState
+	pairCommit
 
 	outbox        []outgoingMessage
 	finishedReads []finishedRead
@@ -102,6 +103,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // for itself, which it never uses.
 func (r *replica) startRaft(id uint64) {
 	r.id, r.vote, r.recovery = id, id, nil
+	r.leaderSynced, r.acknowledged = position{}, position{}
 	r.raft, r.err = raft.NewRawNode(&raft.Config{
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},
 		// RawNode.Tick is never called, because its timeouts are not seeded. See leadership.go.
@@ -153,6 +155,10 @@ func (r *replica) receive(address string, message *logpb.Message) {
 		r.receiveInRecovery(address, message)
 	case message.Kind == logpb.Kind_KIND_RAFT:
 		r.handleRaftMessage(address, message)
+	case message.Kind == logpb.Kind_KIND_SYNCED:
+		if message.To == r.id && message.Term == r.term {
+			r.leaderSynced = position{term: message.Term, index: message.Index}
+		}
 	case message.Kind == logpb.Kind_KIND_RESIGN && message.Term == r.term:
 		r.resignedTerm = r.term
 		r.forgetLeader(address)
@@ -259,6 +265,7 @@ func (r *replica) propose(data []byte, isControl bool) (position, error) {
 func (r *replica) advance() {
 	if r.raft != nil {
 		r.processReady(nil)
+		r.advancePairCommit()
 		if r.needsRecovery {
 			r.startRecovery()
 		}
@@ -318,11 +325,14 @@ func (r *replica) routeRaftMessage(message *raftpb.Message, cause *logpb.Message
 		// An empty append that follows a heartbeat response tests for lost messages.
 		isCommitOnly := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
 			raftpb.MessageType(cause.GetRaftType()) != raftpb.MsgHeartbeatResp
-		r.sendRaftMessage(message, isCommitOnly)
+		if !isCommitOnly || !r.isCommitAnnounced(message.GetTo(), message.GetCommit()) {
+			r.sendRaftMessage(message, isCommitOnly)
+		}
 	}
 }
 
 func (r *replica) sendRaftMessage(message *raftpb.Message, isCommitOnly bool) {
+	r.observeAcknowledgement(message)
 	if message.GetTo() == r.id {
 		_ = r.raft.Step(message)
 		return

@@ -30,7 +30,12 @@ type randomScenario struct {
 	isOver     bool
 }
 
-func runRandomScenario(seed uint64, bug plantedBug) (s *simulator, err error) {
+func runRandomScenario(seed uint64, bug plantedBug) (*simulator, error) {
+	return runScenario(seed, bug, false)
+}
+
+// runScenario requests no read index with hasPairCommit, which gives up its guarantee.
+func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator, err error) {
 	voterCount, hasMembershipChanges := 3+2*int(seed%2), seed%3 == 0
 	scenario := &randomScenario{maxDamaged: voterCount / 2}
 	faults := []func(){
@@ -42,7 +47,7 @@ func runRandomScenario(seed uint64, bug plantedBug) (s *simulator, err error) {
 		nodeCount, scenario.maxDamaged = voterCount+2, 1
 	}
 	s = newSimulator(seed, nodeCount, bug)
-	scenario.simulator = s
+	scenario.simulator, s.hasPairCommit = s, hasPairCommit
 	return s, catchViolation(func() {
 		s.bootstrapGroup(voterCount)
 		s.maxLatency, s.maxSyncTime = s.drawDuration(20*time.Millisecond), s.drawDuration(20*time.Millisecond)

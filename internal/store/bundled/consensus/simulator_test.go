@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	bugFenceIgnored          plantedBug = "fence ignored"
 	bugUnconfirmedRead       plantedBug = "read without confirmation"
 	bugReadTermIgnored       plantedBug = "term of a read request ignored"
+	bugUnsyncedAnnounced     plantedBug = "unsynced entries announced"
 	bugCopySkipped           plantedBug = "log not copied"
 )
 
@@ -82,8 +84,11 @@ type simulatedNode struct {
 type simulator struct {
 	random *rand.Rand
 	bug    plantedBug
-	now    time.Duration
-	events eventQueue
+	// pairCommitCount counts the announced syncs that raised a follower's commit index.
+	hasPairCommit   bool
+	pairCommitCount int
+	now             time.Duration
+	events          eventQueue
 	// eventCount orders simultaneous events.
 	eventCount int
 	nodes      []*simulatedNode
@@ -191,6 +196,7 @@ func (s *simulator) startNode(node *simulatedNode) {
 	}
 	var tick func()
 	tick = func() {
+		node.isPairCommitEnabled = s.hasPairCommit
 		node.tick()
 		s.scheduleOnNode(node, tickInterval, tick)
 	}
@@ -345,7 +351,13 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 			message.LastTerm = 0
 		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
 			message.Term = to.term
+		case s.bug == bugUnsyncedAnnounced && message.Kind == logpb.Kind_KIND_SYNCED:
+			message.Index = math.MaxUint64
 		}
+		commit := to.commit
 		to.receive(from.config.Address, message)
+		if message.Kind == logpb.Kind_KIND_SYNCED && to.commit > commit {
+			s.pairCommitCount++
+		}
 	})
 }

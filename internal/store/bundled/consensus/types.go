@@ -44,6 +44,9 @@ type Config struct {
 	StateMachine StateMachine
 	// CacheBytes limits the applied entries that are kept in memory. Zero means 64 MiB.
 	CacheBytes int
+	// HasPairCommit lets a follower commit one hop earlier, and possibly before the leader does.
+	// RequestReadIndex then covers only what the leader has applied.
+	HasPairCommit bool
 }
 
 // Entry is one committed entry. Data must not be modified and may be retained. It is empty in the

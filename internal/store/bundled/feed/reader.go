@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	// maxTimeoutDoublings limits the growth of either timeout while no replica meets it.
 	maxTimeoutDoublings = 4
 	streamRetryDelay    = 5 * time.Millisecond
+	// reselectionInterval is the least time between two moves to a better replica.
+	reselectionInterval = 2 * time.Second
 )
 
 // Reader reads the entries or the batches of one partition from the local replica if that is
@@ -41,8 +44,10 @@ type Reader struct {
 	// stream is nil unless it is open to source.
 	stream *transport.Stream
 	source *membership.Peer
-	// failureCount counts all failed attempts, and recentFailureCount those since the last chunk.
-	failureCount, recentFailureCount int
+	// selectionTime is when source was last compared with the other replicas.
+	selectionTime time.Time
+	// failureCount counts the failed attempts since the last chunk.
+	failureCount int
 	// truncatedAt names the replicas that no longer have the next position.
 	truncatedAt []string
 }
@@ -90,7 +95,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		switch {
 		case err == nil && len(chunk.GetEntries()) > 0:
 			r.request.Start += uint64(len(chunk.Entries))
-			r.truncatedAt, r.recentFailureCount = nil, 0
+			r.truncatedAt, r.failureCount = nil, 0
 			return chunk, nil
 		case errors.Is(err, txn.ErrMalformed):
 			return nil, err
@@ -99,7 +104,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 			r.Close()
 		case err != nil:
 			r.Close()
-			if r.failureCount, r.recentFailureCount = r.failureCount+1, r.recentFailureCount+1; r.recentFailureCount > 1 {
+			if r.failureCount++; r.failureCount > 1 {
 				wakeup.Sleep(ctx, streamRetryDelay)
 			}
 		}
@@ -123,47 +128,59 @@ func (r *Reader) selectSource() *partition.Replica {
 		if isCurrent && local.GetStart(request.Kind) <= request.Start {
 			return local
 		}
-		return nil
+		if time.Since(r.selectionTime) < reselectionInterval {
+			return nil
+		}
+		r.selectionTime = time.Now()
+		if candidates := r.listCandidates(); len(candidates) == 0 || candidates[0] == r.source {
+			return nil
+		}
+		r.Close()
 	}
 	if isCurrent || (local != nil && local.GetEnd(request.Kind) > request.Start) {
 		return local
 	}
-	candidates := slices.DeleteFunc(
-		f.cluster.GetView().FindSources(request.Partition),
-		func(candidate *membership.Peer) bool {
-			return slices.Contains(r.truncatedAt, candidate.GetName())
-		},
-	)
+	candidates := r.listCandidates()
 	if len(candidates) == 0 {
 		return local
 	}
-	now := time.Now()
-	if trusted := slices.DeleteFunc(
-		slices.Clone(candidates),
-		func(candidate *membership.Peer) bool { return candidate.IsSuspect(now) },
-	); len(
-		trusted,
-	) > 0 {
+	r.source, r.selectionTime = candidates[r.failureCount%len(candidates)], time.Now()
+	return nil
+}
+
+// listCandidates returns the peers that may have the next element, starting with the one that should
+// deliver it first. It omits suspects while there are others.
+func (r *Reader) listCandidates() []*membership.Peer {
+	view, now := r.feed.cluster.GetView(), time.Now()
+	candidates := slices.DeleteFunc(view.FindSources(r.request.Partition), func(candidate *membership.Peer) bool {
+		return slices.Contains(r.truncatedAt, candidate.GetName())
+	})
+	trusted := slices.DeleteFunc(slices.Clone(candidates), func(p *membership.Peer) bool { return p.IsSuspect(now) })
+	if len(trusted) > 0 {
 		candidates = trusted
 	}
-	r.source = candidates[r.failureCount%len(candidates)]
-	return nil
+	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES || len(candidates) < 2 {
+		return candidates
+	}
+	// Commits wait for summaries and reads for batches, so these come from the replica that learns of a
+	// commit first: a follower with consensus.Config.HasPairCommit, and otherwise the leader.
+	leader := view.GetLeader(r.request.Partition).Peer
+	hasPairCommit := r.request.Partition != 0 && view.Topology.ReplicaCount == 3 &&
+		r.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion4
+	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
+		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
+	})
+	return candidates
 }
 
 // receiveChunk returns the next frame from r.source, to which it connects if necessary.
 func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) {
 	request, timeout := r.request, streamTimeout
 	if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
-		roundTrip := r.source.GetRoundTrip()
-		timeout, request.Interval = min(
-			entryTimeout+entryTimeoutRoundTrips*roundTrip,
-			streamTimeout,
-		), min(
-			roundTrip*3/2,
-			maxEntryInterval,
-		).Microseconds()
+		timeout = min(entryTimeout+entryTimeoutRoundTrips*r.source.GetRoundTrip(), streamTimeout)
+		request.Interval = 2 * r.source.GetCoalescingInterval().Microseconds()
 	}
-	timeout <<= min(r.recentFailureCount, maxTimeoutDoublings)
+	timeout <<= min(r.failureCount, maxTimeoutDoublings)
 	start := time.Now()
 	if r.stream == nil {
 		r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, r.source.Address, 2*timeout, transport.TypeStream, request)

@@ -13,8 +13,8 @@ import (
 
 const (
 	// maxEntryInterval limits the time for which a source collects entries for storage. An entry is
-	// not needed until its batch arrives, two round trips later, and fewer chunks save packets.
-	maxEntryInterval = 4 * time.Millisecond
+	// not needed until its batch arrives, so it can wait longer than other messages.
+	maxEntryInterval = 2 * membership.MaxCoalescingInterval
 	// maxSourceStaleness is how long a replica that is not current keeps serving an idle stream.
 	maxSourceStaleness = 3 * membership.TickInterval
 )

@@ -79,10 +79,11 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	defer t.config.OnChange()
 	defer p.links.Store(nil)
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
-	// Two checks in a row, because after a pause of this process the reports are still unread.
-	for silentCount := 0; silentCount < 2 && wakeup.Sleep(ctx, linkTimeout/4); silentCount++ {
-		if links[LinkControl].GetSilence() < linkTimeout*3/4 {
-			silentCount = -1
+	// Several checks in a row, because after a pause of this process the reports are still unread.
+	for silentTime := time.Duration(0); silentTime <= linkTimeout/4 && wakeup.Sleep(ctx, pingInterval); {
+		p.sendPing(links[LinkControl])
+		if silentTime += pingInterval; links[LinkControl].GetSilence() < linkTimeout*3/4 {
+			silentTime = 0
 		}
 	}
 	return nil

@@ -46,6 +46,7 @@ type Tracker struct {
 	peers          map[string]*Peer // By address.
 	lastReport     *clusterpb.Report
 	lastReportTime time.Time
+	penalty        penalty
 }
 
 // NewTracker returns a tracker without a topology or peers.

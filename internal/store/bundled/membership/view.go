@@ -138,8 +138,9 @@ func (v *View) selectQueueLeader() Leader {
 }
 
 // FindSources returns the live peers with a current replica of partition, starting with the one
-// in the read group of this process, so that readers are spread over them. While there is none, it
-// returns those with any replica, which may still have what a committed batch refers to.
+// in the read group of this process, so that readers are spread over them, and ending with the slow
+// ones. While there is none, it returns those with any replica, which may still have what a committed
+// batch refers to.
 func (v *View) FindSources(partition uint32) []*Peer {
 	if int(partition) >= len(v.Leaders) {
 		return nil
@@ -161,7 +162,23 @@ func (v *View) FindSources(partition uint32) []*Peer {
 	if first < 0 {
 		first = v.Rank % max(len(sources), 1)
 	}
-	return slices.Concat(sources[first:], sources[:first])
+	sources = slices.Concat(sources[first:], sources[:first])
+	MoveToEnd(sources, func(source *Peer) bool { return IsSlow(v.Reports[source.GetName()]) })
+	return sources
+}
+
+// MoveToEnd moves the peers that satisfy isAvoided behind the others, and otherwise keeps their order.
+func MoveToEnd(peers []*Peer, isAvoided func(*Peer) bool) {
+	var avoided []*Peer
+	kept := peers[:0]
+	for _, p := range peers {
+		if isAvoided(p) {
+			avoided = append(avoided, p)
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	copy(peers[len(kept):], avoided)
 }
 
 // IsInReadGroup reports whether name is one of every ReplicaCount-th process from this one. The
@@ -188,6 +205,7 @@ func (v *View) describeLayout() *pb.View {
 	for _, process := range v.Topology.GetProcesses() {
 		if !process.IsRemoving && !process.IsLogOnly {
 			layout.StoreAddresses = append(layout.StoreAddresses, process.Address)
+			layout.StorePenalties = append(layout.StorePenalties, v.Reports[process.Name].GetPenalty())
 		}
 		if topology.IsHolder(v.Topology.Partitions[0].Placement, process.Name) {
 			layout.LogAddresses = append(layout.LogAddresses, process.Address)

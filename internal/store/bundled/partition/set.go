@@ -161,7 +161,9 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		Endpoint:     s.config.Endpoint,
 		Seeds:        seeds,
 		StateMachine: local,
-		CacheBytes:   s.config.GetCacheBytes(replicaCount),
+		// The freshness barrier needs the read index of partition 0.
+		HasPairCommit: partition != 0,
+		CacheBytes:    s.config.GetCacheBytes(replicaCount),
 	})
 	if err != nil {
 		return err

@@ -13,15 +13,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// Calls to one peer share a frame if they follow each other within a round trip, and within
-	// MaxForwardInterval. Below minForwardInterval, a timer would cost more than the packets.
-	minForwardInterval = 500 * time.Microsecond
-	MaxForwardInterval = 2 * time.Millisecond
-	// maxSharedKeys is the largest call that shares a frame. The peer serves a frame in order, so a
-	// larger one would delay the others.
-	maxSharedKeys = 256
-)
+// maxSharedKeys is the largest call that shares a frame. The peer serves a frame in order, so a
+// larger one would delay the others.
+const maxSharedKeys = 256
 
 // forwarder sends the calls for one peer.
 type forwarder struct {
@@ -51,8 +45,8 @@ func (call *partCall) canShareFrame() bool {
 // forwardCall sends call to the peer, at once or with the next frame, and later to call.returned.
 func (f *forwarder) forwardCall(call *partCall) {
 	forwardedReads.Add(float64(len(call.parts)))
-	interval := min(f.peer.GetRoundTrip(), MaxForwardInterval)
-	if interval < minForwardInterval || !call.canShareFrame() {
+	interval := f.peer.GetCoalescingInterval()
+	if interval == 0 || !call.canShareFrame() {
 		f.sendCalls([]*partCall{call})
 		return
 	}

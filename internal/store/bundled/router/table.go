@@ -53,7 +53,7 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 }
 
 // orderCopies puts this process first and then the copy in its read group. Copies that are
-// cold, behind or incomplete, or whose process is importing or stopping, go last.
+// cold, behind or incomplete, or whose process is importing, stopping or slow, go last.
 func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
 	names := slices.DeleteFunc(
 		topology.GetHolders(assignment.Placement),
@@ -77,7 +77,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 2
 		case name == r.Local.Name:
 			return 0
-		case report.IsStopping:
+		case report.IsStopping || membership.IsSlow(report):
 			return 2
 		default:
 			return 1

@@ -47,6 +47,9 @@ const (
 	Kind_KIND_FETCH_REPLY Kind = 11
 	// Asks the receiver to create a group of addresses with snapshot.data.
 	Kind_KIND_BOOTSTRAP Kind = 12
+	// The leader of term has synced its log through index, and is a quorum with the member to. From
+	// cluster version 4.
+	Kind_KIND_SYNCED Kind = 13
 )
 
 // Enum value maps for Kind.
@@ -65,6 +68,7 @@ var (
 		10: "KIND_FETCH",
 		11: "KIND_FETCH_REPLY",
 		12: "KIND_BOOTSTRAP",
+		13: "KIND_SYNCED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -80,6 +84,7 @@ var (
 		"KIND_FETCH":         10,
 		"KIND_FETCH_REPLY":   11,
 		"KIND_BOOTSTRAP":     12,
+		"KIND_SYNCED":        13,
 	}
 )
 
@@ -719,7 +724,7 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12>\n" +
 	"\vmemberships\x18\x15 \x03(\v2\x1c.seqkv.raftlog.v1.MembershipR\vmemberships\x12\x1b\n" +
 	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12\x1c\n" +
-	"\taddresses\x18\x17 \x03(\tR\taddresses*\xfb\x01\n" +
+	"\taddresses\x18\x17 \x03(\tR\taddresses*\x8c\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x0f\n" +
@@ -736,7 +741,8 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"KIND_FETCH\x10\n" +
 	"\x12\x14\n" +
 	"\x10KIND_FETCH_REPLY\x10\v\x12\x12\n" +
-	"\x0eKIND_BOOTSTRAP\x10\fB?Z=github.com/seqkv/seqkv/internal/store/bundled/consensus/logpbb\x06proto3"
+	"\x0eKIND_BOOTSTRAP\x10\f\x12\x0f\n" +
+	"\vKIND_SYNCED\x10\rB?Z=github.com/seqkv/seqkv/internal/store/bundled/consensus/logpbb\x06proto3"
 
 var (
 	file_seqkv_raftlog_v1_raftlog_proto_rawDescOnce sync.Once

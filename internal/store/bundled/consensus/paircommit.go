@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+)
+
+// A follower normally learns that an entry is committed one round trip after it has synced it. If the
+// follower and the leader are a quorum, as they are among three voters, the leader instead announces
+// its own sync. An entry of the leader's term that both have synced is committed by Raft's rule,
+// whether or not the follower's acknowledgement ever arrives. See journal/commit-path.md.
+//
+// A follower's commit index can then be ahead of the leader's, so a read index no longer covers what
+// every replica has applied. Only a group that needs no such reads sets Config.HasPairCommit.
+
+// pairCommit is the part of a replica that commits by the syncs of the leader and one follower.
+type pairCommit struct {
+	isPairCommitEnabled bool
+	// leaderSynced is the last position that a leader has announced, which may be this replica.
+	// acknowledged is the last index that this replica has acknowledged, with the leader's term.
+	leaderSynced, acknowledged position
+}
+
+// isPairedWith reports whether this replica and the member with id are a quorum of the voters in force.
+func (r *replica) isPairedWith(id uint64) bool {
+	return hasQuorum(r.getMembership(), func(member *logpb.Member) bool { return member.Id == r.id || member.Id == id })
+}
+
+// observeAcknowledgement is called with each Raft message that this replica sends. It acknowledges
+// entries, to the leader or as the leader to itself, only after their sync.
+func (r *replica) observeAcknowledgement(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetTerm() != r.term {
+		return
+	}
+	synced := position{term: r.term, index: message.GetIndex()}
+	if message.GetTo() != r.id {
+		r.acknowledged = synced
+		return
+	}
+	if !r.isPairCommitEnabled || !r.isLeader() || synced.index <= r.commit || !r.log.hasEntry(synced) {
+		return
+	}
+	r.leaderSynced = synced
+	for _, member := range r.getMembership().Members {
+		if member.Id != r.id && r.isPairedWith(member.Id) {
+			r.send(member.Address, &logpb.Message{Kind: logpb.Kind_KIND_SYNCED, To: member.Id, Term: r.term, Index: synced.index})
+		}
+	}
+}
+
+// isCommitAnnounced reports whether the follower with id can derive commit without another message.
+func (r *replica) isCommitAnnounced(id, commit uint64) bool {
+	return r.leaderSynced.term == r.term && r.leaderSynced.index >= commit && r.isPairedWith(id)
+}
+
+// advancePairCommit commits what this follower and the leader of its term have both synced.
+func (r *replica) advancePairCommit() {
+	index := min(r.leaderSynced.index, r.acknowledged.index)
+	if index <= r.commit || r.leaderSynced.term != r.term || r.acknowledged.term != r.term ||
+		r.leaderID == 0 || r.isLeader() || r.log.getTerm(index) != r.term {
+		return
+	}
+	notice := &logpb.Message{
+		RaftType: int32(raftpb.MsgApp), From: r.leaderID, To: r.id, Term: r.term,
+		Index: index, LogTerm: r.term, Commit: index, IsCommitOnly: true,
+	}
+	_ = r.raft.Step(decodeRaftMessage(notice))
+	r.processReady(notice)
+}
