@@ -32,7 +32,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	if config.NewLink == nil {
-		config.NewLink = NewGRPCLink
+		config.NewLink = newUpgradingLink
 	}
 	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now()}
 	for _, address := range c.addresses {
@@ -108,7 +108,7 @@ func (c *Client) Commit(ctx context.Context, transaction *txn.Transaction) (*txn
 	}
 	message, err := call[seqkvv1.CommitResponse](ctx, c, frontend.MethodCommit, convert.EncodeTransaction(transaction))
 	if err != nil {
-		return nil, err
+		return nil, txn.AsError(err).WithID(transaction.ID)
 	}
 	return convert.DecodeOutcome(message.Outcome)
 }

@@ -59,7 +59,7 @@ func NewGRPCLink(address string, config Config) Link {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
 	dialContext := func(context.Context, string, string) (net.Conn, error) {
-		conn, err := config.dial(ctx, address, "h2")
+		conn, err := config.dial(ctx, address, []string{"h2"})
 		if err != nil {
 			return nil, err
 		}

@@ -57,14 +57,14 @@ func (c Config) validate() error {
 	return nil
 }
 
-// dial connects to address, with TLS for protocol if c says so.
-func (c Config) dial(ctx context.Context, address, protocol string) (conn net.Conn, err error) {
+// dial connects to address, with TLS if c says so. protocols are offered with ALPN.
+func (c Config) dial(ctx context.Context, address string, protocols []string) (conn net.Conn, err error) {
 	dialer := &net.Dialer{Timeout: callTimeout}
 	if c.NewTLSConfig == nil {
 		conn, err = dialer.DialContext(ctx, "tcp", address)
 	} else {
 		config := c.NewTLSConfig()
-		config.NextProtos = []string{protocol}
+		config.NextProtos = protocols
 		conn, err = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
 	}
 	if err != nil {

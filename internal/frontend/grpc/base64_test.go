@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
 )
@@ -41,10 +42,11 @@ func TestPlainTextInBytesFieldIsRefused(t *testing.T) {
 func decodeJSONKey(t require.TestingT, text string) ([]byte, error) {
 	quoted, err := json.Marshal(text)
 	require.NoError(t, err)
-	request := &decodedRequest[seqkvv1.CommitRequest]{}
+	request := &envelope{}
 	body := newCommitJSON(`"read_version": "13", "idempotency_key": ` + strings.ReplaceAll(string(quoted), "+", `\u002B`))
-	require.NoError(t, jsonCodec("json").Unmarshal([]byte(body), request))
-	return request.message.IdempotencyKey, request.err
+	require.NoError(t, jsonCodec{"json", frontend.MethodCommit}.Unmarshal([]byte(body), request))
+	message, _ := request.message.(*seqkvv1.CommitRequest)
+	return message.GetIdempotencyKey(), request.err
 }
 
 func TestEveryBase64AlphabetAndPaddingIsAccepted(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
 )
 
 // requestBody enforces frontend.MaxRequestBytes and charges the bytes that it reads.
@@ -24,7 +25,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		limitErr = frontend.ErrRequestTooLarge
 	}
 	if limitErr != nil {
-		b.err = encodeRefusal(b.method, limitErr)
+		b.err = convert.EncodeError(b.method.CountError(limitErr))
 		return 0, b.err
 	}
 	return count, err

@@ -17,7 +17,7 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 	key, keyRange := []byte("key"), txn.Range{Start: []byte("a"), End: []byte("b")}
 	id := txn.NewID(1e15)
 	transaction := &txn.Transaction{
-		ID: id, IdempotencyKey: key, HasReadVersion: true, ReadKeys: [][]byte{key}, ReadRanges: []txn.Range{keyRange},
+		ID: id, IdempotencyKey: []byte("once"), HasReadVersion: true, ReadKeys: [][]byte{key}, ReadRanges: []txn.Range{keyRange},
 		Conditions: []txn.Condition{
 			{Kind: txn.ConditionVersion, Key: key}, {Kind: txn.ConditionExists, Key: key},
 			{Kind: txn.ConditionAbsent, Key: key}, {Kind: txn.ConditionValue, Key: key, Value: key},

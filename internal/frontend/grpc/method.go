@@ -4,12 +4,12 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -17,63 +17,48 @@ import (
 // withoutCompression keeps the memory of a request proportional to the bytes that its client sent.
 var withoutCompression = connect.WithCompression("gzip", nil, nil)
 
-// call is the state of one HTTP request.
-type call struct {
-	session *frontend.Session
-	charge  frontend.Charge
-}
-
+// callKey is the context key of the *kvservice.Call of a request.
 type callKey struct{}
 
-func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
-
-// encodeRefusal counts and encodes the error of a request that has not reached its session.
-func encodeRefusal(method frontend.Method, err error) error {
-	return convert.EncodeError(method.CountError(err))
+func serveUnary(ctx context.Context, method frontend.Method, request *envelope) (*envelope, error) {
+	if request.message == nil && request.err == nil {
+		// connect does not call the codec for an empty message.
+		request.message, request.err = kvservice.DecodeProto(method, nil)
+	}
+	if request.err != nil {
+		return nil, convert.EncodeError(request.err)
+	}
+	response, err := ctx.Value(callKey{}).(*kvservice.Call).Serve(ctx, request.message)
+	if err != nil {
+		return nil, convert.EncodeError(err)
+	}
+	return &envelope{message: response}, nil
 }
 
 // registerMethod adds one method of KVService with its authorization, limits and error encoding.
-func registerMethod[Request, Response any](
-	s *Server, method frontend.Method, serve func(context.Context, *frontend.Session, *Request) (*Response, error),
-) {
-	procedure := method.GetPath()
+func (s *Server) registerMethod(method frontend.Method) {
 	options := connect.WithHandlerOptions(
 		withoutCompression,
 		// requestBody refuses a longer body first; this bounds what a gRPC length prefix can claim.
 		connect.WithReadMaxBytes(frontend.MaxRequestBytes),
-		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(protoCodec{method: method}),
+		connect.WithCodec(jsonCodec{"json", method}), connect.WithCodec(jsonCodec{"json; charset=utf-8", method}),
 	)
-	handler := connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *decodedRequest[Request]) (*Response, error) {
-		if request.err != nil {
-			return nil, encodeRefusal(method, request.err)
-		}
-		response, err := serve(ctx, getCall(ctx).session, &request.message)
-		if err != nil {
-			return nil, convert.EncodeError(err)
-		}
-		return response, nil
-	}, options)
-
-	errorWriter := connect.NewErrorWriter(options)
-	// requestCount includes the requests whose body is still arriving, which a session does not count.
-	var requestCount atomic.Int32
-	s.mux.HandleFunc("POST "+procedure, func(writer http.ResponseWriter, request *http.Request) {
-		defer requestCount.Add(-1)
+	serve := func(ctx context.Context, request *envelope) (*envelope, error) { return serveUnary(ctx, method, request) }
+	handler, errorWriter := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options), connect.NewErrorWriter(options)
+	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
 		token := security.ParseBearerToken(request.Header.Get("Authorization"))
-		current := &call{session: s.gateway.NewSession(token, request.RemoteAddr), charge: s.gateway.NewCharge()}
-		defer current.charge.Release()
-		var refusal *txn.Error
-		if requestCount.Add(1) > frontend.MaxConcurrentCalls {
-			refusal = txn.ErrOverloaded.Withf("node is receiving its limit of %d %s calls", frontend.MaxConcurrentCalls, method)
-		} else if _, refusal = current.session.Authorize(method); refusal == nil {
-			refusal = checkHeaders(request)
+		call, err := s.service.BeginCall(method, s.service.Gateway.NewSession(token, request.RemoteAddr))
+		defer call.End()
+		if refusal := checkHeaders(request); err == nil && refusal != nil {
+			err = method.CountError(refusal)
 		}
-		if refusal != nil {
-			_ = errorWriter.Write(writer, request, encodeRefusal(method, refusal))
+		if err != nil {
+			_ = errorWriter.Write(writer, request, convert.EncodeError(err))
 			return
 		}
-		request = request.WithContext(context.WithValue(request.Context(), callKey{}, current))
-		request.Body = &requestBody{ReadCloser: request.Body, method: method, charge: &current.charge}
+		request = request.WithContext(context.WithValue(request.Context(), callKey{}, &call))
+		request.Body = &requestBody{ReadCloser: request.Body, method: method, charge: &call.Charge}
 		handler.ServeHTTP(writer, request)
 	})
 }

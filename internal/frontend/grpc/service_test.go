@@ -23,6 +23,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -260,14 +261,17 @@ func FuzzDecodeCommit(f *testing.F) {
 	f.Add(binary)
 	gateway := frontend.NewGateway(security.Policy{})
 	gateway.SetDatabase(&frontendtest.Database{})
+	service := &kvservice.Service{Gateway: gateway}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, codec := range []connect.Codec{protoCodec{}, jsonCodec("json")} {
-			request := &decodedRequest[seqkvv1.CommitRequest]{}
+		for _, codec := range []connect.Codec{protoCodec{method: frontend.MethodCommit}, jsonCodec{"json", frontend.MethodCommit}} {
+			request := &envelope{}
 			require.NoError(t, codec.Unmarshal(bytes.Clone(data), request))
-			err := request.err
-			if err == nil {
-				_, err = serveCommit(t.Context(), gateway.NewSession("", ""), &request.message)
+			call, err := service.BeginCall(frontend.MethodCommit, gateway.NewSession("", ""))
+			require.NoError(t, err)
+			if err = request.err; err == nil {
+				_, err = call.Serve(t.Context(), request.message)
 			}
+			call.End()
 			require.True(t, err == nil || errors.Is(err, txn.ErrInvalidArgument), err)
 		}
 	})

@@ -1,0 +1,202 @@
+package frames
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/frontend/kvservice"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxConnections limits the upgraded connections. Further clients use gRPC.
+	maxConnections = 4096
+	// writeStallTimeout closes a connection whose client does not read its responses.
+	writeStallTimeout = 10 * time.Second
+	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
+)
+
+var errDraining = txn.ErrUnavailable.Withf("node is shutting down")
+
+// Server is the http.Handler of Path.
+type Server struct {
+	service *kvservice.Service
+
+	mutex       sync.Mutex
+	connections map[*serverConn]struct{}
+	isDraining  bool
+}
+
+// serverConn is one upgraded connection.
+type serverConn struct {
+	*wire.Conn
+	coalescer
+	service *kvservice.Service
+	session *frontend.Session
+
+	// mutex orders isDraining and the additions to calls.
+	mutex      sync.Mutex
+	isDraining bool
+	calls      sync.WaitGroup
+}
+
+// NewServer returns a Server of service.
+func NewServer(service *kvservice.Service) *Server {
+	return &Server{service: service, connections: map[*serverConn]struct{}{}}
+}
+
+// ServeHTTP upgrades the connection of request, and serves it until it closes.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	token := security.ParseBearerToken(request.Header.Get("Authorization"))
+	session := s.service.Gateway.NewSession(token, request.RemoteAddr)
+	if _, err := session.GetPrincipal(); err != nil {
+		security.WriteRefusal(writer, err)
+		return
+	}
+	if request.Header.Get("Upgrade") != protocolName || request.ProtoMajor != 1 {
+		http.Error(writer, "expected HTTP/1.1 with the header 'Upgrade: "+protocolName+"'", http.StatusUpgradeRequired)
+		return
+	}
+	// A client sends no frame before it has the response, so nothing is buffered.
+	raw, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	conn := &serverConn{Conn: wire.Adopt(raw, serviceName, request.RemoteAddr), service: s.service, session: session}
+	defer conn.Close()
+	_ = raw.SetWriteDeadline(time.Now().Add(writeStallTimeout))
+	if !s.addConnection(conn) {
+		_, _ = io.WriteString(raw, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n")
+		return
+	}
+	defer s.removeConnection(conn)
+	if _, err := io.WriteString(raw, upgradeResponse); err == nil {
+		_ = raw.SetWriteDeadline(time.Time{})
+		conn.receiveRequests()
+	}
+}
+
+func (s *Server) addConnection(conn *serverConn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining || len(s.connections) >= maxConnections {
+		return false
+	}
+	s.connections[conn] = struct{}{}
+	return true
+}
+
+func (s *Server) removeConnection(conn *serverConn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, conn)
+}
+
+// Drain refuses new calls, and closes each connection when its calls have been answered or ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	var drains sync.WaitGroup
+	s.mutex.Lock()
+	s.isDraining = true
+	for conn := range s.connections {
+		drains.Go(func() { conn.drain(ctx) })
+	}
+	s.mutex.Unlock()
+	drains.Wait()
+}
+
+func (c *serverConn) drain(ctx context.Context) {
+	defer c.Close()
+	// Closing the connection cancels its calls.
+	defer context.AfterFunc(ctx, c.Close)()
+	c.mutex.Lock()
+	c.isDraining = true
+	c.mutex.Unlock()
+	c.calls.Wait()
+	_ = c.WaitUntilSent(ctx)
+}
+
+func (c *serverConn) receiveRequests() {
+	for {
+		frame, err := c.ReceiveLimited(MaxRequestBytes)
+		if err != nil {
+			return
+		}
+		switch method := frontend.Method(frame.Type - wire.FirstServiceType); {
+		case frame.Type == wire.TypePing:
+			c.Reply(wire.Frame{RequestID: frame.RequestID}, nil, nil)
+		case method >= frontend.MethodCount:
+			c.refuse(frame, txn.ErrIncompatible.Withf("node does not serve frames of type %d", frame.Type))
+		default:
+			c.startCall(method, frame)
+		}
+		c.waitUntilWritable()
+	}
+}
+
+func (c *serverConn) refuse(request wire.Frame, err error) {
+	c.Reply(wire.Frame{RequestID: request.RequestID}, nil, err)
+}
+
+func (c *serverConn) startCall(method frontend.Method, request wire.Frame) {
+	call, err := c.service.BeginCall(method, c.session)
+	if err == nil {
+		err = c.addCall(&call, len(request.Body))
+	}
+	if err != nil {
+		call.End()
+		c.refuse(request, err)
+		return
+	}
+	go c.serveCall(call, method, request.RequestID, request.Body)
+}
+
+func (c *serverConn) addCall(call *kvservice.Call, requestBytes int) error {
+	if err := call.Charge.Add(requestBytes); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDraining {
+		return errDraining
+	}
+	c.calls.Add(1)
+	c.callCount.Add(1)
+	return nil
+}
+
+func (c *serverConn) serveCall(call kvservice.Call, method frontend.Method, requestID uint64, body []byte) {
+	defer c.calls.Done()
+	defer c.callCount.Add(-1)
+	defer call.End()
+	var response convert.Message
+	request, err := kvservice.DecodeProto(method, body)
+	if err == nil {
+		response, err = call.Serve(c.Context(), request)
+	}
+	if err != nil {
+		c.Write(wire.Frame{Type: wire.TypeError, RequestID: requestID}, wire.EncodeError(err))
+	} else {
+		c.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestID}, response)
+	}
+	c.flush(c.Conn)
+	// The call stays within the limits of the service while its response waits for the client.
+	c.waitUntilWritable()
+}
+
+func (c *serverConn) waitUntilWritable() {
+	if c.GetBacklogBytes() == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), writeStallTimeout)
+	defer cancel()
+	if c.WaitWritable(ctx) != nil {
+		c.Close()
+	}
+}

@@ -1,0 +1,104 @@
+package kvservice
+
+import (
+	"context"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type handler struct {
+	newRequest func() convert.Message
+	serve      func(context.Context, *Call, convert.Message) (convert.Message, error)
+}
+
+var handlers = [frontend.MethodCount]handler{
+	frontend.MethodRead:             newHandler(serveRead),
+	frontend.MethodScan:             newHandler(serveScan),
+	frontend.MethodCommit:           newHandler(serveCommit),
+	frontend.MethodGetOutcome:       newHandler(serveGetOutcome),
+	frontend.MethodLookupOutcome:    newHandler(serveLookupOutcome),
+	frontend.MethodNewTransactionID: newHandler(serveNewTransactionID),
+	frontend.MethodGetStatus:        newHandler(serveGetStatus),
+}
+
+func newHandler[Request any, RequestPointer interface {
+	*Request
+	convert.Message
+}](serve func(context.Context, *Call, RequestPointer) (convert.Message, error)) handler {
+	return handler{
+		newRequest: func() convert.Message { return RequestPointer(new(Request)) },
+		serve: func(ctx context.Context, call *Call, request convert.Message) (convert.Message, error) {
+			return serve(ctx, call, request.(RequestPointer))
+		},
+	}
+}
+
+// chargeResponse is for methods without an effect, because its error says "not enqueued".
+func (c *Call) chargeResponse(response convert.Message) (convert.Message, error) {
+	if err := c.Charge.Add(response.SizeVT()); err != nil {
+		return nil, c.method.CountError(err)
+	}
+	return response, nil
+}
+
+func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (convert.Message, error) {
+	response, err := call.session.Read(ctx, convert.DecodeReadRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return call.chargeResponse(convert.EncodeReadResponse(response))
+}
+
+func serveScan(ctx context.Context, call *Call, request *seqkvv1.ScanRequest) (convert.Message, error) {
+	response, err := call.session.Scan(ctx, convert.DecodeScanRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return call.chargeResponse(convert.EncodeScanResponse(truncatePage(response, request.Reverse)))
+}
+
+func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest) (convert.Message, error) {
+	transaction, err := convert.DecodeTransaction(request)
+	if err != nil {
+		return nil, call.method.CountError(err)
+	}
+	outcome, err := call.session.Commit(ctx, transaction)
+	return &seqkvv1.CommitResponse{Outcome: convert.EncodeOutcome(outcome)}, err
+}
+
+func serveGetOutcome(ctx context.Context, call *Call, request *seqkvv1.GetOutcomeRequest) (convert.Message, error) {
+	outcome, err := call.queryOutcome(ctx, call.session.GetOutcome, request.TransactionId)
+	return &seqkvv1.GetOutcomeResponse{Outcome: outcome}, err
+}
+
+func serveLookupOutcome(ctx context.Context, call *Call, request *seqkvv1.LookupOutcomeRequest) (convert.Message, error) {
+	outcome, err := call.queryOutcome(ctx, call.session.LookupOutcome, request.TransactionId)
+	return &seqkvv1.LookupOutcomeResponse{Outcome: outcome}, err
+}
+
+func (c *Call) queryOutcome(
+	ctx context.Context, query func(context.Context, txn.ID) (*txn.Outcome, error), transactionID string,
+) (*seqkvv1.Outcome, error) {
+	id, err := convert.DecodeID(transactionID)
+	if err != nil {
+		return nil, c.method.CountError(err)
+	}
+	outcome, err := query(ctx, id)
+	return convert.EncodeOutcome(outcome), err
+}
+
+func serveNewTransactionID(_ context.Context, call *Call, _ *seqkvv1.NewTransactionIDRequest) (convert.Message, error) {
+	id, err := call.session.NewTransactionID()
+	if err != nil {
+		return nil, err
+	}
+	return &seqkvv1.NewTransactionIDResponse{TransactionId: id.String()}, nil
+}
+
+func serveGetStatus(ctx context.Context, call *Call, _ *seqkvv1.GetStatusRequest) (convert.Message, error) {
+	status, err := call.session.GetStatus(ctx)
+	return &seqkvv1.GetStatusResponse{Status: status}, err
+}

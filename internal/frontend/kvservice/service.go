@@ -1,0 +1,96 @@
+// Package kvservice serves the protobuf messages of seqkv.v1.KVService, for every protocol that carries them.
+package kvservice
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxElements limits the fields of a request before it is decoded, because an empty list element
+// takes two bytes on the wire and about a hundred in memory. An operation has at most five fields.
+const maxElements = 6 * txn.MaxOperations
+
+// Service limits the calls of one listener. It is safe for concurrent use.
+type Service struct {
+	Gateway *frontend.Gateway
+	// callCounts includes the calls that are receiving a request or sending a response, which a
+	// frontend.Session does not count.
+	callCounts [frontend.MethodCount]atomic.Int32
+}
+
+// Call is one request, from before its body is read until its response has been sent.
+type Call struct {
+	service *Service
+	method  frontend.Method
+	session *frontend.Session
+	// Charge has the bytes of the request, which the caller adds, and of the response.
+	Charge frontend.Charge
+}
+
+// BeginCall returns an error if the call is not authorized or exceeds the limit. The caller calls
+// Call.End in either case.
+func (s *Service) BeginCall(method frontend.Method, session *frontend.Session) (Call, error) {
+	call := Call{service: s, method: method, session: session, Charge: s.Gateway.NewCharge()}
+	if s.callCounts[method].Add(1) > frontend.MaxConcurrentCalls {
+		return call, method.CountError(
+			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", frontend.MaxConcurrentCalls, method))
+	}
+	if _, err := session.Authorize(method); err != nil {
+		return call, method.CountError(err)
+	}
+	return call, nil
+}
+
+// End releases what c holds.
+func (c *Call) End() {
+	c.Charge.Release()
+	c.service.callCounts[c.method].Add(-1)
+}
+
+// Serve answers request, which comes from Decode or DecodeProto.
+func (c *Call) Serve(ctx context.Context, request convert.Message) (convert.Message, error) {
+	return handlers[c.method].serve(ctx, c, request)
+}
+
+// Decode returns the request of method that unmarshal fills. elementCount is an upper bound of its fields
+// and list elements.
+func Decode(method frontend.Method, elementCount int, unmarshal func(convert.Message) error) (convert.Message, error) {
+	if elementCount > maxElements {
+		return nil, method.CountError(txn.ErrInvalidArgument.Withf(
+			"request has %d fields and list elements; the limit is %d operations", elementCount, txn.MaxOperations))
+	}
+	request := handlers[method].newRequest()
+	if err := unmarshal(request); err != nil {
+		return nil, method.CountError(txn.ErrInvalidArgument.Withf("cannot decode request: %.300s", err.Error()))
+	}
+	return request, nil
+}
+
+// DecodeProto returns the request of method in data, which it aliases.
+func DecodeProto(method frontend.Method, data []byte) (convert.Message, error) {
+	// A field takes at least two bytes.
+	elementCount := len(data) / 2
+	if elementCount > maxElements {
+		elementCount = countFields(data)
+	}
+	return Decode(method, elementCount, func(request convert.Message) error { return request.UnmarshalVTUnsafe(data) })
+}
+
+// countFields counts the top-level fields of data. Requests have no nested lists.
+func countFields(data []byte) (count int) {
+	for len(data) > 0 {
+		_, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			// The generated decoder skips some malformed fields, so assume the worst about the rest.
+			return count + len(data)/2
+		}
+		data, count = data[length:], count+1
+	}
+	return count
+}

@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+)
+
+// Adopt returns a Conn on conn, whose handshake another protocol has completed. service and peerName
+// appear in metrics and errors.
+func Adopt(conn net.Conn, service, peerName string) *Conn {
+	socket := newSocket(conn)
+	adopted := newConn(socket, socket)
+	adopted.service, adopted.Peer = service, &pb.Hello{Name: peerName}
+	_ = socket.SetDeadline(time.Time{})
+	return adopted
+}
+
+// ReceiveLimited returns the next frame of a peer that is not trusted. It does not answer pings. An
+// error, such as that of a frame of more than maxBytes, closes the connection.
+func (c *Conn) ReceiveLimited(maxBytes int) (Frame, error) {
+	frame, err := c.reader.readFrame(maxBytes)
+	if err != nil {
+		c.closeWithError(err)
+	}
+	return frame, err
+}
+
+// WaitUntilSent blocks until the kernel has accepted all flushed bytes.
+func (c *Conn) WaitUntilSent(ctx context.Context) error { return c.socket.waitForBacklog(ctx, 0) }
