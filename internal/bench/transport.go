@@ -38,7 +38,7 @@ var transports = map[string]transport{
 		return client.Dial(ctx, config)
 	}},
 	"grpc": {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
-		config.NewLink = newExperimentLink
+		config.NewLink = newStockLink
 		return client.Dial(ctx, config)
 	}},
 }

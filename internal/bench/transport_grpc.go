@@ -30,9 +30,9 @@ func newStockLink(address string, config client.Config) client.Link {
 	if config.NewTLSConfig != nil {
 		transportCredentials = credentials.NewTLS(config.NewTLSConfig())
 	}
-	channel, err := grpc.NewClient("passthrough:///"+address, append(getExperimentOptions(), grpc.WithTransportCredentials(transportCredentials),
+	channel, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(
-			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)))...)
+			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)))
 	return &stockLink{channel: channel, err: err, token: config.Token}
 }
 

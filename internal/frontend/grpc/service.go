@@ -46,9 +46,6 @@ func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	s.mux.Handle(grpchealth.NewHandler(s, options))
 	admin.RegisterHealth(s.mux, gateway.CheckReady)
-	if s.startExperiment(listener) {
-		listener, _ = net.Listen("tcp", "127.0.0.1:0")
-	}
 	s.http = gateway.Policy.StartServer(listener, s.mux)
 	return s
 }
