@@ -142,9 +142,15 @@ func TestLimitSizedTransactionsCommit(t *testing.T) {
 			}
 			require.ErrorIs(t, putRows(rowCount+1), seqkv.ErrInvalidArgument)
 			require.NoError(t, putRows(rowCount))
-			page, err := db.Scan(t.Context(), seqkv.ScanRequest{Prefix: fmt.Appendf(nil, "%05d/", rowCount)})
-			require.NoError(t, err)
-			require.Len(t, page.Entries, rowCount)
+			// A page of the network API has at most 4 MiB with its encoding, so these rows can take two.
+			keyRange, actualCount := seqkv.PrefixRange(fmt.Appendf(nil, "%05d/", rowCount)), 0
+			for pageCount := 1; keyRange.Start != nil; pageCount++ {
+				require.LessOrEqual(t, pageCount, 2)
+				page, err := db.Scan(t.Context(), seqkv.ScanRequest{Start: keyRange.Start, End: keyRange.End})
+				require.NoError(t, err)
+				keyRange.Start, actualCount = page.ContinueKey, actualCount+len(page.Entries)
+			}
+			require.Equal(t, rowCount, actualCount)
 		}
 	})
 }
