@@ -44,7 +44,9 @@ func (s *Server) registerMethod(method frontend.Method) {
 		connect.WithCodec(protoCodec{method: method}),
 		connect.WithCodec(jsonCodec{"json", method}), connect.WithCodec(jsonCodec{"json; charset=utf-8", method}),
 	)
-	serve := func(ctx context.Context, request *envelope) (*envelope, error) { return serveUnary(ctx, method, request) }
+	serve := func(ctx context.Context, request *envelope) (*envelope, error) {
+		return serveUnary(ctx, method, request)
+	}
 	handler, errorWriter := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options), connect.NewErrorWriter(options)
 	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
 		token := security.ParseBearerToken(request.Header.Get("Authorization"))
