@@ -55,11 +55,13 @@ func registerCommand(constructor func(*application) *cobra.Command) {
 func Main(environment Environment) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	os.Exit(runCommand(ctx, environment, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(RunCommand(ctx, environment, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 
-// runCommand runs one command line and returns its exit code.
-func runCommand(ctx context.Context, environment Environment, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+// RunCommand runs one command line and returns its exit code.
+func RunCommand(
+	ctx context.Context, environment Environment, arguments []string, stdin io.Reader, stdout, stderr io.Writer,
+) int {
 	if environment.FS == nil {
 		environment.FS = vfs.Default
 	}

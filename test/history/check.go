@@ -67,6 +67,8 @@ type Options struct {
 	// ClockSteps has the intervals in which every store restarted with a wall clock that may be ahead
 	// of cluster time. Cluster time, by which the queue wait is measured, restarts from that clock.
 	ClockSteps []Interval
+	// Pauses has, by node, the intervals in which it was stopped. They do not count as call duration.
+	Pauses map[string][]Interval
 }
 
 // Interval is a period on the clock of the operations.
@@ -295,8 +297,12 @@ func (c *checker) checkOperation(operation *Operation) {
 	if operation.Error != "" {
 		c.report.ErrorCounts[operation.Error]++
 	}
-	if limit := c.options.MaxCallDuration; limit > 0 && !operation.IsManaged && operation.End-operation.Start > limit {
-		c.reportViolation(RuleBoundedCall, "call took %v, limit is %v: %v", operation.End-operation.Start, limit, operation)
+	duration := operation.End - operation.Start
+	for _, pause := range c.options.Pauses[operation.Node] {
+		duration -= max(0, min(pause.End, operation.End)-max(pause.Start, operation.Start))
+	}
+	if limit := c.options.MaxCallDuration; limit > 0 && !operation.IsManaged && duration > limit {
+		c.reportViolation(RuleBoundedCall, "call took %v, limit is %v: %v", duration, limit, operation)
 	}
 	isExpiredEarly := operation.Error == ErrorSnapshotExpired && (operation.AtVersion == nil || !c.canBeExpired(*operation.AtVersion, operation.End))
 	if operation.Error == ErrorUnexpected || isExpiredEarly {

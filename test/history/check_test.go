@@ -207,3 +207,14 @@ func TestImportsOnlyStandardLibrary(t *testing.T) {
 		require.False(t, strings.Contains(path, "."), "import %q", path)
 	}
 }
+
+func TestPauseOfItsNodeDoesNotCountAsCallDuration(t *testing.T) {
+	call := Operation{Method: MethodRead, Node: "node-1", Error: ErrorUnknown, Start: time.Second, End: 9 * time.Second}
+	countViolations := func(node string, pause Interval) int {
+		options := Options{MaxCallDuration: 5 * time.Second, Pauses: map[string][]Interval{node: {pause}}}
+		return Check([]Operation{call}, options).ViolationCounts[RuleBoundedCall]
+	}
+	require.Equal(t, 0, countViolations("node-1", Interval{2 * time.Second, 5 * time.Second}))
+	require.Equal(t, 1, countViolations("node-1", Interval{7 * time.Second, time.Minute}))
+	require.Equal(t, 1, countViolations("node-2", Interval{0, time.Minute}))
+}

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/google/uuid"
@@ -17,16 +18,32 @@ const (
 	callTimeout = 20 * time.Second
 )
 
+// ErrNodeLost is the result of a call whose node is not running, or has exited during the call.
+var ErrNodeLost = errors.New("node is not running")
+
+// Executor runs call inside the process of a node, with that node's DB. It returns the result of
+// call, or ErrNodeLost once call can make no further step.
+type Executor func(call func(*seqkv.DB) error) error
+
 // Client records each call that it makes. Its methods return the recorded operation.
 type Client struct {
-	Name     string
+	Name string
+	// DB is nil for a Client of NewExecutorClient.
 	DB       *seqkv.DB
+	execute  Executor
 	recorder *Recorder
 }
 
 // NewClient returns a Client that calls db, which is the node name, and records in recorder.
 func NewClient(name string, db *seqkv.DB, recorder *Recorder) *Client {
-	return &Client{Name: name, DB: db, recorder: recorder}
+	client := NewExecutorClient(name, func(call func(*seqkv.DB) error) error { return call(db) }, recorder)
+	client.DB = db
+	return client
+}
+
+// NewExecutorClient returns a Client of an embedded node that may be killed and restarted.
+func NewExecutorClient(name string, execute Executor, recorder *Recorder) *Client {
+	return &Client{Name: name, execute: execute, recorder: recorder}
 }
 
 // finishOperation records operation, which has just returned err.
@@ -38,11 +55,13 @@ func (c *Client) finishOperation(operation *history.Operation, err error) {
 	c.recorder.Add(*operation)
 }
 
-func (c *Client) recordCall(ctx context.Context, operation history.Operation, call func(context.Context, *history.Operation) error) history.Operation {
+func (c *Client) recordCall(
+	ctx context.Context, operation history.Operation, call func(context.Context, *seqkv.DB, *history.Operation) error,
+) history.Operation {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	operation.Start = c.recorder.Now()
-	c.finishOperation(&operation, call(ctx, &operation))
+	c.finishOperation(&operation, c.execute(func(db *seqkv.DB) error { return call(ctx, db, &operation) }))
 	return operation
 }
 
@@ -51,8 +70,8 @@ func (c *Client) Read(ctx context.Context, keys []string, atVersion *uint64) his
 	request := seqkv.ReadRequest{Keys: mapSlice(keys, encodeKey)}
 	request.ReadVersion, request.HasReadVersion = splitOptional(atVersion)
 	operation := history.Operation{Method: history.MethodRead, Keys: keys, AtVersion: atVersion}
-	return c.recordCall(ctx, operation, func(ctx context.Context, operation *history.Operation) error {
-		response, err := c.DB.Read(ctx, request)
+	return c.recordCall(ctx, operation, func(ctx context.Context, db *seqkv.DB, operation *history.Operation) error {
+		response, err := db.Read(ctx, request)
 		if err == nil {
 			operation.Snapshot = decodeSnapshot(response.ReadVersion, response.Entries)
 			c.recorder.observeID(uuid.UUID(response.TransactionID))
@@ -66,8 +85,8 @@ func (c *Client) Scan(ctx context.Context, scan history.Scan, atVersion *uint64)
 	request := encodeScan(scan)
 	request.ReadVersion, request.HasReadVersion = splitOptional(atVersion)
 	operation := history.Operation{Method: history.MethodScan, Scan: &scan, AtVersion: atVersion}
-	return c.recordCall(ctx, operation, func(ctx context.Context, operation *history.Operation) error {
-		response, err := c.DB.Scan(ctx, request)
+	return c.recordCall(ctx, operation, func(ctx context.Context, db *seqkv.DB, operation *history.Operation) error {
+		response, err := db.Scan(ctx, request)
 		if err == nil {
 			operation.Snapshot = decodePage(response)
 		}
@@ -92,9 +111,12 @@ func (c *Client) ScanPages(ctx context.Context, scan history.Scan) history.Opera
 	}
 }
 
-func (c *Client) recordOutcomeCall(ctx context.Context, operation history.Operation, call func(context.Context, seqkv.ID) (*seqkv.Outcome, error)) history.Operation {
-	return c.recordCall(ctx, operation, func(ctx context.Context, operation *history.Operation) error {
-		outcome, err := call(ctx, seqkv.ID(uuid.MustParse(operation.ID)))
+func (c *Client) recordOutcomeCall(
+	ctx context.Context, operation history.Operation,
+	call func(*seqkv.DB, context.Context, seqkv.ID) (*seqkv.Outcome, error),
+) history.Operation {
+	return c.recordCall(ctx, operation, func(ctx context.Context, db *seqkv.DB, operation *history.Operation) error {
+		outcome, err := call(db, ctx, seqkv.ID(uuid.MustParse(operation.ID)))
 		operation.Outcome = decodeOutcome(outcome)
 		return err
 	})
@@ -103,19 +125,19 @@ func (c *Client) recordOutcomeCall(ctx context.Context, operation history.Operat
 // Commit sends transaction, which must not be modified afterwards, with the given ID.
 func (c *Client) Commit(ctx context.Context, id string, transaction *history.Transaction) history.Operation {
 	operation := history.Operation{Method: history.MethodCommit, ID: id, Transaction: transaction}
-	return c.recordOutcomeCall(ctx, operation, func(ctx context.Context, id seqkv.ID) (*seqkv.Outcome, error) {
-		return c.DB.Commit(ctx, encodeTransaction(id, transaction))
+	return c.recordOutcomeCall(ctx, operation, func(db *seqkv.DB, ctx context.Context, id seqkv.ID) (*seqkv.Outcome, error) {
+		return db.Commit(ctx, encodeTransaction(id, transaction))
 	})
 }
 
 // GetOutcome queries id, which aborts it if it is undecided.
 func (c *Client) GetOutcome(ctx context.Context, id string) history.Operation {
-	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodGetOutcome, ID: id}, c.DB.GetOutcome)
+	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodGetOutcome, ID: id}, (*seqkv.DB).GetOutcome)
 }
 
 // LookupOutcome looks id up without changing it.
 func (c *Client) LookupOutcome(ctx context.Context, id string) history.Operation {
-	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodLookupOutcome, ID: id}, c.DB.LookupOutcome)
+	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodLookupOutcome, ID: id}, (*seqkv.DB).LookupOutcome)
 }
 
 // Probe reads a key that only this client writes and commits a write based on that read. It returns

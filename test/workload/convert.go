@@ -122,6 +122,8 @@ func decodeOutcome(outcome *seqkv.Outcome) *history.Outcome {
 func classifyError(method history.Method, err error) history.ErrorKind {
 	isTransient := errors.Is(err, seqkv.ErrUnavailable) || errors.Is(err, seqkv.ErrDeadlineExceeded) || errors.Is(err, seqkv.ErrCanceled)
 	switch {
+	case errors.Is(err, ErrNodeLost):
+		return history.ErrorUnknown
 	case isTransient && method == history.MethodCommit && !errors.Is(err, seqkv.ErrOutcomeUnknown):
 		return history.ErrorRefused // The library promises no effect for every other error.
 	case isTransient:

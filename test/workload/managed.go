@@ -26,14 +26,20 @@ func (c *Client) RunTransaction(ctx context.Context, plan ManagedPlan) {
 		options = append(options, seqkv.WithIdempotencyKey([]byte(plan.IdempotencyKey)))
 	}
 	var commit *history.Operation
-	outcome, err := c.DB.RunTransaction(ctx, func(tx *seqkv.Txn) (err error) {
+	run := func(tx *seqkv.Txn) (err error) {
 		if commit != nil {
 			commit.Error = history.ErrorNoEffect
 			c.finishOperation(commit, nil)
+			commit = nil
 		}
 		commit, err = c.runAttempt(ctx, tx, plan)
 		return err
-	}, options...)
+	}
+	var outcome *seqkv.Outcome
+	err := c.execute(func(db *seqkv.DB) (err error) {
+		outcome, err = db.RunTransaction(ctx, run, options...)
+		return err
+	})
 	if commit == nil {
 		return
 	}

@@ -24,7 +24,8 @@ const (
 
 // Recorder collects the calls of all clients of one cluster. It is safe for concurrent use.
 type Recorder struct {
-	start time.Time
+	start    time.Time
+	lastTime atomic.Int64
 	// clusterTime is the timestamp, in Unix milliseconds, of the last ID that a read returned.
 	clusterTime atomic.Int64
 
@@ -37,8 +38,16 @@ type Recorder struct {
 // NewRecorder returns an empty Recorder.
 func NewRecorder() *Recorder { return &Recorder{start: time.Now(), values: make(map[string]string)} }
 
-// Now returns the time on the clock of the recorded operations.
-func (r *Recorder) Now() time.Duration { return time.Since(r.start) }
+// Now returns the time on the clock of the recorded operations. It never returns a value twice, so
+// that calls are ordered even while simulated time stands still.
+func (r *Recorder) Now() time.Duration {
+	for {
+		last := r.lastTime.Load()
+		if now := max(int64(time.Since(r.start)), last+1); r.lastTime.CompareAndSwap(last, now) {
+			return time.Duration(now)
+		}
+	}
+}
 
 // Add records operation.
 func (r *Recorder) Add(operation history.Operation) {

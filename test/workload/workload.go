@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/test/history"
 )
 
@@ -97,7 +98,10 @@ func callWithTimeout(client *Client, call func(context.Context, *Client)) {
 
 func (w *worker) commitPut() {
 	put := history.Mutation{Kind: history.Put, Key: w.pickItemKey(), Value: w.pickValue()}
-	w.home.Commit(context.Background(), w.home.DB.NewID().String(), &history.Transaction{Mutations: []history.Mutation{put}})
+	var id seqkv.ID
+	if w.home.execute(func(db *seqkv.DB) error { id = db.NewID(); return nil }) == nil {
+		w.home.Commit(context.Background(), id.String(), &history.Transaction{Mutations: []history.Mutation{put}})
+	}
 }
 
 func (w *worker) runScenario() {

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/test/history"
+)
+
+var processFaults = []Fault{
+	{Name: "crash", Inject: func(_ *Cluster, target *Machine) func() {
+		target.process.Kill()
+		return nil
+	}},
+	{Name: "crash-restart", Inject: func(c *Cluster, target *Machine) func() {
+		target.process.Kill()
+		sleepUpTo(shortGap)
+		c.start(target)
+		return nil
+	}},
+	{Name: "crash-all", Target: WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
+		for _, m := range c.listMachines() {
+			m.process.Kill()
+		}
+		return nil
+	}},
+	// It does not wait for the exit, so that other faults can hit during the handoff.
+	{Name: "graceful-restart", Inject: func(_ *Cluster, target *Machine) func() {
+		target.process.Terminate()
+		return nil
+	}},
+	{Name: "pause", Inject: func(c *Cluster, target *Machine) func() {
+		paused, start := target.process, c.recorder.Now()
+		paused.SetPaused(true)
+		return func() {
+			paused.SetPaused(false)
+			c.pauses[target.name] = append(c.pauses[target.name], history.Interval{Start: start, End: c.recorder.Now()})
+		}
+	}},
+	// The offset lasts until the next jump on the same machine.
+	{Name: "clock-jump", Inject: func(c *Cluster, target *Machine) func() {
+		target.clockOffset = pickOne(0, 3*time.Second, 10*time.Minute, 100*time.Hour) * pickOne[time.Duration](-1, 1)
+		c.trace.Logf("clock offset is %s", target.clockOffset)
+		c.hasClockJump = true
+		target.process.SetClockOffset(target.clockOffset)
+		return nil
+	}},
+}

@@ -1,0 +1,70 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+// Changes of the topology. Each begins its round, so that the other faults hit while it is in
+// progress, and must be complete after the recovery.
+var (
+	replaceStore = Fault{Name: "replace-store", Target: AnyStore, IsExclusive: true,
+		Inject: func(c *Cluster, target *Machine) func() {
+			c.replaceStore(target, "--no-wait")
+			c.afterRecovery = append(c.afterRecovery, func() {
+				c.runOperatorCommand("cluster", "rebalance")
+				target.process.Kill()
+			})
+			return nil
+		}}
+
+	// replaceLostStore completes before the other faults, because a replica that restarted meanwhile
+	// would rightly wait for the lost one.
+	replaceLostStore = Fault{Name: "replace-lost-store", Target: AnyStore, IsExclusive: true, IsDestructive: true,
+		Inject: func(c *Cluster, target *Machine) func() {
+			c.cutPower(target)
+			c.replaceStore(target)
+			return nil
+		}}
+
+	splitAndMove = newTopologyChange("split-and-move", func(c *Cluster) {
+		c.runOperatorCommand("cluster", "split", "--no-wait", workload.PickSplitKey(rand.New(rand.NewPCG(rand.Uint64(), 0))))
+		c.runOperatorCommand("cluster", "rebalance", "--no-wait")
+	})
+
+	addPartition = newTopologyChange("add-partition", func(c *Cluster) {
+		c.layout.partitionCount++
+		c.runOperatorCommand("cluster", "set-partitions", "--no-wait", strconv.Itoa(c.layout.partitionCount))
+	})
+
+	setReplicas = newTopologyChange("set-replicas", func(c *Cluster) {
+		c.runOperatorCommand("cluster", "set-replicas", "--no-wait", pickOne("3", "5"))
+	})
+)
+
+func newTopologyChange(name string, change func(*Cluster)) Fault {
+	return Fault{Name: name, Target: WholeCluster, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
+		change(c)
+		c.afterRecovery = append(c.afterRecovery, func() { c.runOperatorCommand("cluster", "rebalance") })
+		return nil
+	}}
+}
+
+// replaceStore puts a new store in the position of old, in c.stores and in the cluster.
+func (c *Cluster) replaceStore(old *Machine, flags ...string) {
+	replacement := c.newStore()
+	c.stores[slices.Index(c.stores, old)] = replacement
+	c.start(replacement)
+	c.waitUntil(replacement.name+" finds the cluster", func(ctx context.Context) error {
+		if err := checkReady(ctx, replacement); err != nil && !strings.Contains(err.Error(), "not a member") {
+			return err
+		}
+		return nil
+	})
+	c.runOperatorCommand(append([]string{"cluster", "replace", old.name, replacement.getAddress()}, flags...)...)
+}

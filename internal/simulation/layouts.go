@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+// layout is the shape of a cluster.
+type layout struct {
+	name                                     string
+	storeCount, replicaCount, partitionCount int
+	// initFlags and storeFlags are added to 'seqkv init' and 'seqkv store'.
+	initFlags, storeFlags []string
+	// extraFaults apply in addition to commonFaults.
+	extraFaults []Fault
+}
+
+// shortLogFlags make a store that falls behind copy its shards, slowly enough for faults to hit the copy.
+var shortLogFlags = []string{"--log-retention", "64KiB", "--copy-rate", "256KiB"}
+
+// nodeSequencerFlags leave the lease to the nodes. In any layout, a node with priority 2 also takes it.
+var nodeSequencerFlags = []string{"--sequencer-priority", "0"}
+
+var splitKeys = strings.Join([]string{
+	"b", workload.GetPlayerPrefix(6) + "item/3", workload.GetPlayerPrefix(12), workload.GetPlayerPrefix(18),
+}, ",")
+
+var layouts = map[string]layout{
+	"three":          {storeCount: 3, replicaCount: 3, partitionCount: 1},
+	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
+	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
+	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1},
+	"sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
+		initFlags:   []string{"--split-keys", splitKeys},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+	},
+}
+
+// selectLayout returns the layout of the run and the faults from which it draws.
+func (c *Config) selectLayout() (layout, []Fault, error) {
+	names := slices.Sorted(maps.Keys(layouts))
+	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
+	shape, ok := layouts[name]
+	if shape.name = name; !ok {
+		return shape, nil, fmt.Errorf("layout is %q, expected one of %q", name, names)
+	}
+	catalog := slices.Concat(commonFaults, shape.extraFaults)
+	if len(c.Faults) == 0 {
+		return shape, catalog, nil
+	}
+	var faults []Fault
+	for _, faultName := range c.Faults {
+		index := slices.IndexFunc(catalog, func(fault Fault) bool { return fault.Name == faultName })
+		if index < 0 {
+			return shape, nil, fmt.Errorf("layout %q has no fault %q", name, faultName)
+		}
+		faults = append(faults, catalog[index])
+	}
+	return shape, faults, nil
+}

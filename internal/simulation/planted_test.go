@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"flag"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/simulation/overlay"
+)
+
+var runsPlantedBugs = flag.Bool("planted-bugs", false, "build and run a simulator for each planted bug")
+
+const (
+	// A planted bug must be found within maxDetectionSeeds, of which detectionBatchSize run at once.
+	maxDetectionSeeds  = 120
+	detectionBatchSize = 4
+
+	// lostCommit matches the violations after a reported outcome is lost and its version is used again.
+	lostCommit = `(?m)^(final-outcome|snapshot|fresh-read|gap-free):`
+	staleRead  = `(?m)^fresh-read:`
+)
+
+// plantedBug replaces the only occurrence of original below directory.
+type plantedBug struct {
+	name, directory, original, replacement string
+	// layout and faults, if set, make the runs reach the bug sooner.
+	layout, faults string
+	// expected matches the failure that the bug must cause.
+	expected string
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "no-guard", directory: "internal/store",
+		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
+		layout: "three", faults: "lose-drained-entries", expected: lostCommit + `|exited without cause`,
+	},
+	{
+		name: "no-fence", directory: "internal/store",
+		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
+		layout: "node-sequencer", faults: "depose-unnoticed", expected: lostCommit,
+	},
+	{
+		name: "barrier-without-quorum", directory: "internal/store",
+		original: "return slices.Contains(reads.confirmed, member.Address)", replacement: "return true",
+		layout: "three", faults: "partition-from-stores", expected: staleRead,
+	},
+	{
+		name: "barrier-without-leader", directory: "internal/store",
+		original:    "if !r.isLeader() {\n\t\treads.sentTerm",
+		replacement: "if !r.isLeader() {\nr.finishRound(r.commit)\nreturn\n}\nif false {\nreads.sentTerm",
+		layout:      "three", expected: staleRead,
+	},
+	{
+		name: "unconfirmed-speculative-read", directory: "internal/store",
+		original: "slices.ContainsFunc(hashes, filter.", replacement: "slices.ContainsFunc(hashes[:0], filter.",
+		layout: "sharded", faults: "delay", expected: `(?m)^snapshot:`,
+	},
+	{
+		name: "recovery-from-any-quorum", directory: "internal/store",
+		original: "result = min(result, coverageQuorum)", replacement: "result = min(result, coverageWitnesses)",
+		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|exited without cause`,
+	},
+	{
+		name: "verdict-before-sync", directory: "internal/store",
+		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); err != nil {",
+		layout: "three", faults: "power-loss-all", expected: lostCommit + `|progress:`,
+	},
+	{
+		name: "verdict-before-commit", directory: "internal/sequencer",
+		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
+		layout: "node-sequencer", expected: lostCommit,
+	},
+}
+
+// findFailure returns the first run whose failure matches b.expected.
+func (b plantedBug) findFailure(t *testing.T, binary string) (run, string) {
+	expected := regexp.MustCompile(b.expected)
+	for seed := *firstSeed; seed < *firstSeed+maxDetectionSeeds; {
+		batch, results := make([]run, min(detectionBatchSize, *seedCount)), [detectionBatchSize]Result{}
+		var runs sync.WaitGroup
+		for index := range batch {
+			batch[index] = run{binary: binary, layout: b.layout, faults: b.faults, seed: seed}
+			runs.Go(func() { results[index], _ = batch[index].execute(t.Context()) })
+			seed++
+		}
+		runs.Wait()
+		for index, r := range batch {
+			if expected.MatchString(results[index].Failure) {
+				return r, results[index].Failure
+			}
+		}
+	}
+	require.FailNow(t, "the planted bug was not found", "no failure matches %q in %d seeds", b.expected, maxDetectionSeeds)
+	return run{}, ""
+}
+
+// TestPlantedBugs requires each bug to fail a run, and that run to fail alike when it is replayed.
+// Without -planted-bugs it only checks that each replacement still applies.
+func TestPlantedBugs(t *testing.T) {
+	t.Parallel()
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			patch := overlay.Patch{Path: bug.directory, Original: bug.original, Replacement: bug.replacement}
+			if !*runsPlantedBugs {
+				newOverlay(t, patch)
+				return
+			}
+			failed, failure := bug.findFailure(t, buildSimulator(t, patch))
+			t.Logf("seed %d: %.300s", failed.seed, failure)
+			replayed, _ := failed.execute(t.Context())
+			require.Equal(t, removeStack(failure), removeStack(replayed.Failure))
+		})
+	}
+}
+
+// removeStack removes the stack of a panic, which has addresses.
+func removeStack(failure string) string {
+	return regexp.MustCompile(`(?s)\ngoroutine \d+.*`).ReplaceAllString(failure, "")
+}

@@ -1,0 +1,134 @@
+// Package simulation runs a whole cluster of production stores and nodes in one process, on
+// simulated time, network and disks. It injects faults under the workload of package workload, and
+// checks the recorded history and the cluster's progress. A seed determines the whole run.
+//
+// To add a fault, define a Fault and list it in commonFaults or in a layout. To add a planted bug,
+// list it in planted_test.go. See docs/guarantees.md for the commands and journal/simulation.md for
+// the design.
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/simulation/network"
+	"github.com/seqkv/seqkv/internal/simulation/process"
+	"github.com/seqkv/seqkv/internal/simulation/trace"
+	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+const (
+	roundCount = 6
+	// maxCallDuration is the documented 5 s, and the rounding of the product's timers.
+	maxCallDuration = 5*time.Second + 100*time.Millisecond
+	// maxRunDuration ends a run in which a step blocks for ever, and maxSentBytes one in which two
+	// processes repeat an exchange without delay.
+	maxRunDuration = 15 * time.Minute
+	maxSentBytes   = 1 << 30
+	// One in putsOnlyInterval runs commits only puts. There, a batch over the wrong entries gives
+	// wrong answers instead of stopping the stores.
+	putsOnlyInterval = 8
+)
+
+// Config selects a run.
+type Config struct {
+	Seed uint64
+	// Layout is a key of layouts. By default the seed selects it.
+	Layout string
+	// Faults has names of faults. The default is all that apply to the layout.
+	Faults []string
+	// Log receives the log of all processes. Events, if set, receives every event.
+	Log, Events io.Writer
+}
+
+// Result describes a finished run.
+type Result struct {
+	// Failure is empty if the run passed.
+	Failure string
+	// TraceHash covers every byte sent, file operation and log line, each with its time and the
+	// number of goroutine switches before it, and the history.
+	TraceHash      string
+	Layout         string
+	Duration       time.Duration
+	OperationCount int
+	CommitCount    int
+	FaultCounts    map[string]int
+}
+
+// Run runs one simulation and passes its result to exit, which must end the program.
+func Run(config Config, exit func(Result)) error {
+	shape, faults, err := config.selectLayout()
+	if err != nil {
+		return err
+	}
+	events := &trace.Trace{Log: config.Log, Events: config.Events}
+	links := network.New(events)
+	return process.Simulate(config.Seed, links, func() {
+		events.Start()
+		slog.SetDefault(slog.New(slog.NewTextHandler(events, nil)))
+		c := newCluster(shape, events, links)
+		go func() {
+			c.runScenario(faults)
+			c.failures <- ""
+		}()
+		go c.watchLimits()
+		c.result.Failure = <-c.failures
+		c.result.TraceHash, c.result.Duration = events.GetHash(), c.recorder.Now()
+		exit(c.result)
+	})
+}
+
+func (c *Cluster) runScenario(faults []Fault) {
+	c.startCluster()
+	idleLatency := c.measureLatency()
+	stopWorkload := workload.Start(c.clients, workload.Options{
+		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4), MeanPause: pickOne[time.Duration](5, 10, 20) * time.Millisecond,
+		HasOnlyPuts: rand.N(putsOnlyInterval) == 0,
+	})
+	for range roundCount {
+		c.runRound(c.pickFaults(faults))
+	}
+	stopWorkload()
+	c.checkHistory()
+	c.checkLatency(idleLatency)
+}
+
+func (c *Cluster) watchLimits() {
+	for c.recorder.Now() < maxRunDuration && c.network.SentBytes < maxSentBytes {
+		time.Sleep(pollInterval)
+	}
+	c.failf("progress: the run has not ended after %s and %d MiB of traffic", c.recorder.Now(), c.network.SentBytes>>20)
+}
+
+func (c *Cluster) checkHistory() {
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	defer cancel()
+	if err := workload.Complete(ctx, c.clients, history.Range{}); err != nil {
+		c.failf("progress: cannot complete the history: %v", err)
+	}
+	operations := c.recorder.GetOperations()
+	for _, operation := range operations {
+		c.trace.Record("call", operation.ID, fmt.Append(nil, operation.Start, operation.End, operation.ErrorText))
+	}
+	report := history.Check(operations, history.Options{
+		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses,
+	})
+	c.result.OperationCount, c.result.CommitCount = report.OperationCount, report.StatusCounts[history.Committed]
+	if len(report.Violations) > 0 {
+		c.failf("history: %s", report)
+	}
+}
+
+func pickOne[T any](choices ...T) T { return choices[rand.N(len(choices))] }
+
+func selectElements[T any](elements []T, isSelected func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return !isSelected(element) })
+}
+
+func sleepUpTo(limit time.Duration) { time.Sleep(rand.N(limit)) }
