@@ -57,8 +57,15 @@ func (db *DB) Commit(ctx context.Context, transaction *Transaction) (*Outcome, e
 }
 
 func (db *DB) commitAdmitted(ctx context.Context, transaction *Transaction) (*Outcome, error) {
+	deadline := time.Now().Add(client.CallTimeout)
 	outcome, err := db.backend.Commit(ctx, transaction)
 	if err == nil {
+		// The check of a duplicate makes a read, which counts toward the timeout of the call.
+		if outcome.Status == StatusDuplicate {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, deadline)
+			defer cancel()
+		}
 		return db.checkIdempotencyOutcome(ctx, transaction, outcome)
 	}
 	if classified := txn.AsError(err); convert.IsRefusal(classified) {

@@ -221,3 +221,27 @@ func TestUnknownOutcomeIsStatedOnce(t *testing.T) {
 	err := newUnknownOutcomeError(ID{}, ErrDeadlineExceeded.Withf("endpoint node-1: %s", answer.Error()))
 	require.EqualError(t, err, "outcome is unknown: endpoint node-1: deadline exceeded")
 }
+
+// slowDuplicateBackend reports a duplicate late, and then does not answer the read of its key.
+type slowDuplicateBackend struct{ backend }
+
+func (slowDuplicateBackend) Commit(context.Context, *Transaction) (*Outcome, error) {
+	time.Sleep(4 * time.Second)
+	return &Outcome{Status: StatusDuplicate, Version: 1}, nil
+}
+
+func (slowDuplicateBackend) Read(ctx context.Context, _ ReadRequest) (*ReadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestCheckOfDuplicateCountsTowardCommitTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, start := &DB{backend: slowDuplicateBackend{}}, time.Now()
+		_, err := db.Commit(t.Context(), &Transaction{IdempotencyKey: []byte("once")})
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		require.Equal(t, 5*time.Second, time.Since(start))
+	})
+}
