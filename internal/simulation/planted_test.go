@@ -36,7 +36,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "no-guard", directory: "internal/store",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
-		layout: "three", faults: "lose-drained-entries", expected: lostCommit + `|exited without cause`,
+		layout: "three", faults: "lose-drained-entries", expected: lostCommit,
 	},
 	{
 		name: "no-fence", directory: "internal/store",
@@ -62,12 +62,12 @@ var plantedBugs = []plantedBug{
 	{
 		name: "recovery-from-any-quorum", directory: "internal/store",
 		original: "result = min(result, coverageQuorum)", replacement: "result = min(result, coverageWitnesses)",
-		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|exited without cause`,
+		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|committed entry \d+ is missing`,
 	},
 	{
 		name: "verdict-before-sync", directory: "internal/store",
-		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); err != nil {",
-		layout: "three", faults: "power-loss-all", expected: lostCommit + `|progress:`,
+		original: "if err := f.handle.SyncData();", replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",
+		layout: "three", faults: "power-loss-all", expected: lostCommit,
 	},
 	{
 		name: "verdict-before-commit", directory: "internal/sequencer",

@@ -25,8 +25,8 @@ import (
 
 const (
 	roundCount = 6
-	// maxCallDuration is the documented 5 s, and the rounding of the product's timers.
-	maxCallDuration = 5*time.Second + 100*time.Millisecond
+	// maxCallDuration is the documented limit.
+	maxCallDuration = 5 * time.Second
 	// maxRunDuration ends a run in which a step blocks for ever, and maxSentBytes one in which two
 	// processes repeat an exchange without delay.
 	maxRunDuration = 15 * time.Minute
