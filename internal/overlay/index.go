@@ -39,7 +39,8 @@ func (w *Index) Update(mutations []txn.Mutation) {
 		key := string(mutation.Key)
 		switch mutation.Kind {
 		case txn.MutationPut, txn.MutationDelete:
-			w.keys.Set(key, &pendingWrite{hasBase: true, exists: mutation.Kind == txn.MutationPut, value: mutation.Value})
+			isPut := mutation.Kind == txn.MutationPut
+			w.keys.Set(key, &pendingWrite{hasBase: true, exists: isPut, value: mutation.Value})
 		case txn.MutationDeleteRange:
 			w.deleteRange(key, string(mutation.End))
 		case txn.MutationAdd:

@@ -16,6 +16,9 @@ type asyncCommand struct {
 	isRESP3    bool
 }
 
+// minCoalescedCommands is the concurrency from which a connection is likely to have more replies ready.
+const minCoalescedCommands = 4
+
 var errNotNative = txn.ErrInvalidArgument.Withf("%s must be followed by a tag and a SEQKV command", asyncCommandName)
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
@@ -52,15 +55,13 @@ func (a *asyncCommand) run() {
 		err = spec.serveNative(c.server.ctx, a.session, a.arguments[3:], reply)
 	}
 	if err == nil && !spec.isCommit {
-		err = c.output.sendWithinLimits(reply.data)
-	} else if err == nil {
-		c.output.send(reply.data)
+		err = c.output.checkSpace(len(reply.data))
 	}
 	if err != nil {
 		reply.data = reply.data[:headerBytes]
 		reply.writeNativeError(err)
-		c.output.send(reply.data)
 	}
+	c.output.send(reply.data, len(c.asyncSlots) >= minCoalescedCommands)
 	if cap(reply.data) <= maxReusedBytes {
 		encoderPool.Put(reply)
 	}

@@ -122,7 +122,7 @@ func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
 	if c.isQuitting || c.server.isDraining.Load() {
 		return 0, net.ErrClosed
 	}
-	return c.conn.Read(buffer)
+	return c.output.raw.Read(buffer)
 }
 
 func (c *connection) flushLargeReplies() {
@@ -133,7 +133,7 @@ func (c *connection) flushLargeReplies() {
 
 // flushReplies hands the replies to the output, and waits while the client is too far behind.
 func (c *connection) flushReplies() {
-	c.output.send(c.replies.data)
+	c.output.send(c.replies.data, false)
 	c.replies.data = c.replies.data[:0]
 	if cap(c.replies.data) > maxReusedBytes {
 		c.replies.data = nil

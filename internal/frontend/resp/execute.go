@@ -149,7 +149,7 @@ func (c *connection) resolveEarlierCommit() error {
 		return nil
 	}
 	if _, err := c.session.GetOutcome(c.server.ctx, c.unresolvedID); err != nil && !errors.Is(err, txn.ErrIDExpired) {
-		return txn.ErrUnavailable.Withf("command was not run, because the outcome of transaction %s is still unknown: %s",
+		return txn.ErrUnavailable.Withf("command was not run, because transaction %s has no known outcome: %s",
 			c.unresolvedID, txn.AsError(err).Message)
 	}
 	c.unresolvedID = txn.ID{}

@@ -37,15 +37,6 @@ func (c *connection) serveOrderedNative(spec *commandSpec, arguments [][]byte) e
 	return err
 }
 
-// getDuplicateOutcome returns the outcome of a transaction whose idempotency key has the state item,
-// or nil if that key is absent.
-func getDuplicateOutcome(item txn.Item) *txn.Outcome {
-	if !item.Exists {
-		return nil
-	}
-	return &txn.Outcome{Status: txn.StatusDuplicate, Version: item.Version}
-}
-
 func newFailedOutcome(failure *txn.Failure) *txn.Outcome {
 	return &txn.Outcome{Status: txn.StatusConditionFailed, Failures: []txn.Failure{*failure}}
 }
@@ -66,8 +57,10 @@ func readForTransaction(
 		return nil, nil, err
 	}
 	if len(request.Keys) > len(keys) {
-		if outcome := getDuplicateOutcome(response.Entries[len(keys)]); outcome != nil {
-			return nil, outcome, nil
+		if item := response.Entries[len(keys)]; txn.IsIDText(item.Value) {
+			return nil, &txn.Outcome{Status: txn.StatusDuplicate, Version: item.Version}, nil
+		} else if item.Exists {
+			return nil, nil, txn.NewIdempotencyKeyDataError(item.Key)
 		}
 		response.Entries = response.Entries[:len(keys)]
 	}

@@ -1,23 +1,17 @@
 package resp
 
 import (
+	"fmt"
 	"strings"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-var (
-	conflictReasonNames = map[txn.ConflictReason]string{
-		txn.ConflictKey: "KEY", txn.ConflictRange: "RANGE",
-		txn.ConflictTooOld: "TOO_OLD", txn.ConflictFutureVersion: "FUTURE_VERSION",
-	}
-	failureReasonNames = map[txn.FailureReason]string{
-		txn.FailureVersionMismatch: "VERSION_MISMATCH", txn.FailureKeyAbsent: "KEY_ABSENT",
-		txn.FailureKeyExists: "KEY_EXISTS", txn.FailureValueMismatch: "VALUE_MISMATCH",
-		txn.FailureNotInteger: "NOT_INTEGER", txn.FailureOverflow: "OVERFLOW",
-		txn.FailureBelowMin: "BELOW_MIN", txn.FailureAboveMax: "ABOVE_MAX",
-	}
-)
+// writeReason writes the name of a reason of kv.proto, whose numbers equal those in package txn.
+func (e *encoder) writeReason(reason fmt.Stringer) {
+	e.writeString(strings.TrimPrefix(reason.String(), "REASON_"))
+}
 
 // writeID writes the text form of id, which is empty for the zero ID.
 func (e *encoder) writeID(id txn.ID) {
@@ -54,7 +48,7 @@ func (e *encoder) writeOutcomeUnlessError(outcome *txn.Outcome, err error) error
 	e.writeArrayHeader(len(outcome.Failures))
 	for _, failure := range outcome.Failures {
 		e.writeArrayHeader(5)
-		e.writeString(failureReasonNames[failure.Reason])
+		e.writeReason(seqkvv1.Failure_Reason(failure.Reason))
 		e.writeInteger(int64(failure.Index))
 		e.writeBulk(failure.Key)
 		e.writeVersion(failure.Version)
@@ -69,7 +63,7 @@ func (e *encoder) writeConflict(conflict *txn.Conflict) {
 		return
 	}
 	e.writeArrayHeader(6)
-	e.writeString(conflictReasonNames[conflict.Reason])
+	e.writeReason(seqkvv1.Conflict_Reason(conflict.Reason))
 	e.writeBulk(conflict.Key)
 	e.writeBulk(conflict.Range.Start)
 	e.writeBulk(conflict.Range.End)

@@ -2,12 +2,14 @@ package resp
 
 import (
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -26,6 +28,7 @@ var errOutputFull = txn.ErrOverloaded.Withf("connection has its limit of %d byte
 // output sends the replies of one connection. Replies that arrive during a write share the next one.
 type output struct {
 	conn    net.Conn
+	raw     wire.RawIO
 	gateway *frontend.Gateway
 
 	mutex sync.Mutex
@@ -40,65 +43,79 @@ type output struct {
 }
 
 func newOutput(conn net.Conn, gateway *frontend.Gateway) *output {
-	o := &output{conn: conn, gateway: gateway, charge: gateway.NewCharge()}
+	o := &output{conn: conn, raw: wire.NewRawIO(conn), gateway: gateway, charge: gateway.NewCharge()}
 	o.written.L = &o.mutex
 	return o
 }
 
-// send copies replies to the output without blocking.
-func (o *output) send(replies []byte) {
+// send writes replies, or copies them for a later write. It never waits for the client. With isBusy,
+// other goroutines are likely to have replies too, and get a chance to share the system call.
+func (o *output) send(replies []byte, isBusy bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.appendLocked(replies)
-}
-
-// sendWithinLimits is send for the reply to a read, which is refused if it is large and memory is short.
-func (o *output) sendWithinLimits(reply []byte) error {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if len(reply) > frontend.UnchargedBytes {
-		if o.charge.Bytes > maxOutputBytes {
-			return errOutputFull
-		}
-		if err := checkBufferSpace(o.gateway, len(reply)); err != nil {
-			return err
-		}
-	}
-	o.appendLocked(reply)
-	return nil
-}
-
-func (o *output) appendLocked(replies []byte) {
 	if o.isFailed || len(replies) == 0 {
 		return
 	}
 	o.pending, o.chargeErr = append(o.pending, replies...), o.charge.Add(len(replies))
-	if !o.isWriting {
-		o.isWriting = true
-		go o.writePending()
+	if o.isWriting {
+		return
 	}
+	o.isWriting = true
+	if isBusy {
+		o.mutex.Unlock()
+		runtime.Gosched()
+		o.mutex.Lock()
+	}
+	o.writePending(false)
 }
 
-func (o *output) writePending() {
+// checkSpace returns txn.ErrOverloaded if the reply to a read, of byteCount bytes, should be refused.
+func (o *output) checkSpace(byteCount int) error {
+	if byteCount <= frontend.UnchargedBytes {
+		return nil
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.charge.Bytes > maxOutputBytes {
+		return errOutputFull
+	}
+	return checkBufferSpace(o.gateway, byteCount)
+}
+
+// writePending empties pending, with the mutex held except during writes. Unless it may block, it
+// leaves what the kernel does not accept at once to a new goroutine.
+func (o *output) writePending(mayBlock bool) {
 	for len(o.pending) > 0 {
 		data := o.pending
 		o.pending, o.spare = o.spare, nil
 		o.mutex.Unlock()
-		err := o.writeAll(data)
-		o.mutex.Lock()
-		if err != nil {
-			o.isFailed, o.pending = true, nil
+		unsent := data[o.raw.WriteNonblocking(data):]
+		if len(unsent) > 0 && !mayBlock {
+			go func() {
+				o.finishWrite(data, o.writeAll(unsent))
+				o.writePending(true)
+				o.mutex.Unlock()
+			}()
+			o.mutex.Lock()
+			return
 		}
-		if cap(data) <= maxReusedBytes {
-			o.spare = data[:0]
-		}
-		o.charge.Release()
-		o.chargeErr = o.charge.Add(len(o.pending))
-		o.written.Broadcast()
+		o.finishWrite(data, o.writeAll(unsent))
 	}
 	o.isWriting = false
+}
+
+// finishWrite locks the mutex and releases data, whose write ended with err.
+func (o *output) finishWrite(data []byte, err error) {
+	o.mutex.Lock()
+	if err != nil {
+		o.isFailed, o.pending = true, nil
+	}
+	if cap(data) <= maxReusedBytes {
+		o.spare = data[:0]
+	}
+	o.charge.Release()
+	o.chargeErr = o.charge.Add(len(o.pending))
+	o.written.Broadcast()
 }
 
 func (o *output) writeAll(data []byte) error {

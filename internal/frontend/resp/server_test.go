@@ -166,13 +166,18 @@ func TestDrainAnswersReceivedCommands(t *testing.T) {
 
 // FuzzCommands checks that no sequence of commands crashes the node or leaves bytes charged.
 func FuzzCommands(f *testing.F) {
-	f.Add("WATCH a b\nMGET a\nUNWATCH\nWATCH c\nMULTI\nSET a 1 NX GET\nINCRBY a 2\nDEL a\nEXEC\nSCAN 0 MATCH [a-\\* COUNT 1\n")
+	f.Add("WATCH a b\nMGET a\nUNWATCH\nWATCH c\nMULTI\nSET a 1 NX GET\nINCRBY a 2\nDEL a\nEXEC\n")
+	f.Add("SCAN 0 MATCH [a-\\* COUNT 1\n")
 	f.Add("HELLO 3 AUTH a b SETNAME c\nCLIENT GETNAME\nCONFIG GET save\nMSET a 1 b\nSEQKV.ASYNC 1 SEQKV.NEWID\n")
-	f.Add("SEQKV.READ 1 a ADD a 1 MIN 0 DELETE-RANGE a b\nSEQKV.SCAN RANGE a b LIMIT 1 REVERSE PUT a 1 READ-VERSION 1\n")
-	f.Add("SEQKV.COMMIT " + testID + " REQUIRE-VERSION a 1 ADD a 1 CLAMP\nSEQKV.ASYNC 1\nSEQKV.LOOKUPOUTCOME " + testID + "\n")
-	database := &frontendtest.Database{OnCommit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-		return &txn.Outcome{Status: txn.StatusCommitted, AddResults: make([]txn.AddResult, len(transaction.Mutations))}, nil
-	}}
+	f.Add("SEQKV.READ 1 a ADD a 1 MIN 0 DELETE-RANGE a b\n")
+	f.Add("SEQKV.SCAN RANGE a b LIMIT 1 REVERSE PUT a 1 READ-VERSION 1\n")
+	f.Add("SEQKV.COMMIT " + testID + " REQUIRE-VERSION a 1 ADD a 1 CLAMP\n")
+	f.Add("SEQKV.ASYNC 1\nSEQKV.LOOKUPOUTCOME " + testID + "\n")
+	database := &frontendtest.Database{}
+	database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+		addResults := make([]txn.AddResult, len(transaction.Mutations))
+		return &txn.Outcome{Status: txn.StatusCommitted, AddResults: addResults}, nil
+	}
 	server := startServer(f, security.Policy{}, database)
 	f.Fuzz(func(t *testing.T, input string) {
 		client := connect(t, server.address)

@@ -85,6 +85,9 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 		case "IDEMPOTENCY-KEY":
 			p.checkFirstUse(transaction.IdempotencyKey != nil)
 			transaction.IdempotencyKey = p.takeBytes()
+			if err := txn.ValidateIdempotencyKey(transaction.IdempotencyKey); err != nil {
+				p.fail("%w", err)
+			}
 		case "REQUIRE-VERSION":
 			addCondition(txn.Condition{Kind: txn.ConditionVersion, Key: p.takeBytes(), Version: p.takeUnsigned()})
 		case "REQUIRE-EXISTS":

@@ -44,13 +44,14 @@ func TestNativeCommands(t *testing.T) {
 	check("SEQKV.SCAN RANGE p q DELETE-RANGE p/a p/c PUT p/d 1", `\*6 :1 ID \*6 \$p/c \$5 :1 \$p/d \$1 :0 \$-1 \$p \$q`)
 	check("SEQKV.COMMIT "+newID()+" READ-VERSION 1 READ-RANGE p q DELETE p/a", `\*7 \$COMMITTED ID :2 .*`)
 	check("SEQKV.COMMIT "+newID()+" READ-VERSION 1 READ-KEY p/a PUT p/a 2",
-		`\*7 \$CONFLICT ID :0 :0 \*0 \*6 \$KEY \$p/a \$ \$ :2 ID \*0`)
+		`\*7 \$CONFLICT ID :0 :0 \*0 \*6 \$KEY_WRITTEN \$p/a \$ \$ :2 ID \*0`)
 	check("SEQKV.COMMIT "+newID()+" REQUIRE-ABSENT p/a REQUIRE-EXISTS p/b REQUIRE-VALUE p/b x REQUIRE-VERSION p/c 7",
 		`\*7 \$CONDITION_FAILED ID .* \*1 \*5 \$VERSION_MISMATCH :3 \$p/c :1 :0`)
 	check("SEQKV.GETOUTCOME "+newID(), `\*7 \$ABORTED .*`)
 	for _, command := range []string{
 		"SEQKV.READ 2 a", "SEQKV.READ -1", "SEQKV.READ 1 a LIMIT 1", "SEQKV.SCAN LIMIT x", "SEQKV.COMMIT x",
 		"SEQKV.COMMIT " + firstID + " PUT a", "SEQKV.COMMIT " + firstID + " PUT a b MIN 0", "SEQKV.GETOUTCOME",
+		"SEQKV.READ 0 IDEMPOTENCY-KEY p/b", "SEQKV.READ 0 IDEMPOTENCY-KEY ",
 	} {
 		require.Contains(t, client.call(command), "-INVALID_ARGUMENT ", command)
 	}
@@ -67,7 +68,8 @@ func TestConcurrentCommandsAreSerializable(t *testing.T) {
 		group.Go(func() {
 			for round := range roundCount {
 				lock := fmt.Sprint("SET lock/", round, " 1 NX")
-				replies := client.callPipeline(lock, "INCR n", "GET n", "MULTI", "GET b", "DECR a", "INCR b", "GET a", "EXEC")
+				replies := client.callPipeline(lock, "INCR n", "GET n",
+					"MULTI", "GET b", "DECR a", "INCR b", "GET a", "EXEC")
 				if replies[0] == "+OK" {
 					lockCount.Add(1)
 				}
