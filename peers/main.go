@@ -26,6 +26,7 @@ const workerArgument = "worker"
 // System names.
 const (
 	systemSeqkv    = "seqkv"
+	systemRESP     = "seqkv-resp"
 	systemPostgres = "postgres"
 	systemValkey   = "valkey"
 )
@@ -42,6 +43,7 @@ type options struct {
 	postgresConnectionCount int
 	valkeyConnectionCount   int
 	valkeyIOThreadCount     int
+	respConnectionCount     int
 }
 
 func main() {
@@ -79,19 +81,20 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.postgresConnectionCount, "postgres-connections", 32, "connections to PostgreSQL over all processes")
 	flags.IntVar(&o.valkeyConnectionCount, "valkey-connections", 128, "connections to Valkey over all processes")
 	flags.IntVar(&o.valkeyIOThreadCount, "valkey-io-threads", 6, "io-threads of the Valkey primary")
+	flags.IntVar(&o.respConnectionCount, "resp-connections", 1024, "connections to seqkv-resp over all processes")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
 	}
 	o.systems = strings.FieldsFunc(*systems, func(r rune) bool { return r == ',' })
 	for _, name := range o.systems {
 		if name != systemSeqkv && peers[name] == nil {
-			return nil, fmt.Errorf("--systems has %q, expected seqkv, postgres or valkey", name)
+			return nil, fmt.Errorf("--systems has %q, expected seqkv, seqkv-resp, postgres or valkey", name)
 		}
 	}
 	switch {
 	case flags.NArg() > 0:
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
-	case o.processCount < 1 || o.processCount > min(o.postgresConnectionCount, o.valkeyConnectionCount):
+	case o.processCount < 1 || o.processCount > min(o.postgresConnectionCount, o.valkeyConnectionCount, o.respConnectionCount):
 		return nil, fmt.Errorf("--nodes is %d, expected from 1 to the connection counts", o.processCount)
 	case !(o.initialRate >= 1) || o.duration < time.Second || o.warmup < 0:
 		return nil, fmt.Errorf("--rate is %g, --duration %s and --warmup %s, expected at least 1, 1s and 0s", o.initialRate, o.duration, o.warmup)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/seqkv/seqkv/internal/bench"
@@ -18,7 +19,7 @@ const (
 	chunkConcurrency = 8
 )
 
-// peer is a system other than seqkv, run as a primary and two replicas.
+// peer is a system that is driven through a third-party client, run as a primary and two replicas.
 type peer interface {
 	findPrograms() error
 	// start returns when a commit is confirmed by one replica.
@@ -47,7 +48,9 @@ type connection interface {
 	close()
 }
 
-var peers = map[string]peer{systemPostgres: postgresPeer{}, systemValkey: valkeyPeer{}}
+var peers = map[string]peer{
+	systemPostgres: postgresPeer{}, systemValkey: valkeyPeer{}, systemRESP: respPeer{new(atomic.Int64)},
+}
 
 func measurePeer(ctx context.Context, name, directory string, options *options) ([]loadgen.Result, error) {
 	deployment, err := peers[name].start(ctx, directory, options)

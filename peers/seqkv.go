@@ -13,14 +13,24 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 )
 
+// findSeqkvBinary returns --seqkv, or builds this checkout into directory.
+func findSeqkvBinary(ctx context.Context, directory string, options *options) (string, error) {
+	if options.seqkvBinary != "" {
+		return options.seqkvBinary, nil
+	}
+	binary := filepath.Join(directory, "seqkv")
+	output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/seqkv").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build seqkv from the parent directory (or set --seqkv): %w: %s", err, output)
+	}
+	return binary, nil
+}
+
 // measureSeqkv runs "seqkv bench" with default settings.
 func measureSeqkv(ctx context.Context, directory string, options *options) ([]loadgen.Result, error) {
-	binary := options.seqkvBinary
-	if binary == "" {
-		binary = filepath.Join(directory, "seqkv")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/seqkv").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("build seqkv from the parent directory (or set --seqkv): %w: %s", err, output)
-		}
+	binary, err := findSeqkvBinary(ctx, directory, options)
+	if err != nil {
+		return nil, err
 	}
 	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--search", "--json", "--dir="+filepath.Join(directory, "cluster"),
 		fmt.Sprint("--nodes=", options.processCount), fmt.Sprint("--players=", options.playerCount), fmt.Sprint("--rate=", options.initialRate),

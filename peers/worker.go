@@ -97,6 +97,8 @@ func runTransaction(connection connection, transaction *workload.Transaction, re
 			return loadgen.StateCommitted, nil
 		case errors.Is(err, workload.ErrWrongAnswer):
 			return loadgen.StateWrongAnswer, err
+		case isOverloaded(err):
+			return loadgen.StateRefused, err
 		case !errors.Is(err, errConflict):
 			return loadgen.StateError, err
 		case loadgen.Now() > deadline:

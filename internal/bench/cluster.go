@@ -82,6 +82,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options.SplitKeys = GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
 	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
 	options.NodeCount, options.NodeFlags = r.options.APINodeCount, slices.Concat([]string{"--pprof"}, options.NodeFlags)
+	options.ServesRESP = r.options.Connection.Transport == transportRESP
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
 		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")
 		if _, err := security.GenerateCertificates(r.options.Connection.TLSDirectory, nil, certificateValidity); err != nil {

@@ -41,6 +41,7 @@ var transports = map[string]transport{
 		config.NewLink = newStockLink
 		return client.Dial(ctx, config)
 	}},
+	transportRESP: {getRESPAddress, dialRESP},
 }
 
 // Transports has the values of Connection.Transport.
