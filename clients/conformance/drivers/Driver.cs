@@ -1,0 +1,104 @@
+// Runs the plans of the conformance suite with the C# library. plan_test.go describes the protocol.
+using System.Security.Cryptography.X509Certificates;
+using System.Text;
+using System.Text.Json;
+using Seqkv;
+
+using var client = new Client(new ClientOptions
+{
+    Endpoints = args[0].Split(','),
+    Token = args[1],
+    TlsAuthorities = args[2] == "" ? null : new(new X509Certificate2(args[2])),
+});
+using var input = new StreamReader(Console.OpenStandardInput(), Encoding.UTF8);
+while (input.ReadLine() is string line)
+{
+    _ = Task.Run(() => RunPlanAsync(JsonSerializer.Deserialize<Plan>(line)!));
+}
+
+async Task RunPlanAsync(Plan plan)
+{
+    var attempts = new List<Dictionary<string, object?>>();
+    var result = new Dictionary<string, object?> { ["Tag"] = plan.Tag, ["Attempts"] = attempts };
+    var options = new TransactionOptions { MaxAttempts = plan.MaxAttempts };
+    if (plan.IdempotencyKey != null) options.IdempotencyKey = plan.IdempotencyKey;
+    try
+    {
+        result["Outcome"] = EncodeOutcome(await client.RunTransactionAsync(async transaction =>
+        {
+            var reads = new List<object>();
+            attempts.Add(new() { ["Reads"] = reads });
+            foreach (Step step in plan.Steps) await RunStepAsync(transaction, step, reads);
+            (attempts[^1]["ID"], attempts[^1]["IsComplete"]) = (transaction.Id, true);
+        }, options));
+    }
+    catch (Exception error)
+    {
+        result["Reason"] = (error as SeqkvException)?.Reason ?? "FUNCTION_FAILED";
+        result["Message"] = error.Message;
+        result["UnknownID"] = (error as OutcomeUnknownException)?.TransactionId;
+        if (error is OutcomeException loss) result["Outcome"] = EncodeOutcome(loss.Outcome);
+    }
+    Console.WriteLine(JsonSerializer.Serialize(result));
+}
+
+static async Task RunStepAsync(Transaction transaction, Step step, List<object> reads)
+{
+    switch (step.Kind)
+    {
+        case "get":
+            Item[] items = await transaction.GetManyAsync(Array.ConvertAll(step.Keys, key => (Bytes)key));
+            reads.Add(new { Version = transaction.ReadVersion, Items = EncodeItems(items) });
+            break;
+        case "scan":
+            Page page = await transaction.ScanAsync(
+                new() { Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse });
+            reads.Add(new
+            {
+                Version = transaction.ReadVersion,
+                Items = EncodeItems(page.Items),
+                More = page.ContinueKey != null,
+                ContinueKey = Encoding.UTF8.GetString(page.ContinueKey ?? []),
+                Covered = EncodeRange(page.CoveredStart, page.CoveredEnd),
+            });
+            break;
+        case "put": transaction.Put(step.Key, step.Value); break;
+        case "delete": transaction.Delete(step.Key); break;
+        case "delete_range": transaction.DeleteRange(step.Key, step.End); break;
+        case "add": transaction.Add(step.Key, step.Delta, step.Min, step.Max, step.Clamp); break;
+        case "version": transaction.RequireVersion(step.Key, step.Version); break;
+        case "exists": transaction.RequireExists(step.Key); break;
+        case "absent": transaction.RequireAbsent(step.Key); break;
+        case "value": transaction.RequireValue(step.Key, step.Value); break;
+        default: throw new InvalidOperationException("the plan fails");
+    }
+}
+
+static object EncodeItems(IEnumerable<Item> items) =>
+    items.Select(item => new { Key = $"{item.Key}", Value = item.Text, item.Version, Exists = item.Value != null });
+
+static object EncodeRange(Bytes start, Bytes end) => new { Start = $"{start}", End = $"{end}" };
+
+static object EncodeOutcome(Outcome outcome) => new
+{
+    ID = outcome.TransactionId,
+    Status = outcome.StatusName,
+    outcome.Version,
+    CommitTime = outcome.CommitTimeMicroseconds,
+    AddResults = outcome.AddResults.Select(result => new { Index = result.Key, Number = result.Value }),
+    Conflict = outcome.Conflict is not Conflict conflict ? null : new
+    {
+        conflict.Reason,
+        Key = $"{conflict.Key}",
+        Range = EncodeRange(conflict.Start, conflict.End),
+        conflict.Version,
+        WinnerID = conflict.WinnerTransactionId,
+    },
+    Failures = outcome.Failures.Select(failure =>
+        new { failure.Reason, failure.Index, Key = $"{failure.Key}", failure.Version, failure.Number }),
+};
+
+record Step(string Kind, string Key, string Value, string End, string[] Keys, int Limit, bool Reverse,
+    long Delta, long? Min, long? Max, bool Clamp, long Version);
+
+record Plan(int Tag, string? IdempotencyKey, int MaxAttempts, Step[] Steps);

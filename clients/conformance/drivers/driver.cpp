@@ -1,0 +1,120 @@
+// Runs the plans of the conformance suite with the C++ library. plan_test.go describes the protocol.
+#include <seqkv/client.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+namespace {
+
+using nlohmann::json;
+
+struct Run {
+  json plan, result;
+};
+
+json EncodeRange(const seqkv::Range& range) { return {{"Start", range.start}, {"End", range.end}}; }
+
+json EncodeSnapshot(const seqkv::Transaction& transaction, const std::vector<seqkv::Item>& items) {
+  json snapshot = {{"Version", transaction.GetReadVersion().value()}};
+  for (const auto& [key, value, version] : items) {
+    snapshot["Items"].push_back(
+        {{"Key", key}, {"Value", value.value_or("")}, {"Version", version}, {"Exists", value.has_value()}});
+  }
+  return snapshot;
+}
+
+json EncodeOutcome(const seqkv::Outcome& outcome) {
+  json encoded = {{"ID", outcome.transaction_id},
+                  {"Status", seqkv::GetStatusName(outcome.status)},
+                  {"Version", outcome.version},
+                  {"CommitTime", outcome.commit_time_microseconds}};
+  for (auto [index, number] : outcome.add_results)
+    encoded["AddResults"].push_back({{"Index", index}, {"Number", number}});
+  if (outcome.conflict) {
+    const auto& [reason, key, range, version, winner_id] = *outcome.conflict;
+    encoded["Conflict"] = {
+        {"Reason", reason}, {"Key", key}, {"Range", EncodeRange(range)}, {"Version", version}, {"WinnerID", winner_id}};
+  }
+  for (const auto& [reason, index, key, version, number] : outcome.failures) {
+    encoded["Failures"].push_back(
+        {{"Reason", reason}, {"Index", index}, {"Key", key}, {"Version", version}, {"Number", number}});
+  }
+  return encoded;
+}
+
+template <typename Value>
+std::optional<Value> GetOptional(const json& value) {
+  return value.is_null() ? std::nullopt : std::optional(value.get<Value>());
+}
+
+void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transaction, std::size_t index) {
+  for (; index < run->plan["Steps"].size(); ++index) {
+    const json& step = run->plan["Steps"][index];
+    std::string kind = step["Kind"], key = step["Key"], value = step["Value"], end = step["End"];
+    auto add_read = [run, transaction, index](const json& snapshot) {
+      run->result["Attempts"].back()["Reads"].push_back(snapshot);
+      RunSteps(run, transaction, index + 1);
+    };
+    if (kind == "get") {
+      return transaction.Get(step["Keys"], [=](const auto& items) { add_read(EncodeSnapshot(transaction, items)); });
+    } else if (kind == "scan") {
+      return transaction.Scan({"", {key, end}, step["Limit"], step["Reverse"]}, [=](const seqkv::Page& page) {
+        json snapshot = EncodeSnapshot(transaction, page.items);
+        snapshot["More"] = page.continue_key.has_value();
+        snapshot["ContinueKey"] = page.continue_key.value_or("");
+        snapshot["Covered"] = EncodeRange(page.covered);
+        add_read(snapshot);
+      });
+    } else if (kind == "put") {
+      transaction.Put(key, value);
+    } else if (kind == "delete") {
+      transaction.Delete(key);
+    } else if (kind == "delete_range") {
+      transaction.DeleteRange(key, end);
+    } else if (kind == "add") {
+      transaction.Add(key, step["Delta"],
+                      {GetOptional<std::int64_t>(step["Min"]), GetOptional<std::int64_t>(step["Max"]), step["Clamp"]});
+    } else if (kind == "version") {
+      transaction.RequireVersion(key, step["Version"]);
+    } else if (kind == "exists") {
+      transaction.RequireExists(key);
+    } else if (kind == "absent") {
+      transaction.RequireAbsent(key);
+    } else if (kind == "value") {
+      transaction.RequireValue(key, value);
+    } else {
+      throw std::runtime_error("the plan fails");
+    }
+  }
+  run->result["Attempts"].back().update({{"ID", transaction.GetId()}, {"IsComplete", true}});
+  transaction.Commit();
+}
+
+void StartPlan(seqkv::Client& client, const json& plan) {
+  auto run = std::make_shared<Run>(Run{plan, {{"Tag", plan["Tag"]}}});
+  auto run_attempt = [run](const seqkv::Transaction& transaction) {
+    run->result["Attempts"].push_back(json::object());
+    RunSteps(run, transaction, 0);
+  };
+  seqkv::TransactionOptions options{GetOptional<std::string>(plan["IdempotencyKey"]), plan["MaxAttempts"]};
+  client.RunTransaction(run_attempt, options, [run](const seqkv::Result& result) {
+    if (result.outcome) run->result["Outcome"] = EncodeOutcome(*result.outcome);
+    if (const auto& error = result.error) {
+      run->result.update(
+          {{"Reason", error->reason}, {"Message", error->message}, {"UnknownID", error->transaction_id}});
+    }
+    std::cout << run->result << std::endl;
+  });
+}
+
+}  // namespace
+
+int main(int, char** arguments) {
+  seqkv::ClientOptions options{{}, arguments[2], arguments[3]};
+  std::istringstream endpoints(arguments[1]);
+  for (std::string endpoint; std::getline(endpoints, endpoint, ',');) options.endpoints.push_back(endpoint);
+  seqkv::Client client(options);
+  std::cin.tie(nullptr);
+  for (std::string line; std::getline(std::cin, line);) StartPlan(client, json::parse(line));
+}

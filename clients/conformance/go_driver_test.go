@@ -1,0 +1,100 @@
+//go:build unix
+
+package conformance
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+var errPlanFails = errors.New("the plan fails")
+
+func startGoDriver(t *testing.T, config clientConfig) planRunner {
+	db, err := seqkv.DialWithConfig(t.Context(), seqkv.DialConfig{
+		Endpoints: config.endpoints, Token: config.token, TLSDirectory: config.tlsDirectory,
+	})
+	if err != nil {
+		return func(plan) result { return newGoResult(nil, err) }
+	}
+	t.Cleanup(func() { _ = db.Close() })
+	return func(p plan) result {
+		options := []seqkv.TransactionOption{seqkv.WithMaxAttempts(p.MaxAttempts)}
+		if p.IdempotencyKey != nil {
+			options = append(options, seqkv.WithIdempotencyKey([]byte(*p.IdempotencyKey)))
+		}
+		var attempts []attempt
+		finished := newGoResult(db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+			attempts = append(attempts, attempt{})
+			current := &attempts[len(attempts)-1]
+			for _, s := range p.Steps {
+				if err := runGoStep(t.Context(), tx, s, current); err != nil {
+					return err
+				}
+			}
+			current.IsComplete, current.ID = true, tx.ID().String()
+			return nil
+		}, options...))
+		finished.Attempts = attempts
+		return finished
+	}
+}
+
+func newGoResult(outcome *seqkv.Outcome, err error) result {
+	finished := result{Outcome: workload.DecodeOutcome(outcome)}
+	if outcome != nil && outcome.ID.IsZero() {
+		finished.Outcome.ID = ""
+	}
+	if err == nil {
+		return finished
+	}
+	finished.Reason, finished.Message = reasonFunctionFailed, err.Error()
+	if classified, ok := errors.AsType[*seqkv.Error](err); ok && errors.Is(err, seqkv.ErrOutcomeUnknown) {
+		finished.Reason, finished.UnknownID = reasonUnknown, classified.TransactionID.String()
+	} else if ok {
+		finished.Reason = classified.Reason
+	} else if outcome != nil {
+		finished.Reason = strings.TrimPrefix(outcome.Status.String(), "STATUS_")
+	}
+	return finished
+}
+
+func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) error {
+	switch key := []byte(s.Key); s.Kind {
+	case stepGet:
+		var keys [][]byte
+		for _, key := range s.Keys {
+			keys = append(keys, []byte(key))
+		}
+		items, err := tx.GetMany(ctx, keys)
+		if err != nil {
+			return err
+		}
+		version, _ := tx.ReadVersion()
+		current.Reads = append(current.Reads, workload.DecodeSnapshot(version, items))
+	case stepScan:
+		page, err := tx.Scan(ctx, seqkv.ScanRequest{Start: key, End: []byte(s.End), Limit: s.Limit, Reverse: s.Reverse})
+		if err != nil {
+			return err
+		}
+		current.Reads = append(current.Reads, workload.DecodePage(page))
+	case stepFail:
+		return errPlanFails
+	case string(history.RequireVersion):
+		tx.RequireVersion(key, s.Version)
+	case string(history.RequireExists):
+		tx.RequireExists(key)
+	case string(history.RequireAbsent):
+		tx.RequireAbsent(key)
+	case string(history.RequireValue):
+		tx.RequireValue(key, []byte(s.Value))
+	default:
+		workload.ApplyMutation(tx, s.getMutation())
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+// Asynchronous client for the seqkv transactional key-value store. Start with Client::RunTransaction.
+//
+// Keys and values are bytes. Every callback runs on the client's own thread and must not block.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <future>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqkv {
+
+// A key with its value, which is empty if the key is absent. The transaction's own writes have version 0.
+struct Item {
+  std::string key;
+  std::optional<std::string> value;
+  std::int64_t version = 0;
+};
+
+// The keys from start up to but excluding end. An empty end means no upper bound.
+struct Range {
+  std::string start, end;
+};
+
+// Selects a prefix or a range. A limit of 0 means the largest page.
+struct ScanOptions {
+  std::string prefix;
+  Range range;
+  int limit = 0;
+  bool reverse = false;
+};
+
+struct Page {
+  std::vector<Item> items;
+  // The start of the next page, or its end in a reverse scan. It is empty after the last page.
+  std::optional<std::string> continue_key;
+  Range covered;
+};
+
+// A sum outside the bounds fails the transaction, or with clamp stops at the bound.
+struct AddOptions {
+  std::optional<std::int64_t> minimum, maximum;
+  bool clamp = false;
+};
+
+// Only kCommitted has an effect.
+enum class Status { kCommitted, kConflict, kConditionFailed, kDuplicate, kAborted };
+
+// Returns a name such as "COMMITTED".
+std::string_view GetStatusName(Status status);
+
+// The key or the range that the commit at version overwrote.
+struct Conflict {
+  std::string reason, key;
+  Range range;
+  std::int64_t version = 0;
+  std::string winner_transaction_id;
+};
+
+// A failed condition or add, by its index among the conditions or the mutations.
+struct Failure {
+  std::string reason;
+  std::int64_t index = 0;
+  std::string key;
+  std::int64_t version = 0, number = 0;
+};
+
+// The final result of a transaction.
+struct Outcome {
+  Status status = Status::kAborted;
+  // Empty if the reads decided the transaction and no commit was sent.
+  std::string transaction_id;
+  // The version of the commit. For kDuplicate, that of the first commit.
+  std::int64_t version = 0;
+  std::int64_t commit_time_microseconds = 0;
+  // The number that each add wrote, by the index of its mutation.
+  std::map<std::int64_t, std::int64_t> add_results;
+  std::optional<Conflict> conflict;
+  std::vector<Failure> failures;
+};
+
+// A failed call. It had no effect unless IsOutcomeUnknown().
+struct Error {
+  // Stable and machine-readable: a reason such as "OVERLOADED", the name of a status without effect, or
+  // "FUNCTION_FAILED" after Transaction::Fail or an exception.
+  std::string reason;
+  std::string message;
+  // Set if the outcome is unknown. Repeat the transaction with its idempotency key, or call Client::GetOutcome.
+  std::string transaction_id;
+
+  bool IsOutcomeUnknown() const { return reason == "OUTCOME_UNKNOWN"; }
+};
+
+// A transaction that ended with a final outcome without effect has both members.
+struct Result {
+  std::optional<Outcome> outcome;
+  std::optional<Error> error;
+
+  explicit operator bool() const { return !error; }
+};
+
+namespace internal {
+class Attempt;
+class NodeSet;
+}  // namespace internal
+
+// A copyable handle to one attempt of a transaction. Its reads see one snapshot and its own writes. Writes and
+// conditions are buffered. Any thread may use it, but only one at a time and not while a read is in progress.
+//
+// A read calls back only if it succeeds. Otherwise the client retries the transaction or reports the error.
+// The attempt ends with Commit or Fail, and fails if its last handle is destroyed before.
+class Transaction {
+ public:
+  explicit Transaction(std::shared_ptr<internal::Attempt> attempt) : attempt_(std::move(attempt)) {}
+
+  // Reads keys in one round trip. The transaction conflicts if another one writes any of them first.
+  void Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items) const;
+  // Reads one page. The transaction conflicts if another one first writes into Page::covered.
+  void Scan(const ScanOptions& options, std::function<void(Page)> on_page) const;
+
+  void Put(std::string_view key, std::string_view value) const;
+  void Delete(std::string_view key) const;
+  // The end must not be empty.
+  void DeleteRange(std::string_view start, std::string_view end) const;
+  // Adds delta to the decimal number at key, without a conflict.
+  void Add(std::string_view key, std::int64_t delta, const AddOptions& options = {}) const;
+
+  // Conditions are checked against the state just before the transaction. An absent key has version 0.
+  void RequireVersion(std::string_view key, std::int64_t version) const;
+  void RequireExists(std::string_view key) const;
+  void RequireAbsent(std::string_view key) const;
+  void RequireValue(std::string_view key, std::string_view value) const;
+
+  void Commit() const;
+  // Ends the transaction without effect and without a retry.
+  void Fail(std::string message) const;
+
+  // The first read sets the ID under which this attempt commits, and the version of its snapshot.
+  std::string GetId() const;
+  std::optional<std::int64_t> GetReadVersion() const;
+
+ private:
+  std::shared_ptr<internal::Attempt> attempt_;
+};
+
+struct TransactionOptions {
+  // Names the business operation. A later transaction with the same key has no effect and gets kDuplicate.
+  std::optional<std::string> idempotency_key;
+  // 0 means no limit.
+  int max_attempts = 0;
+  // How long after the first lost attempt another may start.
+  std::chrono::milliseconds retry_timeout{10000};
+};
+
+struct ClientOptions {
+  // The host:port addresses of "seqkv node --resp-listen", in order of preference.
+  std::vector<std::string> endpoints;
+  std::string token;
+  // The path of the ca.crt that signed the nodes' certificates. It turns TLS on.
+  std::string tls_ca_file;
+  // Allows sending the token beyond loopback without TLS.
+  bool insecure = false;
+};
+
+// A client of one or several nodes, with one thread and one connection per node. Threads can share it.
+class Client {
+ public:
+  using TransactionFunction = std::function<void(const Transaction&)>;
+  using ResultCallback = std::function<void(Result)>;
+
+  // Connects on demand. With invalid options, every call fails with "INVALID_ARGUMENT".
+  explicit Client(const ClientOptions& options);
+  // Fails the calls in progress and waits for their callbacks, so a callback must not destroy the client.
+  // Destroy every Transaction first.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Runs function and commits its writes as one serializable transaction. After a conflict it runs function
+  // again, so function must have no other side effects. A Result without error is kCommitted or kDuplicate.
+  void RunTransaction(TransactionFunction function, TransactionOptions options, ResultCallback on_result);
+  std::future<Result> RunTransaction(TransactionFunction function, TransactionOptions options = {});
+
+  // Gets the final outcome of a transaction. If it is undecided, it is aborted for good.
+  void GetOutcome(std::string_view transaction_id, ResultCallback on_result);
+  // Gets the outcome of a transaction, or an empty Result while it is undecided. It changes nothing.
+  void LookupOutcome(std::string_view transaction_id, ResultCallback on_result);
+
+ private:
+  std::shared_ptr<internal::NodeSet> nodes_;
+};
+
+}  // namespace seqkv

@@ -1,0 +1,96 @@
+#include <algorithm>
+
+#include "transaction.h"
+
+namespace seqkv {
+namespace {
+
+using internal::Clock;
+using internal::Command;
+using internal::NodeSet;
+
+// The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
+constexpr std::chrono::milliseconds kMinBackoff{1};
+constexpr int kMaxBackoffDoublings = 7, kAttemptsPerDoubling = 8;
+
+// The attempts of one transaction.
+class Run : public std::enable_shared_from_this<Run> {
+ public:
+  Run(std::shared_ptr<NodeSet> nodes, Client::TransactionFunction function, TransactionOptions options,
+      Client::ResultCallback on_result)
+      : nodes_(std::move(nodes)),
+        function_(std::move(function)),
+        options_(std::move(options)),
+        on_result_(std::move(on_result)) {}
+
+  void StartAttempt() {
+    ++attempt_count_;
+    auto on_end = [self = shared_from_this()](Result result) { self->EndAttempt(std::move(result)); };
+    auto attempt = std::make_shared<internal::Attempt>(nodes_, options_.idempotency_key, on_end);
+    attempt->RunGuarded([&] { function_(Transaction(attempt)); });
+  }
+
+ private:
+  void EndAttempt(Result result) {
+    if (result.outcome && result.outcome->status != Status::kCommitted &&
+        result.outcome->status != Status::kDuplicate) {
+      result.error = {std::string(GetStatusName(result.outcome->status)), "transaction had no effect", {}};
+    }
+    std::string_view reason = result.error ? result.error->reason : std::string_view();
+    if ((reason != "CONFLICT" && reason != "ABORTED" && reason != "SNAPSHOT_EXPIRED") ||
+        attempt_count_ == options_.max_attempts) {
+      return on_result_(std::move(result));
+    }
+    Clock::duration delay{};
+    if (attempt_count_ == 1) {
+      deadline_ = Clock::now() + options_.retry_timeout;
+    } else {
+      int doubling_count = std::min((attempt_count_ - 2) / kAttemptsPerDoubling, kMaxBackoffDoublings);
+      delay = nodes_->GetRandomDelay(kMinBackoff * (1 << doubling_count));
+    }
+    if (Clock::now() + delay >= deadline_) return on_result_(std::move(result));
+    nodes_->GetTransport().PostAfter(delay, [self = shared_from_this()] { self->StartAttempt(); });
+  }
+
+  std::shared_ptr<NodeSet> nodes_;
+  Client::TransactionFunction function_;
+  TransactionOptions options_;
+  Client::ResultCallback on_result_;
+  int attempt_count_ = 0;
+  Clock::time_point deadline_;
+};
+
+void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_result) {
+  nodes.Call(std::move(command), [on_result = std::move(on_result)](const internal::Response& response) {
+    on_result(internal::DecodeResult(response));
+  });
+}
+
+}  // namespace
+
+Client::Client(const ClientOptions& options) : nodes_(std::make_shared<NodeSet>(options)) {}
+
+Client::~Client() { nodes_->GetTransport().Stop(); }
+
+void Client::RunTransaction(TransactionFunction function, TransactionOptions options, ResultCallback on_result) {
+  auto run = std::make_shared<Run>(nodes_, std::move(function), std::move(options), std::move(on_result));
+  nodes_->GetTransport().Post([run] { run->StartAttempt(); });
+}
+
+std::future<Result> Client::RunTransaction(TransactionFunction function, TransactionOptions options) {
+  auto promise = std::make_shared<std::promise<Result>>();
+  std::future<Result> future = promise->get_future();
+  RunTransaction(std::move(function), std::move(options),
+                 [promise](Result result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+void Client::GetOutcome(std::string_view transaction_id, ResultCallback on_result) {
+  QueryOutcome(*nodes_, Command().Add("SEQKV.GETOUTCOME", transaction_id), std::move(on_result));
+}
+
+void Client::LookupOutcome(std::string_view transaction_id, ResultCallback on_result) {
+  QueryOutcome(*nodes_, Command().Add("SEQKV.LOOKUPOUTCOME", transaction_id), std::move(on_result));
+}
+
+}  // namespace seqkv

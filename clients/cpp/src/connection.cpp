@@ -1,0 +1,257 @@
+#include "connection.h"
+
+#include <array>
+#include <asio/connect.hpp>
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <asio/ssl.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+#include <cstdlib>
+#include <thread>
+#include <unordered_map>
+
+namespace seqkv::internal {
+namespace {
+
+using asio::ip::tcp;
+
+// A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
+constexpr std::chrono::seconds kSilenceTimeout{3};
+constexpr std::size_t kReadBufferBytes = 64 << 10;
+
+struct Endpoint {
+  std::string address, host, port;
+  bool is_ip_address = false, is_loopback = false;
+
+  explicit Endpoint(const std::string& text) : address(text) {
+    std::size_t separator = text.rfind(':');
+    if (separator == std::string::npos || separator == 0 || separator + 1 == text.size()) {
+      throw std::invalid_argument("endpoint is \"" + text + "\", expected host:port");
+    }
+    host = text[0] == '[' ? text.substr(1, separator - 2) : text.substr(0, separator);
+    port = text.substr(separator + 1);
+    asio::error_code error;
+    asio::ip::address ip_address = asio::ip::make_address(host, error);
+    is_ip_address = !error;
+    is_loopback = is_ip_address ? ip_address.is_loopback() : host == "localhost";
+  }
+};
+
+class Connection : public std::enable_shared_from_this<Connection> {
+  // Returns a completion handler that keeps the connection alive, and closes it instead of calling step after an error.
+  template <typename Step>
+  auto Continue(Step step) {
+    return [self = shared_from_this(), step](asio::error_code error, const auto&... results) {
+      if (error) self->Close(self->NewError("UNAVAILABLE", error.message()));
+      if (!self->is_closed_) step(results...);
+    };
+  }
+
+ public:
+  Connection(asio::io_context& context, Endpoint endpoint, std::string token)
+      : context_(context), endpoint_(std::move(endpoint)), token_(std::move(token)), socket_(context) {}
+
+  void Connect(asio::ssl::context* tls) {
+    if (tls != nullptr) {
+      tls_.emplace(socket_, *tls);
+      tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
+      if (!endpoint_.is_ip_address) SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.host.c_str());
+    }
+    resolver_.async_resolve(endpoint_.host, endpoint_.port, Continue([this](const auto& addresses) {
+                              asio::async_connect(socket_, addresses,
+                                                  Continue([this](const tcp::endpoint&) { StartSession(); }));
+                            }));
+  }
+
+  bool IsClosed() const { return is_closed_; }
+
+  void Send(const Command& command, Clock::duration timeout, ResponseCallback on_response) {
+    std::int64_t tag = ++last_tag_;
+    command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
+    Call& call = calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_, timeout)}).first->second;
+    call.timer.async_wait([this, self = shared_from_this(), tag](asio::error_code error) {
+      if (error || calls_.count(tag) == 0) return;
+      if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
+      // A command that waits for the connection will still be sent.
+      Finish(tag, {{}, NewError("DEADLINE_EXCEEDED", "no answer"), true});
+    });
+    if (is_ready_ && !std::exchange(is_writing_, true)) {
+      // The commands of the other ready handlers share this write.
+      asio::post(context_, [self = shared_from_this()] { self->WritePending(); });
+    }
+  }
+
+  void Close(const Error& error) {
+    is_closed_ = true;
+    asio::error_code ignored;
+    resolver_.cancel();
+    socket_.close(ignored);
+    while (!calls_.empty()) Finish(calls_.begin()->first, {{}, error, is_ready_});
+  }
+
+ private:
+  struct Call {
+    ResponseCallback on_response;
+    asio::steady_timer timer;
+  };
+
+  Error NewError(const char* reason, const std::string& message) const {
+    return {reason, "endpoint " + endpoint_.address + ": " + message, {}};
+  }
+
+  void StartSession() {
+    asio::error_code ignored;
+    socket_.set_option(tcp::no_delay(true), ignored);
+    if (!tls_) return Authenticate();
+    tls_->async_handshake(asio::ssl::stream_base::client, Continue([this] { Authenticate(); }));
+  }
+
+  void Authenticate() {
+    ReadInput();
+    is_ready_ = token_.empty();
+    if (!is_ready_) Command().Add("AUTH", token_).Encode({}, writing_);
+    is_writing_ = true;
+    Write();
+  }
+
+  void WritePending() {
+    writing_.clear();
+    is_writing_ = is_ready_ && !pending_.empty();
+    if (!is_writing_) return;
+    writing_.swap(pending_);
+    Write();
+  }
+
+  void Write() {
+    auto handler = Continue([this](std::size_t) { WritePending(); });
+    if (tls_) return asio::async_write(*tls_, asio::buffer(writing_), handler);
+    asio::async_write(socket_, asio::buffer(writing_), handler);
+  }
+
+  void ReadInput() {
+    auto handler = Continue([this](std::size_t count) {
+      last_input_time_ = Clock::now();
+      parser_.Append({input_.data(), count});
+      while (std::optional<Reply> reply = TakeReply()) HandleReply(std::move(*reply));
+      ReadInput();
+    });
+    if (tls_) return tls_->async_read_some(asio::buffer(input_), handler);
+    socket_.async_read_some(asio::buffer(input_), handler);
+  }
+
+  std::optional<Reply> TakeReply() {
+    try {
+      return is_closed_ ? std::nullopt : parser_.TakeReply();
+    } catch (const std::runtime_error& error) {
+      Close(NewError("UNAVAILABLE", error.what()));
+      return std::nullopt;
+    }
+  }
+
+  void HandleReply(Reply reply) {
+    if (reply.marker == '-') return Close(DecodeError(reply));
+    if (reply.elements.size() != 2) {
+      // This answers AUTH.
+      is_ready_ = true;
+      if (!is_writing_) WritePending();
+      return;
+    }
+    Response response{std::move(reply.elements[1]), {}, false};
+    if (response.reply.marker == '-') {
+      response.error = DecodeError(response.reply);
+      response.may_have_run = response.error->IsOutcomeUnknown() || response.error->reason == "ID_EXPIRED";
+    }
+    Finish(std::strtoll(reply.elements[0].text.c_str(), nullptr, 10), std::move(response));
+  }
+
+  void Finish(std::int64_t tag, Response response) {
+    if (auto call = calls_.extract(tag)) call.mapped().on_response(std::move(response));
+  }
+
+  asio::io_context& context_;
+  Endpoint endpoint_;
+  std::string token_;
+  tcp::resolver resolver_{context_};
+  tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  // is_ready_ is set once commands may be sent.
+  bool is_ready_ = false, is_writing_ = false, is_closed_ = false;
+  std::string pending_, writing_;
+  std::array<char, kReadBufferBytes> input_{};
+  ReplyParser parser_;
+  Clock::time_point last_input_time_ = Clock::now();
+  std::unordered_map<std::int64_t, Call> calls_;
+  std::int64_t last_tag_ = 0;
+};
+
+class AsioTransport final : public Transport {
+ public:
+  explicit AsioTransport(const ClientOptions& options) : token_(options.token), connections_(options.endpoints.size()) {
+    for (const std::string& address : options.endpoints) {
+      bool is_loopback = endpoints_.emplace_back(address).is_loopback;
+      if (!token_.empty() && options.tls_ca_file.empty() && !options.insecure && !is_loopback) {
+        throw std::invalid_argument("cannot send a token to " + address + " without TLS; set tls_ca_file or insecure");
+      }
+    }
+    if (!options.tls_ca_file.empty()) {
+      tls_.emplace(asio::ssl::context::tls_client);
+      SSL_CTX_set_min_proto_version(tls_->native_handle(), TLS1_2_VERSION);
+      tls_->set_verify_mode(asio::ssl::verify_peer);
+      asio::error_code error;
+      tls_->load_verify_file(options.tls_ca_file, error);
+      if (error) throw std::invalid_argument("cannot load tls_ca_file " + options.tls_ca_file);
+    }
+    thread_ = std::thread([this] { context_.run(); });
+  }
+
+  void Post(std::function<void()> task) override { asio::post(context_, std::move(task)); }
+
+  void PostAfter(Clock::duration delay, std::function<void()> task) override {
+    auto timer = std::make_shared<asio::steady_timer>(context_, delay);
+    timer->async_wait([timer, task = std::move(task)](asio::error_code) { task(); });
+  }
+
+  void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout,
+            ResponseCallback on_response) override {
+    if (is_stopped_) return on_response({{}, closed_error_, false});
+    std::shared_ptr<Connection>& connection = connections_[endpoint_index];
+    if (!connection || connection->IsClosed()) {
+      connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
+      connection->Connect(tls_ ? &*tls_ : nullptr);
+    }
+    connection->Send(command, timeout, std::move(on_response));
+  }
+
+  void Stop() override {
+    Post([this] {
+      is_stopped_ = true;
+      for (const std::shared_ptr<Connection>& connection : connections_) {
+        if (connection) connection->Close(closed_error_);
+      }
+      work_.reset();
+    });
+    thread_.join();
+  }
+
+ private:
+  const Error closed_error_{"CLOSED", "client was destroyed", {}};
+  std::optional<asio::ssl::context> tls_;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
+  std::string token_;
+  std::vector<Endpoint> endpoints_;
+  std::vector<std::shared_ptr<Connection>> connections_;
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> Transport::Start(const ClientOptions& options) {
+  return std::make_unique<AsioTransport>(options);
+}
+
+}  // namespace seqkv::internal

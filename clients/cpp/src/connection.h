@@ -1,0 +1,36 @@
+// The event loop and the connections. Only connection.cpp includes Asio.
+#pragma once
+
+#include "resp.h"
+
+namespace seqkv::internal {
+
+using Clock = std::chrono::steady_clock;
+
+// The end of one command.
+struct Response {
+  Reply reply;
+  std::optional<Error> error;
+  // With an error: whether a node may have run the command all the same.
+  bool may_have_run = false;
+};
+
+using ResponseCallback = std::function<void(Response)>;
+
+// A thread with one multiplexed connection to each endpoint. Only Post and Stop may be called on other threads.
+class Transport {
+ public:
+  // Throws an std::exception for invalid options.
+  static std::unique_ptr<Transport> Start(const ClientOptions& options);
+  virtual ~Transport() = default;
+
+  virtual void Post(std::function<void()> task) = 0;
+  virtual void PostAfter(Clock::duration delay, std::function<void()> task) = 0;
+  // Sends command to one endpoint, connecting first if necessary.
+  virtual void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout,
+                    ResponseCallback on_response) = 0;
+  // Fails all commands, now and later, with "CLOSED", and waits until no task is left.
+  virtual void Stop() = 0;
+};
+
+}  // namespace seqkv::internal

@@ -1,0 +1,97 @@
+#include "nodes.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace seqkv::internal {
+namespace {
+
+constexpr Clock::duration kCallTimeout = std::chrono::seconds(5);
+constexpr Clock::duration kResolveTimeout = std::chrono::seconds(30);
+// How long a silent node delays a call when there is another node. It doubles with every attempt.
+constexpr Clock::duration kFirstAttemptTimeout = std::chrono::milliseconds(500);
+// The longest pause after every node has failed.
+constexpr Clock::duration kMaxRoundDelay = std::chrono::milliseconds(50);
+
+bool IsRetryable(std::string_view reason, bool is_resolving) {
+  return reason == "UNAVAILABLE" || reason == "DEADLINE_EXCEEDED" || reason == "CANCELED" ||
+         reason == "OUTCOME_UNKNOWN" || (is_resolving && (reason == "OVERLOADED" || reason == "DISK_FULL"));
+}
+
+}  // namespace
+
+struct NodeSet::Request {
+  Command command;
+  bool is_resolving = false;
+  ResponseCallback on_response;
+  Clock::time_point deadline;
+  Clock::duration attempt_timeout{};
+  std::size_t node_index = 0, attempt_count = 0;
+  bool may_have_run = false;
+};
+
+NodeSet::NodeSet(const ClientOptions& options) : node_count_(options.endpoints.size()) {
+  try {
+    if (node_count_ == 0) throw std::invalid_argument("endpoints is empty, expected at least one host:port");
+    transport_ = Transport::Start(options);
+  } catch (const std::invalid_argument& error) {
+    options_error_ = {"INVALID_ARGUMENT", error.what(), {}};
+    transport_ = Transport::Start({});
+  }
+}
+
+void NodeSet::Call(Command command, ResponseCallback on_response) {
+  Start(std::move(command), false, std::move(on_response));
+}
+
+void NodeSet::Resolve(const std::string& transaction_id, ResponseCallback on_response) {
+  Start(Command().Add("SEQKV.GETOUTCOME", transaction_id), true, std::move(on_response));
+}
+
+Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
+  return Clock::duration(std::uniform_int_distribution<Clock::rep>(0, limit.count())(random_));
+}
+
+void NodeSet::Start(Command command, bool is_resolving, ResponseCallback on_response) {
+  auto request = std::make_shared<Request>(Request{std::move(command), is_resolving, std::move(on_response),
+                                                   Clock::now() + (is_resolving ? kResolveTimeout : kCallTimeout),
+                                                   node_count_ > 1 ? kFirstAttemptTimeout : kCallTimeout});
+  transport_->Post([this, request] {
+    if (options_error_) return request->on_response({{}, options_error_, false});
+    request->node_index = preferred_index_;
+    SendAttempt(request);
+  });
+}
+
+void NodeSet::SendAttempt(const std::shared_ptr<Request>& request) {
+  transport_->Send(request->node_index, request->command, request->attempt_timeout,
+                   [this, request](Response response) { HandleResponse(request, std::move(response)); });
+}
+
+void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response response) {
+  // A refusal speaks only for the request that it answers, not for an earlier one.
+  response.may_have_run = request->may_have_run = request->may_have_run || response.may_have_run;
+  if (!response.error || !IsRetryable(response.error->reason, request->is_resolving)) {
+    return request->on_response(std::move(response));
+  }
+  std::size_t next_index = (request->node_index + 1) % node_count_;
+  if (preferred_index_ == request->node_index) preferred_index_ = next_index;
+  request->node_index = next_index;
+  Clock::duration delay =
+      ++request->attempt_count % node_count_ == 0 ? GetRandomDelay(kMaxRoundDelay) : Clock::duration();
+  request->attempt_timeout =
+      std::min({2 * request->attempt_timeout, kCallTimeout, request->deadline - Clock::now() - delay});
+  if (request->attempt_timeout <= Clock::duration()) return request->on_response(std::move(response));
+  transport_->PostAfter(delay, [this, request] { SendAttempt(request); });
+}
+
+Result DecodeResult(const Response& response) {
+  if (response.error || response.reply.IsNull()) return {{}, response.error};
+  try {
+    return {DecodeOutcome(response.reply), {}};
+  } catch (const std::out_of_range& error) {
+    return {{}, Error{"MALFORMED", error.what(), {}}};
+  }
+}
+
+}  // namespace seqkv::internal

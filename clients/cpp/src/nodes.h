@@ -1,0 +1,39 @@
+// Failover between nodes.
+#pragma once
+
+#include <random>
+
+#include "connection.h"
+
+namespace seqkv::internal {
+
+// Sends each command to the preferred node, and moves on to the next one when that fails.
+class NodeSet {
+ public:
+  explicit NodeSet(const ClientOptions& options);
+
+  Transport& GetTransport() { return *transport_; }
+  // Repeats command for up to 5 s, which is safe because an ID has one outcome. Any thread may call it.
+  void Call(Command command, ResponseCallback on_response);
+  // Is like Call for the outcome query after an unanswered commit, but lasts 30 s and also retries refusals.
+  void Resolve(const std::string& transaction_id, ResponseCallback on_response);
+  // Only the transport's thread may call it.
+  Clock::duration GetRandomDelay(Clock::duration limit);
+
+ private:
+  struct Request;
+
+  void Start(Command command, bool is_resolving, ResponseCallback on_response);
+  void SendAttempt(const std::shared_ptr<Request>& request);
+  void HandleResponse(const std::shared_ptr<Request>& request, Response response);
+
+  std::unique_ptr<Transport> transport_;
+  std::optional<Error> options_error_;
+  std::size_t node_count_, preferred_index_ = 0;
+  std::minstd_rand random_{std::random_device()()};
+};
+
+// Returns the outcome in response, or its error.
+Result DecodeResult(const Response& response);
+
+}  // namespace seqkv::internal

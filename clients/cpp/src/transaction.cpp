@@ -1,0 +1,184 @@
+#include "transaction.h"
+
+namespace seqkv {
+namespace internal {
+
+Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const std::optional<std::string>& idempotency_key,
+                 Client::ResultCallback on_end)
+    : nodes_(std::move(nodes)), on_end_(std::move(on_end)) {
+  if (idempotency_key) idempotency_.Add("IDEMPOTENCY-KEY", *idempotency_key);
+}
+
+Attempt::~Attempt() {
+  if (!is_closed_) End({{}, Error{"FUNCTION_FAILED", "transaction was destroyed without Commit or Fail", {}}});
+}
+
+void Attempt::End(Result result) {
+  if (is_closed_.exchange(true)) return;
+  nodes_->GetTransport().Post([on_end = std::move(on_end_), result = std::move(result)] { on_end(result); });
+}
+
+void Attempt::RunGuarded(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const std::exception& error) {
+    End({{}, Error{"FUNCTION_FAILED", error.what(), {}}});
+  }
+}
+
+bool Attempt::CheckUsable() {
+  if (is_reading_) End({{}, Error{"INVALID_ARGUMENT", "transaction was used while a read was in progress", {}}});
+  return !is_closed_;
+}
+
+// The node checks the idempotency key and lays the mutations over the snapshot.
+void Attempt::Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields) {
+  is_reading_ = true;
+  read_version_ ? command.Add("READ-VERSION", *read_version_) : command.Add(idempotency_);
+  if (sees_own_writes) command.Add(mutations_);
+  auto on_response = [this, self = shared_from_this(), on_fields = std::move(on_fields)](Response response) {
+    std::vector<Reply>& fields = response.reply.elements;
+    if (is_closed_) return;
+    if (fields.size() < 3 || fields[0].marker != ':') return End(DecodeResult(response));
+    if (!read_version_) {
+      read_version_ = fields[0].number;
+      id_ = fields[1].text;
+    }
+    is_reading_ = false;
+    RunGuarded([&] { on_fields(fields); });
+  };
+  nodes_->Call(std::move(command), std::move(on_response));
+}
+
+void Attempt::Commit() {
+  if (idempotency_.IsEmpty() && conditions_.IsEmpty() && mutations_.IsEmpty()) {
+    Outcome outcome;
+    outcome.status = Status::kCommitted;
+    outcome.version = read_version_.value_or(0);
+    return End({outcome, {}});
+  }
+  is_closed_ = true;
+  if (!id_.empty()) return SendCommit();
+  nodes_->Call(Command().Add("SEQKV.NEWID"), [this, self = shared_from_this()](const Response& response) {
+    if (response.error) return on_end_({{}, response.error});
+    id_ = response.reply.text;
+    SendCommit();
+  });
+}
+
+void Attempt::SendCommit() {
+  Command command;
+  command.Add("SEQKV.COMMIT", id_, idempotency_, reads_, conditions_, mutations_);
+  if (read_version_) command.Add("READ-VERSION", *read_version_);
+  nodes_->Call(std::move(command), [this, self = shared_from_this()](const Response& response) {
+    Result result = DecodeResult(response);
+    if (result.outcome || (response.error && !response.may_have_run)) return on_end_(std::move(result));
+    nodes_->Resolve(id_, [this, self](const Response& query_response) {
+      Result resolved = DecodeResult(query_response);
+      if (resolved.error) resolved.error = {"OUTCOME_UNKNOWN", resolved.error->message, id_};
+      on_end_(std::move(resolved));
+    });
+  });
+}
+
+}  // namespace internal
+
+using internal::Command;
+using internal::Reply;
+
+void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items) const {
+  if (!attempt_->CheckUsable()) return;
+  Command command;
+  command.Add("SEQKV.READ", static_cast<std::int64_t>(keys.size()));
+  bool sees_own_writes = attempt_->deletes_range_;
+  for (const std::string& key : keys) {
+    command.Add(key);
+    sees_own_writes = sees_own_writes || attempt_->written_keys_.count(key) > 0;
+    if (attempt_->read_keys_.insert(key).second) attempt_->reads_.Add("READ-KEY", key);
+  }
+  auto on_fields = [keys = std::move(keys), on_items = std::move(on_items)](std::vector<Reply>& fields) mutable {
+    std::vector<Reply>& parts = fields[2].elements;
+    std::vector<Item> items;
+    items.reserve(keys.size());
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      items.push_back({std::move(keys[index]), parts.at(2 * index).TakeOptionalText(), parts.at(2 * index + 1).number});
+    }
+    on_items(std::move(items));
+  };
+  attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
+}
+
+void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_page) const {
+  if (!attempt_->CheckUsable()) return;
+  Command command;
+  command.Add("SEQKV.SCAN", "PREFIX", options.prefix, "RANGE", options.range.start, options.range.end);
+  command.Add("LIMIT", options.limit);
+  if (options.reverse) command.Add("REVERSE");
+  auto on_fields = [attempt = attempt_.get(), on_page = std::move(on_page)](std::vector<Reply>& fields) {
+    Page page{{}, fields.at(3).TakeOptionalText(), {fields.at(4).text, fields.at(5).text}};
+    std::vector<Reply>& parts = fields[2].elements;
+    for (std::size_t index = 0; index + 2 < parts.size(); index += 3) {
+      page.items.push_back({std::move(parts[index].text), std::move(parts[index + 1].text), parts[index + 2].number});
+    }
+    attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
+    on_page(std::move(page));
+  };
+  attempt_->Read(std::move(command), true, std::move(on_fields));
+}
+
+void Transaction::Put(std::string_view key, std::string_view value) const {
+  if (!attempt_->CheckUsable()) return;
+  attempt_->mutations_.Add("PUT", key, value);
+  attempt_->written_keys_.emplace(key);
+}
+
+void Transaction::Delete(std::string_view key) const {
+  if (!attempt_->CheckUsable()) return;
+  attempt_->mutations_.Add("DELETE", key);
+  attempt_->written_keys_.emplace(key);
+}
+
+void Transaction::DeleteRange(std::string_view start, std::string_view end) const {
+  if (!attempt_->CheckUsable()) return;
+  attempt_->mutations_.Add("DELETE-RANGE", start, end);
+  attempt_->deletes_range_ = true;
+}
+
+void Transaction::Add(std::string_view key, std::int64_t delta, const AddOptions& options) const {
+  if (!attempt_->CheckUsable()) return;
+  Command& mutations = attempt_->mutations_.Add("ADD", key, delta);
+  if (options.minimum) mutations.Add("MIN", *options.minimum);
+  if (options.maximum) mutations.Add("MAX", *options.maximum);
+  if (options.clamp) mutations.Add("CLAMP");
+  attempt_->written_keys_.emplace(key);
+}
+
+void Transaction::RequireVersion(std::string_view key, std::int64_t version) const {
+  if (attempt_->CheckUsable()) attempt_->conditions_.Add("REQUIRE-VERSION", key, version);
+}
+
+void Transaction::RequireExists(std::string_view key) const {
+  if (attempt_->CheckUsable()) attempt_->conditions_.Add("REQUIRE-EXISTS", key);
+}
+
+void Transaction::RequireAbsent(std::string_view key) const {
+  if (attempt_->CheckUsable()) attempt_->conditions_.Add("REQUIRE-ABSENT", key);
+}
+
+void Transaction::RequireValue(std::string_view key, std::string_view value) const {
+  if (attempt_->CheckUsable()) attempt_->conditions_.Add("REQUIRE-VALUE", key, value);
+}
+
+void Transaction::Commit() const {
+  if (attempt_->CheckUsable()) attempt_->Commit();
+}
+
+void Transaction::Fail(std::string message) const {
+  attempt_->End({{}, Error{"FUNCTION_FAILED", std::move(message), {}}});
+}
+
+std::string Transaction::GetId() const { return attempt_->id_; }
+
+std::optional<std::int64_t> Transaction::GetReadVersion() const { return attempt_->read_version_; }
+
+}  // namespace seqkv

@@ -1,0 +1,95 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Diagnostics;
+using System.Security.Cryptography.X509Certificates;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Seqkv
+{
+    public sealed class ClientOptions
+    {
+        /// <summary>The host:port addresses of "seqkv node --resp-listen", in order of preference.</summary>
+        public IReadOnlyList<string> Endpoints { get; set; } = Array.Empty<string>();
+        public string? Token { get; set; }
+        /// <summary>Turns TLS on with these roots: <c>new(new X509Certificate2("ca.crt"))</c>.</summary>
+        public X509Certificate2Collection? TlsAuthorities { get; set; }
+        /// <summary>Allows sending Token beyond loopback without TLS.</summary>
+        public bool Insecure { get; set; }
+    }
+
+    public sealed class TransactionOptions
+    {
+        /// <summary>
+        /// Names the business operation. A later transaction with the same key has no effect and gets Duplicate.
+        /// </summary>
+        public Bytes? IdempotencyKey { get; set; }
+        /// <summary>0 means no limit.</summary>
+        public int MaxAttempts { get; set; }
+        /// <summary>How long after the first lost attempt another may start.</summary>
+        public TimeSpan RetryTimeout { get; set; } = TimeSpan.FromSeconds(10);
+    }
+
+    /// <summary>A client of one or several nodes. It connects on demand, and threads can share it.</summary>
+    public sealed class Client : IDisposable
+    {
+        // The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
+        private const double MinBackoffSeconds = 0.001;
+        private const int MaxBackoffDoublings = 7, AttemptsPerDoubling = 8;
+
+        private readonly NodeSet nodes;
+
+        public Client(ClientOptions options) => nodes = new NodeSet(options);
+
+        public Client(params string[] endpoints) : this(new ClientOptions { Endpoints = endpoints }) { }
+
+        /// <summary>Closes the connections. Calls in progress fail.</summary>
+        public void Dispose() => nodes.Dispose();
+
+        /// <summary>
+        /// Runs function and commits its writes as one serializable transaction. After a conflict it runs function
+        /// again, in the caller's synchronization context, so function must have no other side effects. The result is
+        /// Committed or Duplicate. After any exception but OutcomeUnknownException, nothing was written.
+        /// </summary>
+        public async Task<Outcome> RunTransactionAsync(
+            Func<Transaction, Task> function, TransactionOptions? options = null,
+            CancellationToken cancellation = default)
+        {
+            options ??= new TransactionOptions();
+            Stopwatch? sinceFirstLoss = null;
+            for (int attempt = 1; ; attempt++)
+            {
+                var transaction = new Transaction(nodes, options.IdempotencyKey, cancellation);
+                (Outcome? outcome, SeqkvException? error) = await transaction.RunAsync(function);
+                if (outcome?.Status is Status.Committed or Status.Duplicate) return outcome;
+                error ??= new OutcomeException(outcome!);
+                sinceFirstLoss ??= Stopwatch.StartNew();
+                int doublingCount = Math.Min((attempt - 2) / AttemptsPerDoubling, MaxBackoffDoublings);
+                TimeSpan delay = nodes.GetRandomDelay(attempt == 1 ? 0 : MinBackoffSeconds * (1 << doublingCount));
+                if (error.Reason is not ("CONFLICT" or "ABORTED" or "SNAPSHOT_EXPIRED") ||
+                    attempt == options.MaxAttempts || sinceFirstLoss.Elapsed + delay >= options.RetryTimeout)
+                {
+                    throw error;
+                }
+                await Task.Delay(delay, CancellationToken.None);
+            }
+        }
+
+        /// <summary>Returns the final outcome of a transaction. If it is undecided, it is aborted for good.</summary>
+        public async Task<Outcome> GetOutcomeAsync(string transactionId, CancellationToken cancellation = default) =>
+            (await QueryOutcomeAsync("SEQKV.GETOUTCOME", transactionId, cancellation).ConfigureAwait(false))!;
+
+        /// <summary>Returns the outcome of a transaction, or null while it is undecided. It changes nothing.</summary>
+        public Task<Outcome?> LookupOutcomeAsync(string transactionId, CancellationToken cancellation = default) =>
+            QueryOutcomeAsync("SEQKV.LOOKUPOUTCOME", transactionId, cancellation);
+
+        private async Task<Outcome?> QueryOutcomeAsync(
+            string name, string transactionId, CancellationToken cancellation)
+        {
+            var command = new Command().Add(name).Add(transactionId);
+            Reply reply = (await nodes.CallAsync(command, cancellation).ConfigureAwait(false)).GetReplyOrThrow();
+            return reply.IsNull ? null : new Outcome(reply);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+#nullable enable
+using System;
+using System.Buffers;
+using System.Collections.Generic;
+using System.Diagnostics;
+using System.Globalization;
+using System.IO;
+using System.Net.Security;
+using System.Net.Sockets;
+using System.Security.Cryptography.X509Certificates;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Seqkv
+{
+    /// <summary>The end of one command: a reply or an error.</summary>
+    internal readonly struct Response
+    {
+        public Response(Reply reply) => (Reply, Error, MayHaveRun) = (reply, null, true);
+        public Response(SeqkvException error, bool mayHaveRun) =>
+            (Reply, Error, MayHaveRun) = (default, error, mayHaveRun);
+
+        public Reply Reply { get; }
+        public SeqkvException? Error { get; }
+        /// <summary>Whether a node may have run the command, even if there is an error.</summary>
+        public bool MayHaveRun { get; }
+
+        public Reply GetReplyOrThrow() => Error == null ? Reply : throw Error;
+    }
+
+    /// <summary>One connection that carries many commands at once. Threads can share it.</summary>
+    internal sealed class Connection : IDisposable
+    {
+        // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
+        private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
+
+        private readonly Uri address;
+        private readonly ClientOptions options;
+        private readonly TcpClient socket = new TcpClient { NoDelay = true };
+
+        // calls is also the lock of the fields below it.
+        private readonly Dictionary<long, TaskCompletionSource<Response>> calls = new();
+        private readonly Stopwatch silence = Stopwatch.StartNew();
+        private ArrayBufferWriter<byte> pending = new(), writing = new();
+        // stream is set once commands may be sent.
+        private Stream? stream;
+        private SeqkvException? closeError;
+        private bool isWriting;
+        private long lastTag;
+
+        public Connection(Uri address, ClientOptions options)
+        {
+            (this.address, this.options) = (address, options);
+            _ = Task.Run(ReceiveRepliesAsync);
+        }
+
+        public bool IsClosed => Volatile.Read(ref closeError) != null;
+
+        public void Dispose() => Close(NewError("UNAVAILABLE", "connection was closed"));
+
+        public async Task<Response> SendAsync(Command command, TimeSpan timeout, CancellationToken cancellation)
+        {
+            var call = new TaskCompletionSource<Response>(TaskCreationOptions.RunContinuationsAsynchronously);
+            long tag;
+            lock (calls)
+            {
+                if (closeError != null) return new Response(closeError, false);
+                calls.Add(tag = ++lastTag, call);
+                command.Encode(new Command().Add("SEQKV.ASYNC").Add(tag), pending);
+                StartWriting();
+            }
+            using var timer = new Timer(_ => Expire(tag), null, timeout, Timeout.InfiniteTimeSpan);
+            using var registration = cancellation.Register(() => Expire(tag));
+            return await call.Task.ConfigureAwait(false);
+        }
+
+        private SeqkvException NewError(string reason, string message, Exception? cause = null) =>
+            new SeqkvException(reason, $"endpoint {address.Authority}: {message}", cause);
+
+        private void Expire(long tag)
+        {
+            lock (calls)
+            {
+                if (!calls.ContainsKey(tag)) return;
+                if (silence.Elapsed >= SilenceTimeout) Close(NewError("UNAVAILABLE", "node is silent"));
+                // A command that waits for the connection will still be sent.
+                else Finish(tag, new Response(NewError("DEADLINE_EXCEEDED", "no answer"), true));
+            }
+        }
+
+        private void Finish(long tag, Response response)
+        {
+            if (calls.Remove(tag, out TaskCompletionSource<Response> call)) call.SetResult(response);
+        }
+
+        private void Close(Exception cause)
+        {
+            lock (calls)
+            {
+                closeError ??= cause as SeqkvException ?? NewError("UNAVAILABLE", cause.Message, cause);
+                foreach (var call in calls.Values) call.SetResult(new Response(closeError, stream != null));
+                calls.Clear();
+            }
+            socket.Dispose();
+        }
+
+        private void StartWriting()
+        {
+            if (stream == null || isWriting) return;
+            isWriting = true;
+            // The commands that arrive until the task starts share its write.
+            _ = Task.Run(() => WritePendingAsync(stream));
+        }
+
+        private async Task WritePendingAsync(Stream output)
+        {
+            try
+            {
+                while (true)
+                {
+                    writing.Clear();
+                    lock (calls)
+                    {
+                        isWriting = pending.WrittenCount > 0;
+                        if (!isWriting) return;
+                        (writing, pending) = (pending, writing);
+                    }
+                    await output.WriteAsync(writing.WrittenMemory).ConfigureAwait(false);
+                }
+            }
+            catch (Exception error)
+            {
+                Close(error);
+            }
+        }
+
+        private async Task ReceiveRepliesAsync()
+        {
+            try
+            {
+                await socket.ConnectAsync(address.DnsSafeHost, address.Port).ConfigureAwait(false);
+                using Stream connected = await StartTlsAsync(socket.GetStream()).ConfigureAwait(false);
+                var reader = new ReplyReader(connected);
+                if (!string.IsNullOrEmpty(options.Token))
+                {
+                    new Command().Add("AUTH").Add(options.Token).Encode(new Command(), writing);
+                    await connected.WriteAsync(writing.WrittenMemory).ConfigureAwait(false);
+                    ThrowIfError(await reader.ReadAsync().ConfigureAwait(false));
+                }
+                lock (calls)
+                {
+                    if (closeError != null) return;
+                    stream = connected;
+                    StartWriting();
+                }
+                while (true) HandleReply(await reader.ReadAsync().ConfigureAwait(false));
+            }
+            catch (Exception error)
+            {
+                Close(error);
+            }
+        }
+
+        private static void ThrowIfError(Reply reply)
+        {
+            if (reply.Marker == '-') throw reply.DecodeError();
+        }
+
+        private void HandleReply(Reply tagged)
+        {
+            ThrowIfError(tagged);
+            SeqkvException? error = tagged[1].Marker == '-' ? tagged[1].DecodeError() : null;
+            lock (calls)
+            {
+                silence.Restart();
+                Finish(long.Parse(tagged[0].Text, CultureInfo.InvariantCulture), error == null
+                    ? new Response(tagged[1]) : new Response(error, error.Reason is "OUTCOME_UNKNOWN" or "ID_EXPIRED"));
+            }
+        }
+
+        private async Task<Stream> StartTlsAsync(Stream plaintext)
+        {
+            if (options.TlsAuthorities == null) return plaintext;
+            var tls = new SslStream(plaintext, false, (_, certificate, _, errors) => IsTrusted(certificate, errors));
+            await tls.AuthenticateAsClientAsync(address.DnsSafeHost).ConfigureAwait(false);
+            return tls;
+        }
+
+        /// <summary>netstandard2.1 has no custom trust store, so the root of the chain is compared here.</summary>
+        private bool IsTrusted(X509Certificate? certificate, SslPolicyErrors errors)
+        {
+            if (certificate == null || (errors & ~SslPolicyErrors.RemoteCertificateChainErrors) != 0) return false;
+            using var leaf = new X509Certificate2(certificate);
+            using var chain = new X509Chain();
+            chain.ChainPolicy.RevocationMode = X509RevocationMode.NoCheck;
+            chain.ChainPolicy.VerificationFlags = X509VerificationFlags.AllowUnknownCertificateAuthority;
+            chain.ChainPolicy.ExtraStore.AddRange(options.TlsAuthorities);
+            if (!chain.Build(leaf)) return false;
+            byte[] root = chain.ChainElements[chain.ChainElements.Count - 1].Certificate.RawData;
+            foreach (X509Certificate2 authority in options.TlsAuthorities!)
+            {
+                if (authority.RawData.AsSpan().SequenceEqual(root)) return true;
+            }
+            return false;
+        }
+    }
+}

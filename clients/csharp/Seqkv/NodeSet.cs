@@ -1,0 +1,114 @@
+#nullable enable
+using System;
+using System.Diagnostics;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Seqkv
+{
+    /// <summary>Sends each command to the preferred node, and moves on to the next one when that fails.</summary>
+    internal sealed class NodeSet : IDisposable
+    {
+        private const double CallTimeoutSeconds = 5, ResolveTimeoutSeconds = 30;
+        // How long a silent node delays a call when there is another node. It doubles with every attempt.
+        private const double FirstAttemptTimeoutSeconds = 0.5;
+        // The longest pause after every node has failed.
+        private const double MaxRoundDelaySeconds = 0.05;
+
+        private readonly ClientOptions options;
+        private readonly Uri[] addresses;
+        // connections is also the lock of random and isDisposed.
+        private readonly Connection?[] connections;
+        private readonly Random random = new Random();
+        private bool isDisposed;
+        private int preferredIndex;
+
+        public NodeSet(ClientOptions options)
+        {
+            this.options = options;
+            addresses = options.Endpoints.Select(ParseEndpoint).ToArray();
+            if (addresses.Length == 0) throw new ArgumentException("Endpoints is empty, expected host:port");
+            connections = new Connection?[addresses.Length];
+        }
+
+        private Uri ParseEndpoint(string endpoint)
+        {
+            if (!Uri.TryCreate("resp://" + endpoint, UriKind.Absolute, out Uri address) || address.Port < 0)
+            {
+                throw new ArgumentException($"endpoint is \"{endpoint}\", expected host:port");
+            }
+            bool isProtected = options.TlsAuthorities != null || options.Insecure || address.IsLoopback;
+            return string.IsNullOrEmpty(options.Token) || isProtected ? address : throw new ArgumentException(
+                $"cannot send a token to {endpoint} without TLS; set TlsAuthorities or Insecure");
+        }
+
+        public void Dispose()
+        {
+            lock (connections)
+            {
+                isDisposed = true;
+                foreach (Connection? connection in connections) connection?.Dispose();
+            }
+        }
+
+        public TimeSpan GetRandomDelay(double limitSeconds)
+        {
+            lock (connections) return TimeSpan.FromSeconds(random.NextDouble() * limitSeconds);
+        }
+
+        private Connection? GetConnection(int index)
+        {
+            lock (connections)
+            {
+                if (isDisposed) return null;
+                if (connections[index]?.IsClosed != false)
+                {
+                    connections[index] = new Connection(addresses[index], options);
+                }
+                return connections[index];
+            }
+        }
+
+        /// <summary>
+        /// Repeats command, which is safe because an ID has one outcome. The query after an unanswered commit, for
+        /// which isResolving is set, lasts longer and also retries refusals.
+        /// </summary>
+        public async Task<Response> CallAsync(Command command, CancellationToken cancellation, bool isResolving = false)
+        {
+            var elapsed = Stopwatch.StartNew();
+            double timeoutSeconds = addresses.Length > 1 ? FirstAttemptTimeoutSeconds : CallTimeoutSeconds;
+            bool mayHaveRun = false;
+            for (int attempt = 1, index = preferredIndex; ; attempt++)
+            {
+                Connection? connection = cancellation.IsCancellationRequested ? null : GetConnection(index);
+                if (connection == null)
+                {
+                    return new Response(new SeqkvException("CANCELED", "call canceled or client disposed"), mayHaveRun);
+                }
+                Response response = await connection
+                    .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), cancellation).ConfigureAwait(false);
+                if (response.Error == null) return response;
+                // A refusal speaks only for the request that it answers, not for an earlier one.
+                mayHaveRun |= response.MayHaveRun;
+                if (!IsRetryable(response.Error.Reason, isResolving)) return new Response(response.Error, mayHaveRun);
+                int nextIndex = (index + 1) % addresses.Length;
+                Interlocked.CompareExchange(ref preferredIndex, nextIndex, index);
+                index = nextIndex;
+                if (attempt % addresses.Length == 0)
+                {
+                    await Task.Delay(GetRandomDelay(MaxRoundDelaySeconds), CancellationToken.None)
+                        .ConfigureAwait(false);
+                }
+                double remainingSeconds =
+                    (isResolving ? ResolveTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed.TotalSeconds;
+                timeoutSeconds = Math.Min(Math.Min(2 * timeoutSeconds, CallTimeoutSeconds), remainingSeconds);
+                if (timeoutSeconds <= 0) return new Response(response.Error, mayHaveRun);
+            }
+        }
+
+        private static bool IsRetryable(string reason, bool isResolving) =>
+            reason is "UNAVAILABLE" or "DEADLINE_EXCEEDED" or "CANCELED" or "OUTCOME_UNKNOWN" ||
+            (isResolving && reason is "OVERLOADED" or "DISK_FULL");
+    }
+}

@@ -1,0 +1,161 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Seqkv
+{
+    /// <summary>
+    /// One attempt of a transaction. Its reads see one snapshot and its own writes. Writes and conditions are
+    /// buffered. Await each read before the next one and before returning. Once a read has failed, it cannot commit.
+    /// </summary>
+    public sealed class Transaction
+    {
+        private readonly NodeSet nodes;
+        private readonly CancellationToken cancellation;
+        private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
+        private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
+        private bool deletesRange, isReading;
+        private SeqkvException? readError;
+
+        internal Transaction(NodeSet nodes, Bytes? idempotencyKey, CancellationToken cancellation)
+        {
+            (this.nodes, this.cancellation) = (nodes, cancellation);
+            if (idempotencyKey is Bytes key) idempotency.Add("IDEMPOTENCY-KEY").Add(key);
+        }
+
+        /// <summary>The ID under which this attempt commits. The first read sets it.</summary>
+        public string? Id { get; private set; }
+        /// <summary>The version of the snapshot. The first read sets it.</summary>
+        public long? ReadVersion { get; private set; }
+
+        public async Task<Item> GetAsync(Bytes key) => (await GetManyAsync(key).ConfigureAwait(false))[0];
+
+        /// <summary>
+        /// Reads keys in one round trip. The transaction conflicts if another one writes any of them first.
+        /// </summary>
+        public async Task<Item[]> GetManyAsync(params Bytes[] keys)
+        {
+            var command = new Command().Add("SEQKV.READ").Add(keys.Length);
+            foreach (Bytes key in keys)
+            {
+                command.Add(key);
+                // The copy keeps the set valid if the caller reuses its array.
+                if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
+            }
+            bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
+            Reply fields = (await ReadAsync(command, seesOwnWrites).ConfigureAwait(false))[2];
+            return keys.Select((key, index) => new Item(key, fields[2 * index], fields[2 * index + 1])).ToArray();
+        }
+
+        /// <summary>
+        /// Reads one page. The transaction conflicts if another one first writes into the range that it covered.
+        /// </summary>
+        public async Task<Page> ScanAsync(ScanOptions options)
+        {
+            var command = new Command().Add("SEQKV.SCAN").Add("PREFIX").Add(options.Prefix)
+                .Add("RANGE").Add(options.Start).Add(options.End).Add("LIMIT").Add(options.Limit);
+            if (options.Reverse) command.Add("REVERSE");
+            var page = new Page(await ReadAsync(command, seesOwnWrites: true).ConfigureAwait(false));
+            reads.Add("READ-RANGE").Add(page.CoveredStart).Add(page.CoveredEnd);
+            return page;
+        }
+
+        public void Put(Bytes key, Bytes value) => AddWrite("PUT", key).Add(value);
+
+        public void Delete(Bytes key) => AddWrite("DELETE", key);
+
+        /// <summary>Removes the keys from start up to but excluding end, which must not be empty.</summary>
+        public void DeleteRange(Bytes start, Bytes end)
+        {
+            mutations.Add("DELETE-RANGE").Add(start).Add(end);
+            deletesRange = true;
+        }
+
+        /// <summary>
+        /// Adds delta to the decimal number at key, without a conflict. A sum outside the bounds fails the
+        /// transaction, or with clamp stops at the bound.
+        /// </summary>
+        public void Add(Bytes key, long delta, long? minimum = null, long? maximum = null, bool clamp = false)
+        {
+            AddWrite("ADD", key).Add(delta);
+            if (minimum != null) mutations.Add("MIN").Add(minimum.Value);
+            if (maximum != null) mutations.Add("MAX").Add(maximum.Value);
+            if (clamp) mutations.Add("CLAMP");
+        }
+
+        /// <summary>Fails the transaction unless key has version just before it. An absent key has version 0.</summary>
+        public void RequireVersion(Bytes key, long version) => conditions.Add("REQUIRE-VERSION").Add(key).Add(version);
+
+        public void RequireExists(Bytes key) => conditions.Add("REQUIRE-EXISTS").Add(key);
+
+        public void RequireAbsent(Bytes key) => conditions.Add("REQUIRE-ABSENT").Add(key);
+
+        public void RequireValue(Bytes key, Bytes value) => conditions.Add("REQUIRE-VALUE").Add(key).Add(value);
+
+        private Command AddWrite(string statement, Bytes key)
+        {
+            writtenKeys.Add(key.Memory.ToArray());
+            return mutations.Add(statement).Add(key);
+        }
+
+        private void ThrowUnlessUsable()
+        {
+            if (isReading) readError ??= new SeqkvException("INVALID_ARGUMENT", "an earlier read was not awaited");
+            if (readError != null) throw readError;
+        }
+
+        /// <summary>The node checks the idempotency key and lays the mutations over the snapshot.</summary>
+        private async Task<Reply> ReadAsync(Command command, bool seesOwnWrites)
+        {
+            ThrowUnlessUsable();
+            isReading = true;
+            if (ReadVersion is long version) command.Add("READ-VERSION").Add(version);
+            else command.Add(idempotency);
+            if (seesOwnWrites) command.Add(mutations);
+            Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
+            Reply reply = response.Reply;
+            readError ??= response.Error ?? (reply[0].Marker == ':' ? null : new OutcomeException(new Outcome(reply)));
+            if (readError != null) throw readError;
+            (ReadVersion, Id, isReading) = (ReadVersion ?? reply[0].Number, Id ?? reply[1].Text, false);
+            return reply;
+        }
+
+        /// <summary>
+        /// Runs function and commits. It returns an outcome, or the error of a read, which takes precedence over
+        /// what function did about it.
+        /// </summary>
+        internal async Task<(Outcome?, SeqkvException?)> RunAsync(Func<Transaction, Task> function)
+        {
+            try
+            {
+                await function(this).ConfigureAwait(false);
+                ThrowUnlessUsable();
+            }
+            catch (Exception) when (readError != null)
+            {
+                return ((readError as OutcomeException)?.Outcome, readError);
+            }
+            return (await CommitAsync().ConfigureAwait(false), null);
+        }
+
+        private async Task<Outcome> CommitAsync()
+        {
+            if (idempotency.IsEmpty && conditions.IsEmpty && mutations.IsEmpty) return new Outcome(ReadVersion ?? 0);
+            Id ??= (await nodes.CallAsync(new Command().Add("SEQKV.NEWID"), cancellation).ConfigureAwait(false))
+                .GetReplyOrThrow().Text;
+            var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(mutations);
+            if (ReadVersion is long version) commit.Add("READ-VERSION").Add(version).Add(reads);
+            Response response = await nodes.CallAsync(commit, cancellation).ConfigureAwait(false);
+            if (response.Error != null && response.MayHaveRun)
+            {
+                var query = new Command().Add("SEQKV.GETOUTCOME").Add(Id);
+                response = await nodes.CallAsync(query, cancellation, isResolving: true).ConfigureAwait(false);
+                if (response.Error != null) throw new OutcomeUnknownException(Id, response.Error);
+            }
+            return new Outcome(response.GetReplyOrThrow());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+"""The entry point and its retry loop."""
+
+import itertools
+import random
+import ssl
+import time
+from collections.abc import Callable, Sequence
+
+from ._nodes import Node, NodeSet
+from ._transaction import Transaction
+from ._types import Outcome, OutcomeError, Status, decode_outcome
+
+# The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
+MIN_BACKOFF = 0.001
+MAX_BACKOFF_DOUBLINGS = 7
+ATTEMPTS_PER_DOUBLING = 8
+RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
+
+
+class Client:
+    """A client of one or several nodes. It connects on demand, and threads can share it."""
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        token: str | None = None,
+        tls: ssl.SSLContext | None = None,
+        insecure: bool = False,
+    ) -> None:
+        """`endpoints` are host:port addresses of `seqkv node --resp-listen`, in order of preference.
+
+        `tls` turns TLS on: `ssl.create_default_context(cafile="ca.crt")`. `insecure` allows sending `token`
+        beyond loopback without it.
+        """
+        addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._nodes = NodeSet([Node(address, token, tls, insecure) for address in addresses])
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        for node in self._nodes.nodes:
+            node.close_idle_connections()
+
+    def run_transaction(
+        self,
+        function: Callable[[Transaction], object],
+        *,
+        idempotency_key: bytes | str | None = None,
+        max_attempts: int | None = None,
+        retry_timeout: float = 10.0,
+    ) -> Outcome:
+        """Runs `function` and commits its writes as one serializable transaction.
+
+        After a conflict it runs `function` again, for up to `retry_timeout` seconds, so `function` must have no
+        other side effects. The result is COMMITTED, or DUPLICATE if `idempotency_key` was committed before.
+        After any exception but `OutcomeUnknownError` or `KeyboardInterrupt`, nothing was written.
+        """
+        deadline = None
+        for attempt in itertools.count(1):
+            result = Transaction(self._nodes, idempotency_key)._run(function)
+            if isinstance(result, Outcome) and result.status in (Status.COMMITTED, Status.DUPLICATE):
+                return result
+            error = OutcomeError(result) if isinstance(result, Outcome) else result
+            deadline = deadline or time.monotonic() + retry_timeout
+            doubling_count = min((attempt - 2) // ATTEMPTS_PER_DOUBLING, MAX_BACKOFF_DOUBLINGS)
+            delay = 0 if attempt == 1 else random.uniform(0, MIN_BACKOFF * 2**doubling_count)
+            if error.reason not in RETRY_REASONS or attempt == max_attempts or time.monotonic() + delay >= deadline:
+                break
+            time.sleep(delay)
+        raise error
+
+    def get_outcome(self, transaction_id: str) -> Outcome:
+        """Returns the final outcome of a transaction. If it is undecided, it is aborted for good."""
+        return decode_outcome(self._nodes.call(["SEQKV.GETOUTCOME", transaction_id]))
+
+    def lookup_outcome(self, transaction_id: str) -> Outcome | None:
+        """Returns the outcome of a transaction, or None while it is undecided. It changes nothing."""
+        reply = self._nodes.call(["SEQKV.LOOKUPOUTCOME", transaction_id])
+        return None if reply is None else decode_outcome(reply)

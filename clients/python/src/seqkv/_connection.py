@@ -1,0 +1,68 @@
+"""RESP over one socket."""
+
+import socket
+import ssl
+from collections.abc import Sequence
+from typing import Any
+
+from ._types import Error
+
+Argument = bytes | str | int
+
+
+def encode_argument(argument: Argument) -> bytes:
+    if isinstance(argument, bytes):
+        return argument
+    if isinstance(argument, str | int):
+        return str(argument).encode()
+    raise TypeError(f"argument has type {type(argument).__name__}, expected bytes or str")
+
+
+def encode_command(arguments: Sequence[Argument]) -> bytes:
+    parts = [b"$%d\r\n%b\r\n" % (len(data), data) for data in map(encode_argument, arguments)]
+    return b"*%d\r\n%b" % (len(parts), b"".join(parts))
+
+
+class Connection:
+    """Runs one command at a time. It raises `Error` for an error reply, and `OSError` if it is unusable."""
+
+    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, timeout: float) -> None:
+        self._socket = socket.create_connection((host, port), timeout)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls is not None:
+            self._socket = tls.wrap_socket(self._socket, server_hostname=host)
+        self._input = self._socket.makefile("rb")
+
+    def close(self) -> None:
+        self._input.close()
+        self._socket.close()
+
+    def call(self, command: bytes, timeout: float) -> Any:
+        if self._socket.gettimeout() != timeout:
+            self._socket.settimeout(timeout)
+        self._socket.sendall(command)
+        return self.read_reply()
+
+    def read_reply(self) -> Any:
+        line = self._input.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("node closed the connection")
+        marker = line[:1]
+        if marker == b"-":
+            reason, _, message = line[1:-2].decode(errors="replace").partition(" ")
+            raise Error("UNAUTHENTICATED" if reason == "WRONGPASS" else reason, message)
+        if marker == b"+":
+            return line[1:-2]
+        if marker not in b":$*":
+            raise ConnectionError(f"reply is {line[:32]!r}, expected RESP; use the address of --resp-listen")
+        number = int(line[1:])
+        if marker == b":":
+            return number
+        if number < 0:
+            return None
+        if marker == b"*":
+            return [self.read_reply() for _ in range(number)]
+        bulk = self._input.read(number + 2)
+        if len(bulk) < number + 2:
+            raise ConnectionError("node closed the connection")
+        return bulk[:-2]

@@ -1,0 +1,130 @@
+"""Connection pools and failover between nodes."""
+
+import ipaddress
+import itertools
+import random
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
+
+from ._connection import Argument, Connection, encode_command
+from ._types import Error
+
+CALL_TIMEOUT = 5.0
+# How long a silent node delays a call when there is another node. It doubles with every attempt.
+FIRST_ATTEMPT_TIMEOUT = 0.5
+# The longest pause after every node has failed.
+MAX_ROUND_DELAY = 0.05
+MAX_IDLE_CONNECTIONS = 64
+# After these errors a command is sent to the next node.
+FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "OUTCOME_UNKNOWN"})
+
+
+class UnansweredError(Error):
+    """A node may have run the command."""
+
+
+def is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"
+
+
+class Node:
+    """The idle connections to one node."""
+
+    def __init__(self, endpoint: str, token: str | None, tls: ssl.SSLContext | None, insecure: bool) -> None:
+        host, _, port = endpoint.rpartition(":")
+        if not host or not port.isdecimal() or int(port) > 65535:
+            raise ValueError(f"endpoint is {endpoint!r}, expected host:port")
+        self.endpoint, self._host, self._port, self._token, self._tls = (
+            endpoint,
+            host.strip("[]"),
+            int(port),
+            token,
+            tls,
+        )
+        if token and tls is None and not insecure and not is_loopback(self._host):
+            raise ValueError(f"cannot send a token to {endpoint} without TLS; set tls or insecure")
+        self._idle_connections: deque[Connection] = deque()
+
+    def connect(self, timeout: float) -> Connection:
+        connection = Connection(self._host, self._port, self._tls, timeout)
+        try:
+            if self._token:
+                connection.call(encode_command(("AUTH", self._token)), timeout)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def take_connection(self, timeout: float) -> Connection:
+        with suppress(IndexError):
+            return self._idle_connections.pop()
+        return self.connect(timeout)
+
+    def call(self, connection: Connection, command: bytes, timeout: float) -> Any:
+        """Runs command, and then keeps connection for another call or closes it."""
+        is_reusable = True
+        try:
+            return connection.call(command, timeout)
+        except BaseException as error:
+            is_reusable = isinstance(error, Error)
+            raise
+        finally:
+            if is_reusable and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
+                self._idle_connections.append(connection)
+            else:
+                connection.close()
+
+    def close_idle_connections(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle_connections.pop().close()
+
+
+class NodeSet:
+    """Sends each command to the preferred node, and moves on to the next one when that fails."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        if not nodes:
+            raise ValueError("endpoints is empty, expected at least one host:port")
+        self.nodes = nodes
+        self.preferred_index = 0
+
+    def call(
+        self, arguments: Sequence[Argument], timeout: float = CALL_TIMEOUT, reasons: frozenset[str] = FAILOVER_REASONS
+    ) -> Any:
+        """Repeats a command after errors with `reasons`. That is safe because an ID has one outcome."""
+        command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self.preferred_index
+        attempt_timeout = FIRST_ATTEMPT_TIMEOUT if len(self.nodes) > 1 else CALL_TIMEOUT
+        may_have_run = False
+        for attempt in itertools.count():
+            index = (first_index + attempt) % len(self.nodes)
+            node, connection = self.nodes[index], None
+            try:
+                connection = node.take_connection(attempt_timeout)
+                return node.call(connection, command, attempt_timeout)
+            except OSError as cause:
+                node.close_idle_connections()
+                error = Error("UNAVAILABLE", f"endpoint {node.endpoint}: {cause}")
+                may_have_run = may_have_run or connection is not None
+            except Error as answer:
+                error = answer
+                may_have_run = may_have_run or answer.reason in ("OUTCOME_UNKNOWN", "ID_EXPIRED")
+            if error.reason not in reasons:
+                break
+            if self.preferred_index == index:
+                self.preferred_index = (index + 1) % len(self.nodes)
+            if (attempt + 1) % len(self.nodes) == 0:
+                time.sleep(random.uniform(0, MAX_ROUND_DELAY))
+            attempt_timeout = min(2 * attempt_timeout, CALL_TIMEOUT, deadline - time.monotonic())
+            if attempt_timeout <= 0:
+                break
+        # A refusal speaks only for the request that it answers, not for an earlier one.
+        if may_have_run:
+            raise UnansweredError(error.reason, error.message)
+        raise error

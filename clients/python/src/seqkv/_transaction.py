@@ -1,0 +1,170 @@
+"""One attempt of a transaction."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from ._connection import Argument, encode_argument
+from ._nodes import FAILOVER_REASONS, NodeSet, UnansweredError
+from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
+
+# How long outcome queries follow a commit that got no answer.
+RESOLVE_TIMEOUT = 30.0
+RESOLVE_RETRY_REASONS = FAILOVER_REASONS | {"OVERLOADED", "DISK_FULL"}
+
+
+class Transaction:
+    """Reads see one snapshot and the transaction's own writes. Writes and conditions are buffered.
+
+    Text is encoded as UTF-8. Once a read has failed, the attempt cannot commit. Use it from one thread.
+    """
+
+    def __init__(self, nodes: NodeSet, idempotency_key: bytes | str | None) -> None:
+        self.id: str | None = None
+        """The ID under which this attempt commits. The first read sets it."""
+        self.read_version: int | None = None
+        """The version of the snapshot. The first read sets it."""
+        self._nodes = nodes
+        self._idempotency: list[Argument] = [] if idempotency_key is None else ["IDEMPOTENCY-KEY", idempotency_key]
+        self._read_keys: dict[bytes, None] = {}
+        self._read_ranges: list[Argument] = []
+        self._conditions: list[Argument] = []
+        self._mutations: list[Argument] = []
+        self._written_keys: set[bytes] = set()
+        self._deletes_range = False
+        self._error: Error | None = None
+
+    def get(self, key: bytes | str) -> Item:
+        """Reads one key."""
+        return self.get_many([key])[0]
+
+    def get_many(self, keys: Iterable[bytes | str]) -> list[Item]:
+        """Reads keys in one round trip. The transaction conflicts if another one writes any of them first."""
+        if isinstance(keys, str | bytes):
+            raise TypeError(f"keys is {keys!r}, expected a collection of keys")
+        encoded_keys = [encode_argument(key) for key in keys]
+        sees_own_writes = self._deletes_range or not self._written_keys.isdisjoint(encoded_keys)
+        fields = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)[2]
+        self._read_keys.update(dict.fromkeys(encoded_keys))
+        return list(map(Item, encoded_keys, fields[0::2], fields[1::2]))
+
+    def scan(
+        self,
+        prefix: bytes | str = b"",
+        *,
+        start: bytes | str = b"",
+        end: bytes | str = b"",
+        limit: int = 0,
+        reverse: bool = False,
+    ) -> Page:
+        """Reads one page of `prefix`, or of the keys from `start` up to but excluding `end` (empty: no bound).
+
+        The transaction conflicts if another one first writes into the range that the page covered.
+        """
+        command: list[Argument] = ["SEQKV.SCAN", "PREFIX", prefix, "RANGE", start, end, "LIMIT", limit]
+        reply = self._read([*command, "REVERSE"] if reverse else command, sees_own_writes=True)
+        fields, continue_key, covered_start, covered_end = reply[2:6]
+        self._read_ranges += ("READ-RANGE", covered_start, covered_end)
+        return Page(list(map(Item, fields[0::3], fields[1::3], fields[2::3])), continue_key, covered_start, covered_end)
+
+    def put(self, key: bytes | str, value: bytes | str) -> None:
+        """Sets key to value."""
+        self._write("PUT", key, value)
+
+    def delete(self, key: bytes | str) -> None:
+        """Removes key."""
+        self._write("DELETE", key)
+
+    def delete_range(self, start: bytes | str, end: bytes | str) -> None:
+        """Removes the keys from `start` up to but excluding `end`, which must not be empty."""
+        self._mutations += ("DELETE-RANGE", start, end)
+        self._deletes_range = True
+
+    def add(
+        self,
+        key: bytes | str,
+        delta: int,
+        *,
+        minimum: int | None = None,
+        maximum: int | None = None,
+        clamp: bool = False,
+    ) -> None:
+        """Adds `delta` to the decimal number at key, without a conflict.
+
+        A sum outside the bounds fails the transaction, or with `clamp` stops at the bound.
+        """
+        self._write("ADD", key, delta)
+        if minimum is not None:
+            self._mutations += ("MIN", minimum)
+        if maximum is not None:
+            self._mutations += ("MAX", maximum)
+        if clamp:
+            self._mutations.append("CLAMP")
+
+    def require_version(self, key: bytes | str, version: int) -> None:
+        """Fails the transaction unless key has `version` just before it. An absent key has version 0."""
+        self._conditions += ("REQUIRE-VERSION", key, version)
+
+    def require_exists(self, key: bytes | str) -> None:
+        """Fails the transaction unless key exists just before it."""
+        self._conditions += ("REQUIRE-EXISTS", key)
+
+    def require_absent(self, key: bytes | str) -> None:
+        """Fails the transaction if key exists just before it."""
+        self._conditions += ("REQUIRE-ABSENT", key)
+
+    def require_value(self, key: bytes | str, value: bytes | str) -> None:
+        """Fails the transaction unless key has `value` just before it."""
+        self._conditions += ("REQUIRE-VALUE", key, value)
+
+    def _write(self, statement: str, key: bytes | str, *arguments: Argument) -> None:
+        encoded_key = encode_argument(key)
+        self._mutations += (statement, encoded_key, *arguments)
+        self._written_keys.add(encoded_key)
+
+    def _read(self, command: list[Argument], sees_own_writes: bool) -> Any:
+        """Sends a read. The node checks the idempotency key and lays the mutations over the snapshot."""
+        if self._error is not None:
+            raise self._error
+        command += self._idempotency if self.read_version is None else ("READ-VERSION", self.read_version)
+        try:
+            reply = self._nodes.call(command + self._mutations if sees_own_writes else command)
+            if not isinstance(reply[0], int):
+                raise OutcomeError(decode_outcome(reply))
+        except Error as error:
+            self._error = error
+            raise
+        if self.read_version is None:
+            self.read_version, self.id = reply[0], reply[1].decode()
+        return reply
+
+    def _run(self, function: Callable[["Transaction"], object]) -> Outcome | Error:
+        """Runs `function` and commits. A failed read takes precedence over what `function` did about it."""
+        try:
+            function(self)
+        except Exception:
+            if self._error is None:
+                raise
+        if isinstance(self._error, OutcomeError):
+            return self._error.outcome
+        return self._error or self._commit()
+
+    def _commit(self) -> Outcome:
+        statements = self._idempotency + self._conditions + self._mutations
+        if not statements:
+            return Outcome(Status.COMMITTED, version=self.read_version or 0)
+        if self.read_version is not None:
+            statements += ("READ-VERSION", self.read_version, *self._read_ranges)
+        for key in self._read_keys:
+            statements += ("READ-KEY", key)
+        transaction_id = self.id or self._nodes.call(["SEQKV.NEWID"]).decode()
+        try:
+            return decode_outcome(self._nodes.call(["SEQKV.COMMIT", transaction_id, *statements]))
+        except UnansweredError:
+            return self._resolve_outcome(transaction_id)
+
+    def _resolve_outcome(self, transaction_id: str) -> Outcome:
+        try:
+            reply = self._nodes.call(["SEQKV.GETOUTCOME", transaction_id], RESOLVE_TIMEOUT, RESOLVE_RETRY_REASONS)
+        except Error as error:
+            raise OutcomeUnknownError(transaction_id, error) from error
+        return decode_outcome(reply)
