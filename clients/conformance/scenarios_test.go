@@ -219,7 +219,9 @@ func TestTLSAndTokens(t *testing.T) {
 			require.Equal(t, "UNAUTHENTICATED", run(increment).Reason)
 		}
 		otherAuthority := clientConfig{endpoints, testToken, generateCertificates(t)}
-		require.Equal(t, "UNAVAILABLE", tested.start(t, otherAuthority)(increment).Reason)
+		untrusted := tested.start(t, otherAuthority)(increment)
+		require.Equal(t, "UNAVAILABLE", untrusted.Reason)
+		require.Contains(t, untrusted.Message, "certificate")
 		require.Empty(t, database.GetTransactions())
 
 		run := tested.start(t, clientConfig{endpoints, testToken, directory})

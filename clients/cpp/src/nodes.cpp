@@ -28,6 +28,7 @@ struct NodeSet::Request {
   Clock::duration attempt_timeout{};
   std::size_t node_index = 0, attempt_count = 0;
   bool may_have_run = false;
+  std::optional<Error> last_error{};
 };
 
 NodeSet::NodeSet(const ClientOptions& options) : node_count_(options.endpoints.size()) {
@@ -74,6 +75,9 @@ void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response r
   if (!response.error || !IsRetryable(response.error->reason, request->is_resolving)) {
     return request->on_response(std::move(response));
   }
+  // The deadline shortens the last attempt, whose timeout says less than an earlier error.
+  if (request->last_error && response.error->reason == "DEADLINE_EXCEEDED") response.error = request->last_error;
+  request->last_error = response.error;
   std::size_t next_index = (request->node_index + 1) % node_count_;
   if (preferred_index_ == request->node_index) preferred_index_ = next_index;
   request->node_index = next_index;

@@ -79,6 +79,7 @@ namespace Seqkv
             var elapsed = Stopwatch.StartNew();
             double timeoutSeconds = addresses.Length > 1 ? FirstAttemptTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
+            SeqkvException? lastError = null;
             for (int attempt = 1, index = preferredIndex; ; attempt++)
             {
                 Connection? connection = cancellation.IsCancellationRequested ? null : GetConnection(index);
@@ -92,6 +93,8 @@ namespace Seqkv
                 // A refusal speaks only for the request that it answers, not for an earlier one.
                 mayHaveRun |= response.MayHaveRun;
                 if (!IsRetryable(response.Error.Reason, isResolving)) return new Response(response.Error, mayHaveRun);
+                // The deadline shortens the last attempt, whose timeout says less than an earlier error.
+                if (lastError == null || response.Error.Reason != "DEADLINE_EXCEEDED") lastError = response.Error;
                 int nextIndex = (index + 1) % addresses.Length;
                 Interlocked.CompareExchange(ref preferredIndex, nextIndex, index);
                 index = nextIndex;
@@ -103,7 +106,7 @@ namespace Seqkv
                 double remainingSeconds =
                     (isResolving ? ResolveTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed.TotalSeconds;
                 timeoutSeconds = Math.Min(Math.Min(2 * timeoutSeconds, CallTimeoutSeconds), remainingSeconds);
-                if (timeoutSeconds <= 0) return new Response(response.Error, mayHaveRun);
+                if (timeoutSeconds <= 0) return new Response(lastError, mayHaveRun);
             }
         }
 

@@ -110,7 +110,9 @@ class NodeSet:
                 return node.call(connection, command, attempt_timeout)
             except OSError as cause:
                 node.close_idle_connections()
-                error = Error("UNAVAILABLE", f"endpoint {node.endpoint}: {cause}")
+                # The deadline shortens the last attempt, whose timeout says less than an earlier error.
+                if attempt == 0 or not isinstance(cause, TimeoutError):
+                    error = Error("UNAVAILABLE", f"endpoint {node.endpoint}: {cause}")
                 may_have_run = may_have_run or connection is not None
             except Error as answer:
                 error = answer
