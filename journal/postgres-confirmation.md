@@ -20,7 +20,8 @@ promises that only to the session that commits, and only if its wait ends normal
 1. **Trust synchronous commits, and run one barrier after each reconnect.** A cancel by an operator
    exposes a commit to every other session, none of which reconnects. Rejected.
 2. **Compare with `pg_stat_replication.flush_lsn`.** It needs `pg_read_all_stats`, polling and a second
-   implementation of the quorum rule, and a deposed primary shows old positions. Rejected.
+   implementation of the quorum rule, and a deposed primary shows old positions. Rejected at first, which was
+   wrong: see [postgres-flush-positions.md](postgres-flush-positions.md).
 3. **Read from the standby.** With `ANY 1` it is unknown which one is current. Rejected.
 4. **End every observation with a synchronous commit on the same connection.** WAL is replicated in
    order, so that commit covers everything that was visible before it. Chosen.
@@ -59,4 +60,4 @@ Each was removed from `session.sendConfirmed` in turn.
 
 A failover manager that promotes a standby which is behind, or leaves the old primary a standby of its
 own, breaks the premise. A running gateway detects the first (its last record is missing or has another
-token) and stops. Nothing inside the gateway can detect the second.
+token) and [marks the server](postgres-lost-commits.md). Nothing inside the gateway can detect the second.
