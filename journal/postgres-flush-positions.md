@@ -43,4 +43,21 @@ Round trips per batch are unchanged: one for the entries, one for the batch, and
 the commit is slower, because `pg_stat_get_activity` copies the status of all sessions: 0.12 to 0.20 ms against
 0.04 to 0.09 ms (`pgbench -M prepared`, three alternated runs of 5,000, PostgreSQL 18.6, a loaded machine).
 
-BENCH
+6c00ec4 against this change together with the [log cleanup](postgres-log-cleanup.md), alternated on one 32-core AMD EPYC VM with
+PostgreSQL from conda-forge:
+
+```sh
+seqkv bench --backend postgres --workload trade --nodes 100 --players 250000 --rate 13000 --warmup 5s --duration 60s
+```
+
+| Run | Commit | Committed/s | p50 ms | p99 ms | Failed | Machine µs per transaction | vCPU seconds lost to the host |
+|---|---|---|---|---|---|---|---|
+| 1 | 6c00ec4 | 13,037 | 29.6 | 337 | 54 | 988 | 246 |
+| 2 | New | 13,000 | 21.5 | 49.7 | 0 | 996 | 39 |
+| 3 | 6c00ec4 | 12,969 | 21.9 | 155 | 0 | 987 | 96 |
+| 4 | New | 12,676 | 24.9 | failed | 10,193 | 942 | 338 |
+| 5 | 6c00ec4 | 11,497 | 293 | failed | 85,680 | 735 | 1,099 |
+| 6 | New | 12,550 | 174 | failed | 25,315 | 750 | 1,027 |
+
+The p99 follows the last column and not the commit, so these runs show neither a gain nor a loss. The two quietest have the same p50, and CPU per
+transaction within 1%. A comparison of p99 needs a quiet host.
