@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
 
@@ -58,6 +59,7 @@ type modelBackend struct {
 	readScript, commitScript, outcomeScript []scriptedResult
 	reads                                   []ReadRequest
 	scanCount                               int
+	commitLatency                           time.Duration
 	committedIDs, queriedIDs                []ID
 }
 
@@ -111,6 +113,7 @@ func (m *modelBackend) Scan(_ context.Context, request ScanRequest) (*ScanRespon
 }
 
 func (m *modelBackend) Commit(_ context.Context, transaction *Transaction) (*Outcome, error) {
+	time.Sleep(m.commitLatency)
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}

@@ -13,12 +13,9 @@ import (
 
 const (
 	defaultRetryTimeout = 10 * time.Second
-	// The delay before the second retry is random up to minBackoff. The bound doubles up to maxBackoff.
+	// The delay before a repeated outcome query is random up to minBackoff. The bound doubles up to maxBackoff.
 	minBackoff = time.Millisecond
 	maxBackoff = 128 * time.Millisecond
-	// conflictsPerDoubling slows that growth after conflicts. A transaction that backs off for longer
-	// than a round trip loses a popular key to each new arrival. See journal/restarts.md.
-	conflictsPerDoubling = 8
 	// outcomeQueryTimeout limits the queries that follow one commit with an unknown outcome.
 	outcomeQueryTimeout = 30 * time.Second
 )
@@ -73,8 +70,8 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 // RunTransaction runs function and commits its writes as one serializable transaction.
 //
 // After a conflict, an abort or an expired snapshot it runs function again with a new Txn, so
-// function must have no other side effects. The first retry is immediate; later ones follow a
-// jittered backoff. If a commit gets no answer, RunTransaction queries its outcome for up to 30 s,
+// function must have no other side effects. Retries are immediate, because the sequencer orders
+// them. If a commit gets no answer, RunTransaction queries its outcome for up to 30 s,
 // and runs function again only when that outcome is a final "no effect".
 //
 // The error is nil only for StatusCommitted and StatusDuplicate. Otherwise it is
@@ -112,17 +109,14 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 		if !isRetryable || attempt == settings.maxAttempts {
 			return outcome, err
 		}
-		var delay time.Duration
 		if attempt == 1 {
 			firstLossTime = time.Now()
-		} else {
-			delay = getBackoff((attempt - 2) / conflictsPerDoubling)
 		}
-		if time.Since(firstLossTime)+delay >= settings.retryTimeout {
+		if time.Since(firstLossTime) >= settings.retryTimeout {
 			return outcome, err
 		}
-		if waitErr := waitFor(ctx, delay); waitErr != nil {
-			return outcome, fmt.Errorf("%w after %w", waitErr, err)
+		if ctx.Err() != nil {
+			return outcome, fmt.Errorf("%w after %w", ctx.Err(), err)
 		}
 	}
 }

@@ -77,27 +77,27 @@ func TestRunTransactionHandlesEachResult(t *testing.T) {
 }
 
 func TestRetriesAreBounded(t *testing.T) {
+	const commitLatency = 5 * time.Millisecond
 	for name, test := range map[string]struct {
-		options                  []TransactionOption
-		minDuration, maxDuration time.Duration
+		options          []TransactionOption
+		expectedDuration time.Duration
 	}{
-		"first retry is immediate": {options: []TransactionOption{WithMaxAttempts(2)}},
-		"early retries are prompt": {options: []TransactionOption{WithMaxAttempts(18)}, maxDuration: 24 * minBackoff},
-		"default":                  {minDuration: defaultRetryTimeout - maxBackoff, maxDuration: defaultRetryTimeout},
-		"retry timeout":            {options: []TransactionOption{WithRetryTimeout(time.Second)}, minDuration: time.Second - maxBackoff, maxDuration: time.Second},
-		"zero retry timeout":       {options: []TransactionOption{WithRetryTimeout(0)}},
+		"retries are immediate": {[]TransactionOption{WithMaxAttempts(100)}, 100 * commitLatency},
+		"default":               {nil, commitLatency + defaultRetryTimeout},
+		"retry timeout":         {[]TransactionOption{WithRetryTimeout(time.Second)}, commitLatency + time.Second},
+		"zero retry timeout":    {[]TransactionOption{WithRetryTimeout(0)}, commitLatency},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				db, model := newModelDB("item", "sword")
 				model.commitScript = slices.Repeat([]scriptedResult{{status: StatusConflict}}, 10_000)
+				model.commitLatency = commitLatency
 				startTime := time.Now()
 				outcome, _, err := runTrade(t.Context(), db, test.options...)
 				require.ErrorIs(t, err, ErrConflict)
 				outcomeErr, _ := errors.AsType[*OutcomeError](err)
 				require.Same(t, outcome, outcomeErr.Outcome)
-				require.GreaterOrEqual(t, time.Since(startTime), test.minDuration)
-				require.LessOrEqual(t, time.Since(startTime), test.maxDuration)
+				require.Equal(t, test.expectedDuration, time.Since(startTime))
 			})
 		})
 	}

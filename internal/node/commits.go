@@ -139,7 +139,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	n.requestStoreWait()
 
 	// lastExplainedAge is the last age at which the delay had a known cause or a fallback was made.
-	var lastExplainedAge time.Duration
+	var lastExplainedAge, lastSendAge time.Duration
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
@@ -151,7 +151,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				n.admission.observeLatency(stageCommit, latency)
-				if lastErr == nil && lastExplainedAge == 0 {
+				// The sequencer may have withheld a conflict.
+				if lastErr == nil && lastExplainedAge == 0 && event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
 				}
 				return event.result, nil
@@ -165,7 +166,12 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			}
 		case <-retry:
 			resends.Inc()
-			retry, sent = nil, n.store.Enqueue(entry, w.deliverFailure)
+			retry, sent, lastSendAge = nil, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)
+		case <-w.deferred:
+			// Otherwise the enqueue has failed, which leads to a resend too.
+			if sent.Forget() {
+				lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)
+			}
 		case <-w.timer.C:
 			age := time.Since(start)
 			if age >= client.CallTimeout || n.store.IsClosed() {
@@ -180,14 +186,17 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				isRefused, retry = false, n.store.RequestRetry(sent)
 			}
 			// While a link is down, waitOnStore or the pending retry covers the delay.
+			fallbackDelay := minFallbackDelay + n.commitLatency.GetTimeout(maxCommitTimeout)
 			if !n.isLinked() || retry != nil {
 				lastExplainedAge = age
-			} else if age-lastExplainedAge >= minFallbackDelay+n.commitLatency.GetTimeout(maxCommitTimeout) {
+			} else if age-lastExplainedAge >= fallbackDelay {
 				fallbackLookups.Inc()
 				n.lookups.add([]txn.ID{entry.ID()})
-				if lastExplainedAge = age; n.fallbackResends.Allow() && sent.Forget() {
-					lastErr, retry = errNoVerdict, n.store.RequestRetry(sent)
-				}
+				lastExplainedAge = age
+			}
+			// No lookup finds an entry that was deferred, so this also applies while a link is down.
+			if age-lastSendAge >= fallbackDelay && n.fallbackResends.Allow() && sent.Forget() {
+				lastErr, retry = errNoVerdict, n.store.RequestRetry(sent)
 			}
 			w.timer.Reset(client.GetCheckDelay(age))
 		case <-ctx.Done():
@@ -196,4 +205,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	}
 }
 
-var errNoVerdict = errors.New("the sequencer sent no verdict")
+var (
+	errNoVerdict = errors.New("the sequencer sent no verdict")
+	errDeferred  = errors.New("the sequencer deferred the entry for the retry of an older transaction")
+)

@@ -111,7 +111,13 @@ func (n *Node) waitOnStore() {
 // verdictHandler adapts a Node to verdict.Handler.
 type verdictHandler struct{ node *Node }
 
-func (h verdictHandler) HandleResult(result verdict.Result) { h.node.waiters.deliver(result) }
+func (h verdictHandler) HandleResult(result verdict.Result) {
+	if result.Outcome.Status == txn.StatusDeferred {
+		h.node.waiters.requestResend(result.Outcome.ID)
+	} else {
+		h.node.waiters.deliver(result)
+	}
+}
 
 func (h verdictHandler) HandleUnparseable(ids []txn.ID) {
 	unparseableVerdicts.Add(float64(len(ids)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -23,13 +24,15 @@ type waiter struct {
 	// events has room for the one result and the one failure that can be outstanding.
 	events         chan event
 	deliverFailure func(wire.Frame, error)
-	timer          *time.Timer
+	// deferred signals that the sequencer has asked for a resend.
+	deferred chan struct{}
+	timer    *time.Timer
 	// next is another waiter for the same ID. Guarded by waiterTable.mutex.
 	next *waiter
 }
 
 var idleWaiters = sync.Pool{New: func() any {
-	w := &waiter{events: make(chan event, 2), timer: time.NewTimer(time.Hour)}
+	w := &waiter{events: make(chan event, 2), deferred: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
 	w.deliverFailure = func(_ wire.Frame, err error) {
 		if err != nil {
 			w.events <- event{err: err}
@@ -72,7 +75,7 @@ func (t *waiterTable) remove(w *waiter, isReusable bool) {
 		}
 	}
 	t.mutex.Unlock()
-	if isReusable && len(w.events) == 0 {
+	if isReusable && len(w.events)+len(w.deferred) == 0 {
 		idleWaiters.Put(w)
 	}
 }
@@ -87,6 +90,15 @@ func (t *waiterTable) deliver(result verdict.Result) bool {
 		w.events <- event{result: result}
 	}
 	return head != nil
+}
+
+// requestResend signals every waiter for id.
+func (t *waiterTable) requestResend(id txn.ID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for w := t.byID[id]; w != nil; w = w.next {
+		wakeup.Notify(w.deferred)
+	}
 }
 
 func (t *waiterTable) getCount() int {

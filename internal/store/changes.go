@@ -11,7 +11,8 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// StatusSkipped is the result of an entry that creates no outcome: its ID has one, or is expired.
+// StatusSkipped is the result of an entry that creates no outcome: its ID has one or is expired, or
+// the entry is deferred.
 const StatusSkipped txn.Status = 0
 
 const resultHasDetail = 0x80

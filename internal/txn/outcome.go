@@ -14,10 +14,14 @@ const (
 	StatusAborted
 	// StatusExpired travels on internal links only. It is never stored, and callers get ErrIDExpired.
 	StatusExpired
+	// StatusDeferred is no outcome. It is a verdict that asks a node to resend its entry, and is never stored.
+	StatusDeferred
 )
 
 func (s Status) String() string {
-	names := [...]string{"UNSPECIFIED", "COMMITTED", "CONFLICT", "CONDITION_FAILED", "DUPLICATE", "ABORTED", "EXPIRED"}
+	names := [...]string{
+		"UNSPECIFIED", "COMMITTED", "CONFLICT", "CONDITION_FAILED", "DUPLICATE", "ABORTED", "EXPIRED", "DEFERRED",
+	}
 	if int(s) < len(names) {
 		return "STATUS_" + names[s]
 	}

@@ -44,6 +44,9 @@ func (r Record) Split() (version uint64, commitTime int64, detail []byte) {
 // NewExpiredRecord returns the answer for an ID that is older than outcome retention.
 func NewExpiredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, StatusExpired, 0, 0, nil) }
 
+// NewDeferredRecord returns the verdict that asks for a resend of the entry with id.
+func NewDeferredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, StatusDeferred, 0, 0, nil) }
+
 // AppendDetail appends the fields of outcome that depend on its status. The detail of a commit
 // without adds and of an abort is empty.
 func AppendDetail(buffer []byte, outcome *Outcome) []byte {
@@ -114,7 +117,7 @@ func (r Record) Decode() (*Outcome, error) {
 				Version: reader.ReadUvarint(), Number: reader.ReadVarint(),
 			})
 		}
-	case StatusAborted, StatusExpired:
+	case StatusAborted, StatusExpired, StatusDeferred:
 	default:
 		reader.fail()
 	}

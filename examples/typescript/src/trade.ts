@@ -1,10 +1,8 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, OutcomeUnknownError } from "./client.js";
 import { Status } from "./gen/seqkv/v1/kv.js";
 
 const MAX_ATTEMPTS = 20;
 const TRANSACTION_ID_PATTERN = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
-const MAX_BACKOFF_MS = 128;
 
 export interface Trade {
   /** Names the trade across retries and crashes of the game server. */
@@ -82,7 +80,7 @@ export async function runTrade(client: Client, trade: Trade): Promise<TradeResul
       case Status.STATUS_CONFLICT:
       case Status.STATUS_ABORTED:
         // Final and without effect, so the next attempt may read again and use a new ID.
-        await sleep(Math.random() * Math.min(2 ** attempt - 1, MAX_BACKOFF_MS));
+        // It needs no backoff, because the sequencer orders the retries.
         break;
       default:
         throw new OutcomeUnknownError(transactionId, new Error(`unknown status ${outcome.status}`));

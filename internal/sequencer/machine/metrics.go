@@ -38,7 +38,8 @@ var (
 		Name: "seqkv_sequencer_malformed_entries_total", Help: "Queue entries that could not be decoded and had no effect.",
 	})
 	entries = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "seqkv_sequencer_entries_total", Help: "Queue entries in durable batches, by result. Skipped entries are resends and expired IDs.",
+		Name: "seqkv_sequencer_entries_total",
+		Help: "Queue entries in durable batches, by result. Skipped entries are resends, expired IDs and deferred entries.",
 	}, []string{"result"})
 	entriesByStatus = [...]prometheus.Counter{
 		store.StatusSkipped:       entries.WithLabelValues("skipped"),
@@ -48,10 +49,22 @@ var (
 		txn.StatusDuplicate:       entries.WithLabelValues("duplicate"),
 		txn.StatusAborted:         entries.WithLabelValues("aborted"),
 	}
+	reservationEvents = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_reservation_events_total",
+		Help: "Conflict verdicts withheld, entries deferred, and reservations that a retry used or that expired.",
+	}, []string{"event"})
+	withheldVerdicts    = reservationEvents.WithLabelValues("withheld")
+	deferredEntries     = reservationEvents.WithLabelValues("deferred")
+	usedReservations    = reservationEvents.WithLabelValues("used")
+	expiredReservations = reservationEvents.WithLabelValues("expired")
 )
 
 func countEntries(b *resolver.Batch) {
 	for status, count := range b.Counts {
 		entriesByStatus[status].Add(float64(count))
 	}
+	withheldVerdicts.Add(float64(b.ReservationCounts.Withheld))
+	deferredEntries.Add(float64(b.ReservationCounts.Deferred))
+	usedReservations.Add(float64(b.ReservationCounts.Used))
+	expiredReservations.Add(float64(b.ReservationCounts.Expired))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
 const (
@@ -65,6 +66,14 @@ func (m *Machine) startPipeline(cause error) {
 	}
 	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)
+	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
+	m.publish(m.resolver.TakeResendRequests())
+}
+
+func (m *Machine) publish(verdicts []store.Verdict) {
+	if len(verdicts) > 0 {
+		m.environment.Publish(verdicts)
+	}
 }
 
 // isStuck reports whether work has waited for a lease duration without any batch committing.
@@ -88,6 +97,9 @@ func (m *Machine) advancePipeline() {
 	}
 	// A batch that is not resolved has had no effect, and the successor drains its entries again.
 	if m.phase == PhaseFinishing && (m.resolvedCount == 0 || m.hasReached(m.lastProgress+m.leaseDuration)) {
+		if m.resolvedCount == 0 {
+			m.publish(m.resolver.TakeWithheldVerdicts())
+		}
 		m.vacate(nil)
 	}
 	queueDepth.Set(float64(m.queue.entryCount))
@@ -98,7 +110,7 @@ func (m *Machine) advancePipeline() {
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
-		return len(m.batches) == 0 && m.hasReached(m.lastCut+idleBatchInterval)
+		return len(m.batches) == 0 && m.hasReached(min(m.lastCut+idleBatchInterval, m.resolver.GetRetryDeadline()))
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
 	}
@@ -182,10 +194,10 @@ func (e CommitEvent) applyTo(m *Machine) {
 	// The store applies batches in order, so the earlier ones are durable too.
 	for m.acknowledgedSequence < e.Sequence {
 		b := m.batches[0]
-		if len(b.Verdicts) > 0 {
-			m.environment.Publish(b.Verdicts)
+		m.publish(b.Verdicts)
+		countEntries(b.Batch)
+		if b.Len() > 0 {
 			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
-			countEntries(b.Batch)
 		}
 		if m.queue.guard == b.guard {
 			m.queue.guard = nil

@@ -69,6 +69,9 @@ type simulation struct {
 	// sendTimes[i] is when the sequencer sent batch i+1.
 	sendTimes []time.Duration
 
+	// retryingClients has the client that waits for each ID.
+	retryingClients map[txn.ID]*retryingClient
+
 	entryCount, verdictCount int
 	maxQueueWait             time.Duration
 }

@@ -237,6 +237,7 @@ func (s *session) Read(sequence uint64, requests []*pb.ReadRequest) {
 func (s *session) Publish(verdicts []store.Verdict) {
 	for _, verdict := range verdicts {
 		s.fail(s.store.CheckVerdict(verdict.Record))
+		s.pushVerdict(verdict.Record.ID(), verdict.Record.Status())
 	}
 	s.verdictCount += len(verdicts)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -52,6 +53,7 @@ func (s *simulation) injectFault() {
 // recoveryTimeout of the last fault.
 func runWithFaults(seed uint64) (*simulation, error) {
 	s := newSimulation(seed)
+	s.store.State.ClusterVersion = uint32(seed%2) * wire.MaxVersion
 	s.faultPercent = s.random.IntN(4)
 	s.repeat(2*time.Second, faultDuration, s.injectFault)
 	s.startLoad(faultDuration)

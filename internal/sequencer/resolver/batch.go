@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -9,8 +10,10 @@ import (
 // Batch is consecutive queue entries on their way through a Resolver.
 type Batch struct {
 	// Verdicts is set by Resolve and valid until Acknowledge. It must not be published before the
-	// batch is durable.
-	Verdicts []store.Verdict
+	// batch is durable. It lacks the verdicts that reservations withhold, and has those of earlier
+	// batches that they release.
+	Verdicts          []store.Verdict
+	ReservationCounts reservation.Counts
 	// Counts is set by Resolve. It has the number of entries per status, including StatusSkipped.
 	Counts [txn.StatusExpired]int
 	// MalformedCount is the number of entries that could not be decoded. They have no effect.
@@ -33,8 +36,9 @@ type Batch struct {
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte
-	// winners is set by Resolve.
-	winners []*txn.Transaction
+	// outcomes has the records that this batch creates. Like winners, it is set by Resolve.
+	outcomes []txn.Record
+	winners  []*txn.Transaction
 }
 
 func (b *Batch) reset() {
@@ -48,7 +52,7 @@ func (b *Batch) reset() {
 	b.items, b.finishedSegments, b.operands = b.items[:0], b.finishedSegments[:0], b.operands[:0]
 	b.records, b.Verdicts, b.winners = b.records[:0], b.Verdicts[:0], b.winners[:0]
 	b.size, b.MalformedCount, b.Counts, b.requests = 0, 0, [txn.StatusExpired]int{}, nil
-	b.isSupplied = false
+	b.outcomes, b.isSupplied = b.outcomes[:0], false
 }
 
 // Len returns the number of entries.

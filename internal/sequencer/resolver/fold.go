@@ -50,6 +50,10 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		outcome.Status = txn.StatusConditionFailed
 		return
 	}
+	if r.deferAttempt() {
+		outcome.Status = txn.StatusDeferred
+		return
+	}
 	outcome.Status = txn.StatusCommitted
 	r.window.commit(t, mutationHashes, outcome.AddResults)
 }

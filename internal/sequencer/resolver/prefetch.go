@@ -156,8 +156,8 @@ func (b *Batch) copyOutcomes(earlier *Batch) {
 	if len(b.earlierOutcomes) == 0 {
 		return
 	}
-	for _, verdict := range earlier.Verdicts {
-		b.rememberOutcome(verdict.Record)
+	for _, record := range earlier.outcomes {
+		b.rememberOutcome(record)
 	}
 }
 

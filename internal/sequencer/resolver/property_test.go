@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const propertyRetention = 30 * time.Second
@@ -23,6 +25,11 @@ type pipelinedBatch struct {
 	// results is read from the store at some step, and supplied at a later one.
 	results []*pb.ReadResult
 	write   *pb.Batch
+}
+
+type waiterKey struct {
+	origin uint64
+	id     txn.ID
 }
 
 // propertyRun takes the steps of a pipeline in random order. The store compares each batch with
@@ -42,6 +49,9 @@ type propertyRun struct {
 	cursor          uint64
 	// A batch moves from prepared to resolved to committed.
 	prepared, resolved, committed []*pipelinedBatch
+	// addressees has every acknowledged entry, and unanswered the resolve time of those without a verdict.
+	addressees map[waiterKey]bool
+	unanswered map[waiterKey]time.Duration
 }
 
 func (r *propertyRun) getClusterTime() int64 { return sequencertest.StartTime + r.now.Microseconds() }
@@ -105,6 +115,7 @@ func (r *propertyRun) resolve() error {
 		}
 		return nil
 	}
+	r.holder.SetClusterVersion(r.store.State.ClusterVersion)
 	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()}, r.getClusterTime()-propertyRetention.Microseconds())
 	if b.Len() > 0 {
 		b.write.Spans = []*pb.Span{{Start: b.chunk.Start, Count: uint32(b.Len())}}
@@ -141,15 +152,27 @@ func (r *propertyRun) acknowledge() error {
 	}
 	b := r.committed[0]
 	r.committed = r.committed[1:]
-	if len(b.Verdicts) != b.Len() {
-		return fmt.Errorf("batch has %d verdicts for %d entries", len(b.Verdicts), b.Len())
+	resolveTime := r.resolveTimes[b.write.Sequence-1]
+	for _, encoded := range b.chunk.GetEntries()[:b.Len()] {
+		entry := txn.Entry(encoded)
+		if _, exists := r.unanswered[waiterKey{entry.Origin(), entry.ID()}]; !exists {
+			r.unanswered[waiterKey{entry.Origin(), entry.ID()}] = resolveTime
+		}
+		r.addressees[waiterKey{entry.Origin(), entry.ID()}] = true
 	}
-	for index, verdict := range b.Verdicts {
-		if entry := txn.Entry(b.chunk.Entries[index]); verdict.Origin != entry.Origin() || verdict.Record.ID() != entry.ID() {
-			return fmt.Errorf("verdict %d is for transaction %s of origin %d", index, verdict.Record.ID(), verdict.Origin)
+	for _, verdict := range b.Verdicts {
+		key := waiterKey{verdict.Origin, verdict.Record.ID()}
+		if !r.addressees[key] {
+			return fmt.Errorf("origin %d got a verdict for transaction %s, which it did not send", key.origin, key.id)
 		}
 		if err := r.store.CheckVerdict(verdict.Record); err != nil {
 			return err
+		}
+		delete(r.unanswered, key)
+	}
+	for key, since := range r.unanswered {
+		if r.store.Coverage["withheld"]++; resolveTime-since >= reservation.MaxDelay {
+			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id, key.origin, resolveTime-since)
 		}
 	}
 	r.holder.Acknowledge()
@@ -163,6 +186,7 @@ func (r *propertyRun) failOver() {
 	r.holder, r.standby = r.standby, resolver.New(r.limits, r.store.State, r.random.Uint64())
 	r.standbyFloor, r.cursor = r.store.State.Version, store.GetCursor(r.store.State, 0)
 	r.prepared, r.resolved, r.committed = nil, nil, nil
+	clear(r.unanswered)
 }
 
 func runProperty(seed uint64) (map[string]int, error) {
@@ -175,6 +199,10 @@ func runProperty(seed uint64) (map[string]int, error) {
 	if seed%4 == 0 {
 		r.store.State.RestoreTime = sequencertest.StartTime - (10 * time.Second).Microseconds()
 	}
+	if seed%5 < 3 {
+		r.store.State.ClusterVersion = wire.MaxVersion
+	}
+	r.addressees, r.unanswered = map[waiterKey]bool{}, map[waiterKey]time.Duration{}
 	r.generator = sequencertest.NewGenerator(random, r.store)
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
@@ -198,7 +226,9 @@ func runProperty(seed uint64) (map[string]int, error) {
 // For random transactions, limits, pipeline depths, prefetch snapshots and failovers, the verdicts
 // and the state equal those of one-at-a-time execution.
 func TestPipelineEqualsSerialExecution(t *testing.T) {
-	expectedCases := []string{"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false"}
+	expectedCases := []string{
+		"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false", "withheld", "deferred",
+	}
 	for status := txn.StatusCommitted; status <= txn.StatusAborted; status++ {
 		expectedCases = append(expectedCases, status.String())
 	}

@@ -31,6 +31,9 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 			r.window.prefixes.observeRange(keyRange, r.window.end)
 		}
 		status, detail := store.ReadResult(&results)
+		if status == store.StatusSkipped {
+			r.rememberSkip(it, now)
+		}
 		if status != txn.StatusCommitted {
 			continue
 		}
@@ -43,7 +46,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	if results.Failed() || results.Len() > 0 || r.window.version != write.LastVersion {
 		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and last version %d", write.Sequence, b.Len(), write.LastVersion)
 	}
-	r.sequence, r.horizon = write.Sequence, max(r.horizon, write.Horizon)
+	r.sequence, r.horizon, r.now = write.Sequence, max(r.horizon, write.Horizon), now
 	r.window.expire(now)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -71,6 +72,14 @@ type Resolver struct {
 	cache   recordLog
 	scratch writeLog
 	hotKeys hotKeys
+
+	// now is the monotonic time of the last batch.
+	now           time.Duration
+	reservations  reservation.Table
+	replayedSkips []replayedSkip
+	// attempt and reservation belong to the entry that is being decided.
+	attempt     reservation.Attempt
+	reservation *reservation.Reservation
 
 	prepared, unacknowledged, spareBatches []*Batch
 
@@ -139,6 +148,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		panic("resolver: Resolve was called before Supply")
 	}
 	r.prepared = slices.Delete(r.prepared, 0, 1)
+	r.now = now.Monotonic
 	r.hotKeys.decay(now.Monotonic)
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
@@ -157,6 +167,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		}
 	}
 	write.LastVersion = r.window.version
+	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
+	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {
 		later.copyOutcomes(b)
 	}
@@ -165,7 +177,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	return write
 }
 
-// decide appends the verdict of it to b and returns its result, whose detail is in r.detail.
+// decide appends the verdict of it to b, unless that is withheld, and returns its result, whose
+// detail is in r.detail.
 func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 	r.detail = r.detail[:0]
 	if it.entry == nil {
@@ -176,19 +189,28 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 	if !it.isNew {
 		record = b.earlierOutcomes[id]
 	}
-	status := store.StatusSkipped
-	if record = store.SelectOutcome(id, record, r.horizon, r.restoreTime); record == nil {
-		r.execute(b, it, write.Time)
-		status, r.detail = r.outcome.Status, txn.AppendDetail(r.detail, &r.outcome)
-		start := len(b.records)
-		b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, write.Time, r.detail)
-		record = b.records[start:]
-		write.MaxIdTime = max(write.MaxIdTime, id.Time())
-		if len(b.earlierOutcomes) > 0 {
-			b.rememberOutcome(record)
-		}
+	if record = store.SelectOutcome(id, record, r.horizon, r.restoreTime); record != nil {
+		b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
+		return store.StatusSkipped
 	}
-	b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
+	r.findReservation(it)
+	r.execute(b, it, write.Time)
+	status := r.outcome.Status
+	if status == txn.StatusDeferred {
+		return store.StatusSkipped
+	}
+	r.detail = txn.AppendDetail(r.detail, &r.outcome)
+	start := len(b.records)
+	b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, write.Time, r.detail)
+	record = b.records[start:]
+	b.outcomes = append(b.outcomes, record)
+	write.MaxIdTime = max(write.MaxIdTime, id.Time())
+	if len(b.earlierOutcomes) > 0 {
+		b.rememberOutcome(record)
+	}
+	if verdict := (store.Verdict{Origin: it.entry.Origin(), Record: record}); !r.updateReservation(verdict) {
+		b.Verdicts = append(b.Verdicts, verdict)
+	}
 	return status
 }
 

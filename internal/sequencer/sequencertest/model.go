@@ -22,6 +22,9 @@ type model struct {
 	rows map[string]row
 	// writtenRanges[v-1] has the keys that version v wrote.
 	writtenRanges [][]txn.Range
+	// winnerIDs[v-1] is the ID of version v. Conflicts have it if namesWinners is set.
+	winnerIDs    []txn.ID
+	namesWinners bool
 }
 
 func getKeyRange(key []byte) txn.Range {
@@ -86,6 +89,9 @@ func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcom
 			conflict.Version = m.getVersion() + 1
 			if named.Version > t.ReadVersion && named.Version <= m.getVersion() && m.hasWritten(named.Version, keyRange) {
 				conflict.Version = named.Version
+				if m.namesWinners {
+					conflict.WinnerID = m.winnerIDs[named.Version-1]
+				}
 			}
 		}
 		outcome.Conflict = conflict
@@ -97,7 +103,7 @@ func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcom
 		outcome.Status, outcome.AddResults = txn.StatusConditionFailed, nil
 		return outcome
 	}
-	m.rows, m.writtenRanges = rows, append(m.writtenRanges, written)
+	m.rows, m.writtenRanges, m.winnerIDs = rows, append(m.writtenRanges, written), append(m.winnerIDs, t.ID)
 	outcome.Status, outcome.Version, outcome.CommitTime = txn.StatusCommitted, m.getVersion(), commitTime
 	return outcome
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type queuedEntry struct {
@@ -175,11 +176,17 @@ func (s *Store) applyWrites(writes []store.Write) {
 
 func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []txn.Record) error {
 	results := txn.NewReader(batch.Results)
+	s.model.namesWinners = s.State.ClusterVersion >= txn.WinnerIDVersion
 	for _, element := range queued {
 		id := element.entry.ID()
 		status, _ := store.ReadResult(&results)
 		_, isResend := s.outcomes[id]
 		isExpired := id.Time() < max(batch.Horizon, s.State.RestoreTime)
+		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && !element.entry.IsQuery()
+		if status == store.StatusSkipped && !isResend && !isExpired && mayDefer {
+			s.Coverage["deferred"]++
+			continue
+		}
 		if (status == store.StatusSkipped) != (isResend || isExpired) {
 			return fmt.Errorf("transaction %s has result %s with resend=%t and expired=%t", id, status, isResend, isExpired)
 		}
@@ -212,8 +219,15 @@ func (s *Store) countOutcome(record txn.Record) {
 	}
 }
 
-// CheckVerdict returns an error unless record is the durable answer for its ID.
+// GetOutcome returns the outcome of id, or nil.
+func (s *Store) GetOutcome(id txn.ID) txn.Record { return s.outcomes[id].record }
+
+// CheckVerdict returns an error unless record is the durable answer for its ID, or a request to
+// resend that every node understands.
 func (s *Store) CheckVerdict(record txn.Record) error {
+	if record.Status() == txn.StatusDeferred && s.State.ClusterVersion >= wire.ClusterVersion4 {
+		return nil
+	}
 	id := record.ID()
 	stored := s.outcomes[id].record
 	if bytes.Equal(record, stored) || bytes.Equal(record, store.SelectOutcome(id, stored, s.State.Horizon, s.State.RestoreTime)) {

@@ -1,0 +1,115 @@
+package reservation
+
+import (
+	"fmt"
+	"hash/maphash"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// newAttempt returns an attempt that reads and rewrites keys.
+func newAttempt(origin uint64, keys ...string) *Attempt {
+	attempt := &Attempt{Origin: origin, Transaction: &txn.Transaction{ID: txn.NewID(1e15)}}
+	for _, key := range keys {
+		attempt.Transaction.ReadKeys = append(attempt.Transaction.ReadKeys, []byte(key))
+		attempt.Transaction.Mutations = append(attempt.Transaction.Mutations, txn.Mutation{Key: []byte(key)})
+		attempt.ReadHashes = append(attempt.ReadHashes, maphash.String(rangeSeed, key))
+	}
+	attempt.MutationHashes = attempt.ReadHashes
+	return attempt
+}
+
+func addLoss(table *Table, attempt *Attempt, now time.Duration) bool {
+	record := txn.AppendRecord(nil, attempt.Transaction.ID, txn.Hash{}, txn.StatusConflict, 0, 0, nil)
+	return table.AddLoss(table.Find(attempt, now), attempt, store.Verdict{Origin: attempt.Origin, Record: record}, now)
+}
+
+// finishBatch returns the origins of the released verdicts.
+func finishBatch(table *Table, now time.Duration) (origins []uint64) {
+	for _, verdict := range table.FinishBatch(nil, 0, now) {
+		origins = append(origins, verdict.Origin)
+	}
+	return origins
+}
+
+func TestOnlyWritesToReadKeysMakeLosersWait(t *testing.T) {
+	var table Table
+	for origin, key := range []string{"a", "b", "a"} {
+		attempt := newAttempt(uint64(origin), key, "settings")
+		attempt.MutationHashes, attempt.Transaction.Mutations = attempt.ReadHashes[:1], attempt.Transaction.Mutations[:1]
+		addLoss(&table, attempt, 0)
+	}
+	require.Equal(t, []uint64{0, 1}, finishBatch(&table, 0))
+	require.Equal(t, minTimeout, table.GetDeadline())
+	table.End(table.Find(newAttempt(0, "a", "settings"), 0))
+	require.Equal(t, []uint64{2}, finishBatch(&table, 0))
+	require.Equal(t, NoDeadline, table.GetDeadline())
+}
+
+func TestRetryIsRecognized(t *testing.T) {
+	for name, test := range map[string]struct {
+		attempt  *Attempt
+		expected bool
+	}{
+		"other dependent reads":          {newAttempt(1, "a", "x"), true},
+		"other order, from another node": {newAttempt(2, "d", "c", "b", "a"), true},
+		"overlap from the same node":     {newAttempt(1, "b", "c", "d"), false},
+		"first read from another node":   {newAttempt(2, "a"), false},
+	} {
+		var table Table
+		addLoss(&table, newAttempt(1, "a", "b", "c", "d"), 0)
+		finishBatch(&table, 0)
+		require.Equal(t, test.expected, table.Find(test.attempt, 0) != nil, name)
+	}
+}
+
+func TestExclusiveReservationCoversRanges(t *testing.T) {
+	var table Table
+	for range 2 {
+		attempt := newAttempt(1)
+		for _, bounds := range []string{"df", "bc", "eh", "fg", "x"} {
+			keyRange := txn.Range{Start: []byte(bounds[:1]), End: []byte(bounds[1:])}
+			attempt.Transaction.ReadRanges = append(attempt.Transaction.ReadRanges, keyRange)
+		}
+		addLoss(&table, attempt, 0)
+		finishBatch(&table, 0)
+	}
+	var deferred string
+	for key := 'a'; key <= 'z'; key++ {
+		if table.Defer(nil, newAttempt(2, string(key)), 0) {
+			deferred += string(key)
+		}
+	}
+	require.Equal(t, "bdefgxyz", deferred)
+}
+
+func TestDeferralEndsAfterMaxDelay(t *testing.T) {
+	var table Table
+	writer := newAttempt(2, "a")
+	for now := time.Duration(0); now <= 2*MaxDelay; now += time.Millisecond {
+		addLoss(&table, newAttempt(1, "a"), now)
+		finishBatch(&table, now)
+		if now > 0 && !table.Defer(table.Find(writer, now), writer, now) {
+			require.Equal(t, time.Millisecond+MaxDelay, now)
+			return
+		}
+	}
+	t.Fatal("the writer is still deferred")
+}
+
+func TestTableIsBoundedAndEmptiesItself(t *testing.T) {
+	var table Table
+	for index := range maxCount + 1 {
+		require.Equal(t, index < maxCount, addLoss(&table, newAttempt(1, fmt.Sprint(index)), 0))
+	}
+	require.Len(t, finishBatch(&table, 0), maxCount)
+	require.Len(t, table.active, maxActiveCount)
+	finishBatch(&table, MaxDelay)
+	finishBatch(&table, 2*MaxDelay)
+	require.Zero(t, len(table.all)+len(table.active)+len(table.bySignature)+table.size)
+}

@@ -1,0 +1,70 @@
+package resolver
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// maxReplayedSkips is the number of skipped entries that a standby remembers.
+const maxReplayedSkips = 1024
+
+// replayedSkip is an entry that another sequencer skipped, possibly to defer it.
+type replayedSkip struct {
+	id     txn.ID
+	origin uint64
+	time   time.Duration
+}
+
+// findReservation sets r.attempt and r.reservation for it.
+func (r *Resolver) findReservation(it *item) {
+	r.attempt.Origin, r.attempt.Transaction = it.entry.Origin(), &it.transaction
+	r.attempt.ReadHashes, r.attempt.MutationHashes = it.getHashes()
+	r.reservation = r.reservations.Find(&r.attempt, r.now)
+}
+
+// deferAttempt reports whether r.attempt, which would commit, is deferred. Nodes of protocol
+// version 3 do not know the verdict that asks for a resend.
+func (r *Resolver) deferAttempt() bool {
+	return r.clusterVersion >= wire.ClusterVersion4 && r.reservations.Defer(r.reservation, &r.attempt, r.now)
+}
+
+// updateReservation records r.outcome, the outcome of r.attempt. It reports whether verdict is withheld.
+func (r *Resolver) updateReservation(verdict store.Verdict) bool {
+	// Only a conflict with a write has a version.
+	if r.outcome.Status == txn.StatusConflict && r.outcome.Conflict.Version != 0 {
+		return r.reservations.AddLoss(r.reservation, &r.attempt, verdict, r.now)
+	}
+	r.reservations.End(r.reservation)
+	return false
+}
+
+// GetRetryDeadline returns the monotonic time at which a batch is due, even an empty one, to publish
+// a withheld verdict.
+func (r *Resolver) GetRetryDeadline() time.Duration { return r.reservations.GetDeadline() }
+
+// TakeWithheldVerdicts ends all reservations. No batch may be unacknowledged.
+func (r *Resolver) TakeWithheldVerdicts() []store.Verdict { return r.reservations.TakeWithheld() }
+
+func (r *Resolver) rememberSkip(it *item, now time.Duration) {
+	if len(r.replayedSkips) == maxReplayedSkips {
+		r.replayedSkips = r.replayedSkips[1:]
+	}
+	r.replayedSkips = append(r.replayedSkips, replayedSkip{id: it.transaction.ID, origin: it.entry.Origin(), time: now})
+}
+
+// TakeResendRequests returns a request to resend each entry that the previous holder may have
+// deferred without telling its node. A node ignores one for an entry that it does not wait for.
+func (r *Resolver) TakeResendRequests() (verdicts []store.Verdict) {
+	for _, skip := range r.replayedSkips {
+		// The second MaxDelay covers the commit of the batch that would have carried the request.
+		if r.clusterVersion >= wire.ClusterVersion4 && r.now-skip.time <= 2*reservation.MaxDelay {
+			verdicts = append(verdicts, store.Verdict{Origin: skip.origin, Record: txn.NewDeferredRecord(skip.id)})
+		}
+	}
+	r.replayedSkips = nil
+	return verdicts
+}
