@@ -25,32 +25,35 @@ const (
 // lookupQueue has the IDs whose verdicts may have been missed. Lookups never abort.
 type lookupQueue struct {
 	mutex sync.Mutex
-	ids   map[txn.ID]struct{}
+	// ids is true for an ID whose verdict arrived but could not be parsed.
+	ids map[txn.ID]bool
 	// added wakes runLookups, and unlinked wakes waitOnStore.
 	added, unlinked chan struct{}
 }
 
 func newLookupQueue() lookupQueue {
-	return lookupQueue{ids: make(map[txn.ID]struct{}), added: make(chan struct{}, 1), unlinked: make(chan struct{}, 1)}
+	return lookupQueue{ids: make(map[txn.ID]bool), added: make(chan struct{}, 1), unlinked: make(chan struct{}, 1)}
 }
 
-func (q *lookupQueue) add(ids []txn.ID) {
+func (q *lookupQueue) add(ids []txn.ID) { q.insert(ids, false) }
+
+func (q *lookupQueue) insert(ids []txn.ID, wasPushed bool) {
 	if len(ids) == 0 {
 		return
 	}
 	q.mutex.Lock()
 	for _, id := range ids {
-		q.ids[id] = struct{}{}
+		q.ids[id] = q.ids[id] || wasPushed
 	}
 	q.mutex.Unlock()
 	wakeup.Notify(q.added)
 }
 
-func (q *lookupQueue) takeAll() []txn.ID {
+func (q *lookupQueue) takeAll() map[txn.ID]bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	ids := slices.Collect(maps.Keys(q.ids))
-	clear(q.ids)
+	ids := q.ids
+	q.ids = make(map[txn.ID]bool)
 	return ids
 }
 
@@ -65,7 +68,8 @@ func (n *Node) waitForSignal(channel chan struct{}) bool {
 
 func (n *Node) runLookups() {
 	for n.waitForSignal(n.lookups.added) {
-		for ids := range slices.Chunk(n.lookups.takeAll(), maxLookupIDs) {
+		wasPushed := n.lookups.takeAll()
+		for ids := range slices.Chunk(slices.Collect(maps.Keys(wasPushed)), maxLookupIDs) {
 			results, err := n.lookUpResults(n.ctx, ids)
 			if err != nil {
 				time.Sleep(client.CheckInterval)
@@ -75,6 +79,12 @@ func (n *Node) runLookups() {
 			for _, result := range results {
 				if n.waiters.deliver(result) {
 					lookupVerdicts.Inc()
+				}
+			}
+			// A verdict without an outcome was a request to resend.
+			for _, id := range ids {
+				if wasPushed[id] {
+					n.waiters.requestResend(id)
 				}
 			}
 		}
@@ -121,7 +131,7 @@ func (h verdictHandler) HandleResult(result verdict.Result) {
 
 func (h verdictHandler) HandleUnparseable(ids []txn.ID) {
 	unparseableVerdicts.Add(float64(len(ids)))
-	h.node.lookups.add(ids)
+	h.node.lookups.insert(ids, true)
 }
 
 func (h verdictHandler) HandleGap() {
