@@ -22,14 +22,24 @@ func newCertsCommand(app *application) *cobra.Command {
 		Use:   "certs",
 		Short: "Create or renew the TLS certificates of a cluster",
 		Long: `Create a certificate authority (ca.crt, ca.key) and a certificate (tls.crt, tls.key) in --tls-dir.
-If the authority exists, only the certificate is replaced. Running processes reload the files.`,
-		Example: "  seqkv certs --tls-dir tls --hosts '*.game.example,10.0.0.7'",
+If the authority exists, only the certificate is replaced. Running processes reload the files.
+With --output-dir, sign a further certificate. One of --role node can run transactions and the
+sequencer, but cannot change membership, finalize an upgrade, back up or restore.`,
+		Example: `  seqkv certs --tls-dir tls --hosts '*.game.example,10.0.0.7'
+  seqkv certs --tls-dir tls --output-dir game-tls --role node --holder game-servers`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 	}
 	hosts := command.Flags().StringSlice("hosts", nil, "names and IP addresses at which API clients reach nodes, besides loopback")
 	validity := command.Flags().Duration("validity", security.DefaultValidity, "lifetime of the certificate")
+	var request security.IssueRequest
+	command.Flags().StringVar(&request.OutputDirectory, "output-dir", "", "write ca.crt, tls.crt and tls.key here instead")
+	command.Flags().StringVar(&request.Role, "role", "", "cluster or node (default: that of the certificate being replaced, or cluster)")
+	command.Flags().StringVar(&request.Name, "holder", "", "name of the certificate's holder in logs")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if request.Role == security.CertificateRoleNode && request.OutputDirectory == "" {
+			return newUsageError("--role node requires --output-dir, because stores need the certificate in --tls-dir")
+		}
 		if app.tlsDirectory == "" {
 			return newUsageError("--tls-dir is required")
 		}
@@ -37,7 +47,16 @@ If the authority exists, only the certificate is replaced. Running processes rel
 			return newUsageError("--validity is %s, expected a positive duration", *validity)
 		}
 		requestedExpiry := time.Now().Add(*validity).Truncate(time.Second)
-		certificate, err := security.GenerateCertificates(app.tlsDirectory, *hosts, *validity)
+		if request.OutputDirectory == "" {
+			if err := os.MkdirAll(app.tlsDirectory, 0o700); err != nil {
+				return err
+			}
+			request.OutputDirectory = app.tlsDirectory
+		} else if request.OutputDirectory == app.tlsDirectory {
+			return newUsageError("--output-dir is %q, expected a directory other than --tls-dir", request.OutputDirectory)
+		}
+		request.AuthorityDirectory, request.Hosts, request.Validity = app.tlsDirectory, *hosts, *validity
+		certificate, err := security.Issue(request)
 		if err != nil {
 			return err
 		}
@@ -45,11 +64,16 @@ If the authority exists, only the certificate is replaced. Running processes rel
 			fmt.Fprintln(command.ErrOrStderr(), "The certificate ends before --validity, when its authority expires. "+
 				"Replace the authority before then; docs/security.md has the steps.")
 		}
+		holders := "Stores and nodes"
+		if security.IsNodeCertificate(certificate) {
+			holders = "Nodes"
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote a certificate for %s to %s. It expires on %s.
-  Stores and nodes need ca.crt, tls.crt and tls.key.
+  %s need ca.crt, tls.crt and tls.key.
   API clients need only ca.crt.
   Keep ca.key off the cluster; it is needed only to run this command again.
-`, strings.Join(security.GetHosts(certificate), ", "), app.tlsDirectory, certificate.NotAfter.Format(time.DateOnly))
+`, strings.Join(security.GetHosts(certificate), ", "), request.OutputDirectory,
+			certificate.NotAfter.Format(time.DateOnly), holders)
 		return err
 	}
 	return command

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -36,20 +37,52 @@ func GenerateCertificates(directory string, hosts []string, validity time.Durati
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	authority, err := loadOrCreateAuthority(filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile))
-	if err != nil {
-		return nil, err
+	return Issue(IssueRequest{AuthorityDirectory: directory, OutputDirectory: directory, Hosts: hosts, Validity: validity})
+}
+
+// Roles of a certificate.
+const (
+	CertificateRoleCluster = "cluster"
+	CertificateRoleNode    = "node"
+)
+
+// IssueRequest describes a certificate. An empty Role, Name or Hosts is that of the certificate being
+// replaced, if there is one.
+type IssueRequest struct {
+	// AuthorityDirectory must exist. OutputDirectory also gets a copy of its AuthorityFile.
+	AuthorityDirectory, OutputDirectory string
+	// Role is by default CertificateRoleCluster.
+	Role string
+	// Name identifies the holder in logs.
+	Name     string
+	Hosts    []string
+	Validity time.Duration
+}
+
+// newTemplate returns the certificate that r describes. previous is nil, or the one that it replaces.
+func (r IssueRequest) newTemplate(previous *x509.Certificate) (*x509.Certificate, error) {
+	isRoleName := func(name string) bool { return name == PeerName || name == NodeName }
+	if previous != nil {
+		if r.Role == "" && slices.Contains(previous.DNSNames, NodeName) {
+			r.Role = CertificateRoleNode
+		}
+		if !isRoleName(previous.Subject.CommonName) {
+			r.Name = cmp.Or(r.Name, previous.Subject.CommonName)
+		}
+		if len(r.Hosts) == 0 {
+			r.Hosts = slices.DeleteFunc(GetHosts(previous), isRoleName)
+		}
 	}
-	certificatePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile)
-	if previous, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil && len(hosts) == 0 {
-		hosts = GetHosts(previous.Leaf)
+	roleName, ok := map[string]string{"": PeerName, CertificateRoleCluster: PeerName, CertificateRoleNode: NodeName}[r.Role]
+	if !ok {
+		return nil, fmt.Errorf("role is %q, expected %s or %s", r.Role, CertificateRoleCluster, CertificateRoleNode)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: PeerName},
+		Subject:     pkix.Name{CommonName: cmp.Or(r.Name, roleName)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	hosts = slices.Concat(hosts, []string{PeerName, "localhost", "127.0.0.1", "::1"})
+	hosts := slices.Concat(r.Hosts, []string{roleName, "localhost", "127.0.0.1", "::1"})
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
@@ -60,11 +93,57 @@ func GenerateCertificates(directory string, hosts []string, validity time.Durati
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	issued, err := issueCertificate(template, validity, authority, certificatePath, keyPath)
+	if roleName == NodeName && !IsNodeCertificate(template) {
+		return nil, fmt.Errorf("hosts %q include %s, which gives the rights of a cluster certificate", r.Hosts, PeerName)
+	}
+	return template, nil
+}
+
+// Issue writes the CertificateFile and KeyFile of request. It creates the authority if there is none and
+// both directories are the same.
+func Issue(request IssueRequest) (*x509.Certificate, error) {
+	certificatePath := filepath.Join(request.OutputDirectory, CertificateFile)
+	keyPath := filepath.Join(request.OutputDirectory, KeyFile)
+	// The certificate alone is read, so that a missing key cannot turn a renewal into other rights.
+	var previous *x509.Certificate
+	if content, err := os.ReadFile(certificatePath); err == nil {
+		if block, _ := pem.Decode(content); block != nil {
+			previous, _ = x509.ParseCertificate(block.Bytes)
+		}
+	}
+	template, err := request.newTemplate(previous)
+	if err != nil {
+		return nil, err
+	}
+	authorityPath := filepath.Join(request.AuthorityDirectory, AuthorityFile)
+	if request.OutputDirectory != request.AuthorityDirectory {
+		if err := copyAuthority(authorityPath, request.OutputDirectory); err != nil {
+			return nil, err
+		}
+	}
+	authority, err := loadOrCreateAuthority(authorityPath, filepath.Join(request.AuthorityDirectory, AuthorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	issued, err := issueCertificate(template, request.Validity, authority, certificatePath, keyPath)
 	if err != nil {
 		return nil, err
 	}
 	return issued.Leaf, nil
+}
+
+func copyAuthority(authorityPath, directory string) error {
+	content, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return fmt.Errorf("cannot read the authority: %w", err)
+	}
+	if _, err := os.Stat(filepath.Join(directory, AuthorityKeyFile)); err == nil {
+		return fmt.Errorf("output directory %s has an authority's key, expected a directory without one", directory)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(directory, AuthorityFile), content, 0o644)
 }
 
 // GetHosts returns the DNS names and IP addresses for which certificate is valid.
@@ -127,10 +206,14 @@ func issueCertificate(template *x509.Certificate, validity time.Duration, author
 	return &tls.Certificate{Leaf: leaf, PrivateKey: key}, err
 }
 
-// writePEM replaces the file at path atomically, because running processes may be reading it.
 func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
+	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode)
+}
+
+// replaceFile is atomic, because running processes may be reading the file.
+func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode); err != nil {
+	if err := os.WriteFile(temporaryPath, content, mode); err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, path)

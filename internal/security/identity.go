@@ -20,6 +20,15 @@ const (
 // check this name instead of the dialed host because game servers have short-lived addresses.
 const PeerName = "peer.seqkv.internal"
 
+// NodeName replaces PeerName in a node certificate, which can dial internal links but not accept them.
+// A release that does not know the name refuses the certificate.
+const NodeName = "node.seqkv.internal"
+
+// IsNodeCertificate reports whether certificate, which an internal link has accepted, lacks full access.
+func IsNodeCertificate(certificate *x509.Certificate) bool {
+	return certificate.VerifyHostname(PeerName) != nil
+}
+
 // Authority is the trusted certificate authorities of a TLS directory, reloaded when they change.
 type Authority struct {
 	trusted *reloader[trustedCertificates]
@@ -65,6 +74,9 @@ func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage
 	options := x509.VerifyOptions{
 		DNSName: PeerName, Roots: a.trusted.getValue().pool,
 		Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+	}
+	if usage == x509.ExtKeyUsageClientAuth && chain[0].VerifyHostname(NodeName) == nil {
+		options.DNSName = NodeName
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)

@@ -17,7 +17,7 @@ type Hub struct {
 // NewHub registers the verdict service on endpoint.
 func NewHub(endpoint *wire.Endpoint, getHotKeys func() []*pb.SequencerStatus_HotKey) *Hub {
 	h := &Hub{getHotKeys: getHotKeys, nodes: newFanout(TypeVerdict)}
-	endpoint.Handle(Service, h.serveConnection)
+	endpoint.HandleNodes(Service, h.serveConnection)
 	return h
 }
 

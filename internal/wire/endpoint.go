@@ -43,6 +43,7 @@ type Endpoint struct {
 	clusterID      atomic.Pointer[string]
 	clusterVersion atomic.Uint32
 	handlers       sync.Map // Service name to func(*Conn).
+	nodeServices   sync.Map // The services of HandleNodes.
 }
 
 // SetClusterID makes handshakes refuse peers of other clusters. A peer that does not know its
@@ -64,7 +65,7 @@ func (e *Endpoint) SetClusterVersion(version uint32) { e.clusterVersion.Store(ve
 func (e *Endpoint) GetClusterVersion() uint32 { return e.clusterVersion.Load() }
 
 // Handle registers the handler of a service. It runs in its own goroutine for each accepted
-// connection, which is closed when the handler returns.
+// connection, which is closed when the handler returns. A peer with a node certificate is refused.
 func (e *Endpoint) Handle(service string, handler func(*Conn)) { e.handlers.Store(service, handler) }
 
 func (e *Endpoint) newHello(service string) *pb.Hello {
@@ -202,6 +203,9 @@ func (e *Endpoint) acceptHello(conn *Conn) (func(*Conn), error) {
 		return nil, err
 	}
 	conn.service = conn.Peer.Service
+	if err := e.authorizeService(conn); err != nil {
+		return nil, err
+	}
 	handler, ok := e.handlers.Load(conn.service)
 	if !ok {
 		return nil, txn.ErrUnavailable.Withf("%q does not serve %.64q", e.Name, conn.service)

@@ -37,7 +37,9 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		case transport.TypeDescribe:
 			conn.Reply(frame, b.cluster.GetView().Describe(), nil)
 		case transport.TypeRecover:
-			conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx))
+			if err = conn.AuthorizeAction("cluster recover"); err == nil {
+				conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx))
+			}
 		default:
 			err = conn.ReportMalformed(frame, txn.ErrMalformed.Withf("unknown frame type"))
 		}

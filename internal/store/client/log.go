@@ -131,7 +131,8 @@ func startUpdate(leaseLink *link, update *pb.Update, answers chan<- *pb.UpdateRe
 }
 
 func isDefinite(err error) bool {
-	return err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) || errors.Is(err, txn.ErrMalformed)
+	return err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) ||
+		errors.Is(err, txn.ErrMalformed) || errors.Is(err, txn.ErrPermissionDenied)
 }
 
 func (l *Log) getLeaseLink(ctx context.Context, address string) (*link, error) {

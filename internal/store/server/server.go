@@ -70,7 +70,7 @@ func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 	}
 	s.loops = newReceiveLoops(s)
 	s.isAvoided.Store(true)
-	endpoint.Handle(store.Service, s.serveConnection)
+	endpoint.HandleNodes(store.Service, s.serveConnection)
 	return s
 }
 

@@ -130,6 +130,10 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		if err := s.conn.Parse(frame, update); err != nil {
 			return err
 		}
+		if err := s.authorizeUpdate(update); err != nil {
+			s.conn.Reply(frame, &pb.UpdateResult{Error: wire.EncodeError(err)}, nil)
+			return nil
+		}
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) { return s.applyUpdate(ctx, update), nil })
 	case store.TypeCommit:
 		batch := &pb.Batch{}
@@ -150,9 +154,26 @@ func (s *session) handleFrame(frame wire.Frame) error {
 	case store.TypeFollow:
 		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
 	case store.TypeBackup:
+		if err := s.conn.AuthorizeAction("backup"); err != nil {
+			return err
+		}
 		return startStream(s, frame, backend.Backup)
 	default:
 		return s.conn.ReportMalformed(frame, errors.New("unknown frame type"))
+	}
+}
+
+// authorizeUpdate treats every kind of update as administrative, except those of the lease.
+func (s *session) authorizeUpdate(update *pb.Update) error {
+	switch update.Kind {
+	case pb.Update_KIND_CLAIM_STANDBY, pb.Update_KIND_ACQUIRE, pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
+		return nil
+	case pb.Update_KIND_FINALIZE:
+		return s.conn.AuthorizeAction("upgrade finalize", "cluster_version", update.ClusterVersion)
+	case pb.Update_KIND_BEGIN_RESTORE:
+		return s.conn.AuthorizeAction("restore")
+	default:
+		return s.conn.AuthorizeAction(update.Kind.String())
 	}
 }
 

@@ -128,6 +128,9 @@ func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
+	if err := conn.AuthorizeAction("init", "request", request.String()); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	processes, existing, err := c.describeProcesses(ctx, request.Addresses)
@@ -175,6 +178,9 @@ func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterp
 func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.ChangeRequest
 	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	if err := conn.AuthorizeAction("cluster change", "request", request.String()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)

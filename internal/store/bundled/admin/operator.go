@@ -49,7 +49,7 @@ func (o *Operator) call(
 		conn.Close()
 		return err
 	}
-	if errors.Is(dialErrors, txn.ErrIncompatible) {
+	if errors.Is(dialErrors, txn.ErrIncompatible) || errors.Is(dialErrors, txn.ErrPermissionDenied) {
 		return dialErrors
 	}
 	return txn.ErrUnavailable.Withf("cannot reach a store at %q: %v", o.addresses, dialErrors)
