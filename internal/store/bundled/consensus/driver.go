@@ -163,11 +163,23 @@ func (l *Log) runMaintenance() {
 		if l.isSpaceLow.Swap(isLow) != isLow {
 			l.logger.Warn("free disk space crossed the reserve", "is_disk_full", isLow)
 		}
+		if l.disk.HasQuarantinedFiles() && l.hasReplacedDamagedLog() {
+			if err := l.disk.ReleaseQuarantine(); err != nil {
+				l.logger.Warn("cannot delete the log files that were set aside", "error", err)
+			}
+		}
 		// A spare file holds no data, so a failure here costs only speed.
 		if err := l.disk.MaintainSpares(l.ctx, isLow || l.isWriteRefused.Load()); err != nil {
 			spareFailureLog.Do(func() { l.logger.Warn("cannot maintain spare log files", "error", err) })
 		}
 	}
+}
+
+// hasReplacedDamagedLog is false after a forced recovery, which may lack entries that the damaged log has.
+func (l *Log) hasReplacedDamagedLog() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.replica.checkReady() == nil && !l.replica.wasForced
 }
 
 // runApplier feeds the state machine. It reads the log like any other consumer, so a slow state
@@ -232,7 +244,7 @@ func (l *Log) loadEntries(entries []Entry) (err error) {
 }
 
 // loadEntry reads an entry outside the mutex. It returns txn.ErrTruncated if the entry has left the
-// log. Any other failure stops the replica; the next start discards the damaged part.
+// log. Any other failure stops the replica; the next start sets the damaged part aside.
 func (l *Log) loadEntry(expected position) ([]byte, error) {
 	stored, isPresent := l.findSlot(expected)
 	if isPresent && stored.entry != nil {

@@ -198,6 +198,9 @@ func (l *Log) getStatus() Status {
 	return status
 }
 
+// GetOccupiedBytes returns the disk space of the segments and of the files that await recycling.
+func (l *Log) GetOccupiedBytes() int64 { return l.disk.GetOccupiedBytes() }
+
 // CheckReady returns nil if the replica has recovered, has a leader and has caught up with it.
 func (l *Log) CheckReady() error { return l.call((*replica).checkReady) }
 

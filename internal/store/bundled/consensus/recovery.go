@@ -322,7 +322,7 @@ func (r *replica) evaluateReplies() {
 	switch {
 	case covered == coverageQuorum && !state.isForced:
 		r.logger.Warn("forced recovery: continuing without replicas", "awaited", formatMembers(state.getAwaitedMembers()))
-		state.isForced = true
+		state.isForced, r.wasForced = true, true
 		r.startStage(stageAlign, highestTerm)
 	case state.stage == stageFence || (state.stage == stageDiscover && covered == coverageAllWitnesses):
 		r.raiseTerm(highestTerm)

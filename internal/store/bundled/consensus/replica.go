@@ -57,6 +57,8 @@ type replica struct {
 	raft     *raft.RawNode
 	// needsRecovery makes advance return to recovery.
 	needsRecovery bool
+	// wasForced reports that a recovery has continued without the entries of some replicas.
+	wasForced bool
 	id            uint64
 	// addresses maps member IDs to addresses, including members that the local log does not list yet.
 	addresses map[uint64]string

@@ -32,9 +32,24 @@ func (w *WAL) loadSegments(logger *slog.Logger) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
+	var firstSequence uint64
 	if len(candidates) > 0 {
-		w.lastSequence = candidates[len(candidates)-1].sequence
+		newest := candidates[len(candidates)-1]
+		w.lastSequence, firstSequence = newest.sequence, newest.firstSequence
 	}
+	contents, err := w.loadNewestChain(slices.Clone(candidates), logger)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(w.segments); count > 0 && w.segments[count-1].sequence == w.lastSequence {
+		// The newest log is complete, and its snapshot has replaced all earlier segments.
+		firstSequence = w.segments[0].sequence
+	}
+	return contents, w.pool.quarantineDamagedFiles(candidates, firstSequence, logger)
+}
+
+// loadNewestChain adopts the newest chain of candidates that is a complete log, if there is any.
+func (w *WAL) loadNewestChain(candidates []*scannedSegment, logger *slog.Logger) (*Contents, error) {
 	for len(candidates) > 0 {
 		chain, err := scanChain(candidates)
 		if err != nil {

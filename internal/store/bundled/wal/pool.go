@@ -45,6 +45,8 @@ type filePool struct {
 	lock         io.Closer
 	lastNumber   atomic.Uint64
 	writtenBytes atomic.Int64
+	// quarantined are the paths of the files that are set aside.
+	quarantined []string
 
 	mutex sync.Mutex
 	// spares is a stack, so that surplus files stay at its bottom and age.
@@ -73,11 +75,15 @@ func (p *filePool) openExistingFiles() error {
 		return err
 	}
 	for _, name := range names {
+		name, isQuarantined := p.adoptQuarantinedFile(name)
 		var number uint64
 		if _, err := fmt.Sscanf(name, "%d", &number); err != nil || name != formatFileName(number) {
 			continue
 		}
 		p.lastNumber.Store(max(p.lastNumber.Load(), number))
+		if isQuarantined {
+			continue
+		}
 		file, err := p.openFile(number)
 		if err != nil {
 			return err
@@ -133,6 +139,18 @@ func (p *filePool) takeSpare() *segmentFile {
 	file := p.spares[count-1].segmentFile
 	p.spares = p.spares[:count-1]
 	return file
+}
+
+// GetOccupiedBytes returns the disk space of the segments and of the files that await recycling. It is
+// safe for concurrent use.
+func (w *WAL) GetOccupiedBytes() int64 {
+	w.pool.mutex.Lock()
+	defer w.pool.mutex.Unlock()
+	byteCount := w.liveBytes.Load()
+	for _, spare := range w.pool.spares {
+		byteCount += spare.size
+	}
+	return byteCount
 }
 
 // isDiskFull reports whether the free space is below the reserve. A file system that does not
