@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/shard"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -34,7 +35,7 @@ type Backend struct {
 	monitorSignal, placementSignal chan struct{}
 
 	directory  *datadir.Directory
-	clock      *membership.Clock
+	clock      *clustertime.Clock
 	cluster    *membership.Tracker
 	replicas   *partition.Set
 	enqueuer   *partition.Enqueuer
@@ -57,7 +58,7 @@ func Open(config Config) (*Backend, error) {
 		return nil, err
 	}
 	b := &Backend{
-		config: config, name: config.Endpoint.Name, directory: directory, clock: membership.NewClock(),
+		config: config, name: config.Endpoint.Name, directory: directory, clock: &clustertime.Clock{},
 		monitorSignal: make(chan struct{}, 1), placementSignal: make(chan struct{}, 1),
 	}
 	b.closeOnce = sync.OnceValue(b.close)
@@ -91,7 +92,8 @@ func (b *Backend) createParts() {
 		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers,
 		Directory: b.directory, Clock: b.clock, Cluster: b.cluster,
 		GetCacheBytes: config.getLogCacheBytes, LogRetentionBytes: config.LogRetentionBytes,
-		MinLogAge: config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
+		IndexBytes: config.logIndexBytes,
+		MinLogAge:  config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
 		OnChange: wakeMonitor, OnFailure: b.cancel,
 	})
 	b.enqueuer = partition.NewEnqueuer(b.cluster.GetView, b.replicas, config.getPendingBytes())
@@ -101,7 +103,8 @@ func (b *Backend) createParts() {
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
 	b.shards = shard.NewManager(shard.Config{
 		Name: b.name, Directory: b.directory,
-		MemoryBytes: config.getStorageBytes(), LogRetentionBytes: config.LogRetentionBytes,
+		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge,
+		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay,
 		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
 	})
 	b.router = router.New(router.Config{

@@ -18,6 +18,7 @@ const (
 	DefaultLogRetentionBytes = 8 << 30
 	DefaultCopyRate          = 32 << 20
 	DefaultRebuildDelay      = time.Minute
+	DefaultScrubInterval     = 24 * time.Hour
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
@@ -45,17 +46,22 @@ type Config struct {
 
 	LeaseDuration, OutcomeRetention time.Duration
 	// LogRetentionBytes limits the log that this process keeps for copies that are absent or
-	// behind. A copy that needs more is rebuilt from its peers.
+	// behind. Free disk space and memory limit it too. A copy that needs more
+	// is rebuilt from its peers.
 	LogRetentionBytes int64
 	// CopyRate limits the bytes per second that this process imports or reads for a backup.
 	CopyRate int64
 	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.
 	RebuildDelay time.Duration
+	// ScrubInterval separates the starts of two verifications of all stored data.
+	ScrubInterval time.Duration
 
 	// minLogAge is the age below which records are never truncated, and truncationPointBytes the
 	// distance between possible truncation points.
 	minLogAge            time.Duration
 	truncationPointBytes uint64
+	// logIndexBytes is the share of MemoryBytes that indexes the logs.
+	logIndexBytes int64
 }
 
 func (c *Config) applyDefaults() {
@@ -71,6 +77,8 @@ func (c *Config) applyDefaults() {
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, DefaultLogRetentionBytes)
 	c.CopyRate = cmp.Or(c.CopyRate, DefaultCopyRate)
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.logIndexBytes = cmp.Or(c.logIndexBytes, c.MemoryBytes/8)
 	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)
 	c.truncationPointBytes = cmp.Or(c.truncationPointBytes, defaultTruncationPointBytes)
 }

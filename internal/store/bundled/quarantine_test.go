@@ -44,7 +44,8 @@ func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
 	}
 
 	c.start(damaged)
-	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 1) })
+	// The first is a copy for the repair, which fails.
+	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 2) })
 	require.Subset(t, listFiles(t, &damaged.config, datadir.QuarantinePrefix+"1"), expected)
 
 	c.start(c.processes[1])

@@ -40,6 +40,7 @@ func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
 	if decision.TransactionRefusal != nil {
 		status.Warnings = append(status.Warnings, "refusing transactions: "+decision.TransactionRefusal.Error())
 	}
+	status.Warnings = append(status.Warnings, b.clock.GetWarnings(b.name)...)
 	status.Warnings = append(status.Warnings, view.GetWarnings()...)
 	status.Warnings = status.Warnings[:min(len(status.Warnings), maxWarnings)]
 	return status

@@ -224,6 +224,42 @@ func testFence(t *testing.T, d *Driver) {
 	d.CheckOutcomes()
 }
 
+// testInvalidBatch sends batches that pass the fence, but that storage could not apply.
+func testInvalidBatch(t *testing.T, d *Driver) {
+	d.Apply(d.NewWinner(Put("key", "first")))
+	batch := d.Prepare(d.NewWinner(Put("key", "second")))
+	addSpan := func(b *pb.Batch, partition uint32) {
+		span := &pb.Span{Partition: partition, Start: store.GetCursor(d.State, partition), Count: 1000}
+		for _, existing := range b.Spans {
+			if existing.Partition == partition {
+				existing.Count, span = existing.Count+span.Count, nil
+			}
+		}
+		if b.Results = append(b.Results, make([]byte, 1000)...); span != nil {
+			b.Spans = append(b.Spans, span)
+		}
+	}
+	for index, test := range []struct {
+		modify   func(*pb.Batch)
+		expected error
+	}{
+		{func(b *pb.Batch) { b.Results = nil }, txn.ErrInvalidArgument},
+		{func(b *pb.Batch) { b.LastVersion++ }, txn.ErrInvalidArgument},
+		{func(b *pb.Batch) { b.Results = store.AppendResult(nil, txn.StatusCommitted, []byte{0xff}) }, txn.ErrInvalidArgument},
+		{func(b *pb.Batch) { addSpan(b, 0) }, txn.ErrBatchGap},
+		{func(b *pb.Batch) { addSpan(b, store.MaxPartitions-1) }, txn.ErrBatchGap},
+	} {
+		invalid := batch.CloneVT()
+		test.modify(invalid)
+		for _, backend := range d.Backends {
+			require.ErrorIs(t, d.Commit(backend, invalid), test.expected, "case %d", index)
+		}
+	}
+	require.NoError(t, d.Commit(d.Backends[0], batch))
+	d.CheckContent()
+	d.CheckOutcomes()
+}
+
 func testRepeatedBatch(t *testing.T, d *Driver) {
 	first := d.Apply(d.NewWinner(Put("key", "first"), Add("counter", 1)))
 	second := d.Apply(d.NewWinner(Put("key", "second"), Add("counter", 1)))

@@ -21,6 +21,7 @@ func Run(t *testing.T, startCluster func(t *testing.T) []store.Backend) {
 		{"Updates", testUpdates},
 		{"ConcurrentAcquire", testConcurrentAcquire},
 		{"Fence", testFence},
+		{"InvalidBatch", testInvalidBatch},
 		{"RepeatedBatch", testRepeatedBatch},
 		{"PipelinedBatches", testPipelinedBatches},
 		{"Mutations", testMutations},

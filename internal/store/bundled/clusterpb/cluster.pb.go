@@ -76,7 +76,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type ExportRequest_Kind int32
@@ -130,7 +130,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -666,10 +666,13 @@ func (x *Snapshot) GetTopology() *Topology {
 
 // Holdings is the storage metadata: the extents of which the engine has a complete copy.
 type Holdings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Extents []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	// Replaces extents while loss is set, so that a release that does not know loss serves none of them.
+	DamagedExtents []*Extent `protobuf:"bytes,2,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
+	Loss           *Loss     `protobuf:"bytes,3,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -709,6 +712,127 @@ func (x *Holdings) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *Holdings) GetDamagedExtents() []*Extent {
+	if x != nil {
+		return x.DamagedExtents
+	}
+	return nil
+}
+
+func (x *Holdings) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+type KeyRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means unbounded.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeyRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// Loss is what the copies of a process lack because of disk damage. Each list is in key order.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*KeyRange            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The bounds are transaction IDs.
+	Outcomes      []*KeyRange `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Loss) GetRows() []*KeyRange {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Loss) GetOutcomes() []*KeyRange {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 // ReplicaReport describes the replica of one partition.
 type ReplicaReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +853,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +865,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +878,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetPartition() uint32 {
@@ -824,7 +948,7 @@ type ImportReport struct {
 
 func (x *ImportReport) Reset() {
 	*x = ImportReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +960,7 @@ func (x *ImportReport) String() string {
 func (*ImportReport) ProtoMessage() {}
 
 func (x *ImportReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +973,7 @@ func (x *ImportReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReport.ProtoReflect.Descriptor instead.
 func (*ImportReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportReport) GetExtent() *Extent {
@@ -894,14 +1018,20 @@ type Report struct {
 	// Median round trip to the peers, in microseconds.
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// From 0 to 100. It grows while latency exceeds that of the other processes.
-	Penalty       uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Penalty uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
+	// Absent unless the copies in extents lack something.
+	Loss *Loss `protobuf:"bytes,40,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The log of the sender is large, and a storage checkpoint would let it be truncated.
+	NeedsCheckpoint bool `protobuf:"varint,41,opt,name=needs_checkpoint,json=needsCheckpoint,proto3" json:"needs_checkpoint,omitempty"`
+	// The index of the sender's log has all the memory that it may use.
+	IsLogIndexFull bool `protobuf:"varint,42,opt,name=is_log_index_full,json=isLogIndexFull,proto3" json:"is_log_index_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1043,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1056,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetName() string {
@@ -1062,6 +1192,27 @@ func (x *Report) GetPenalty() uint32 {
 	return 0
 }
 
+func (x *Report) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *Report) GetNeedsCheckpoint() bool {
+	if x != nil {
+		return x.NeedsCheckpoint
+	}
+	return false
+}
+
+func (x *Report) GetIsLogIndexFull() bool {
+	if x != nil {
+		return x.IsLogIndexFull
+	}
+	return false
+}
+
 type ProposeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1072,7 +1223,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1235,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1248,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProposeRequest) GetPartition() uint32 {
@@ -1125,7 +1276,7 @@ type ProposeResult struct {
 
 func (x *ProposeResult) Reset() {
 	*x = ProposeResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1288,7 @@ func (x *ProposeResult) String() string {
 func (*ProposeResult) ProtoMessage() {}
 
 func (x *ProposeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1301,7 @@ func (x *ProposeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResult.ProtoReflect.Descriptor instead.
 func (*ProposeResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProposeResult) GetError() *pb.Error {
@@ -1178,7 +1329,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1341,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1354,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetSequence() uint64 {
@@ -1233,7 +1384,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1396,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1409,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Vote) GetTerm() uint64 {
@@ -1292,7 +1443,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1455,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1468,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -1336,7 +1487,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1499,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1512,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -1386,7 +1537,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1549,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1562,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -1456,14 +1607,16 @@ type ExportRequest struct {
 	Extent   *Extent                `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// KIND_OUTCOMES starts after this transaction ID.
-	AfterId       []byte `protobuf:"bytes,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	AfterId []byte `protobuf:"bytes,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	// KIND_OUTCOMES ends before this transaction ID, unless it is empty.
+	EndId         []byte `protobuf:"bytes,5,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1628,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1641,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -1519,6 +1672,13 @@ func (x *ExportRequest) GetAfterId() []byte {
 	return nil
 }
 
+func (x *ExportRequest) GetEndId() []byte {
+	if x != nil {
+		return x.EndId
+	}
+	return nil
+}
+
 type InitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Addresses      []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -1533,7 +1693,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1705,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1718,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -1606,7 +1766,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1778,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1791,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -1657,7 +1817,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1829,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1842,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -1740,7 +1900,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1912,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1925,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -1829,9 +1989,17 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"entryCount\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x126\n" +
-	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\">\n" +
+	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xad\x01\n" +
 	"\bHoldings\x122\n" +
-	"\aextents\x18\x01 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xf2\x01\n" +
+	"\aextents\x18\x01 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12A\n" +
+	"\x0fdamaged_extents\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0edamagedExtents\x12*\n" +
+	"\x04loss\x18\x03 \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\"2\n" +
+	"\bKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
+	"\x04Loss\x12.\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xf2\x01\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1847,7 +2015,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb0\x05\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb2\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1871,7 +2039,10 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vmax_version\x18\x11 \x01(\rR\n" +
 	"maxVersion\x12\x18\n" +
 	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x18\n" +
-	"\apenalty\x18\x1f \x01(\rR\apenalty\"F\n" +
+	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
+	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
+	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
+	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\"F\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"g\n" +
@@ -1900,12 +2071,13 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\x85\x02\n" +
+	"\fKIND_ENTRIES\x10\x03\"\x9c\x02\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bafter_id\x18\x04 \x01(\fR\aafterId\"Q\n" +
+	"\bafter_id\x18\x04 \x01(\fR\aafterId\x12\x15\n" +
+	"\x06end_id\x18\x05 \x01(\fR\x05endId\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +
@@ -1946,7 +2118,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(StreamRequest_Kind)(0), // 0: seqkv.cluster.v1.StreamRequest.Kind
 	(ExportRequest_Kind)(0), // 1: seqkv.cluster.v1.ExportRequest.Kind
@@ -1959,25 +2131,27 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*Identity)(nil),        // 8: seqkv.cluster.v1.Identity
 	(*Snapshot)(nil),        // 9: seqkv.cluster.v1.Snapshot
 	(*Holdings)(nil),        // 10: seqkv.cluster.v1.Holdings
-	(*ReplicaReport)(nil),   // 11: seqkv.cluster.v1.ReplicaReport
-	(*ImportReport)(nil),    // 12: seqkv.cluster.v1.ImportReport
-	(*Report)(nil),          // 13: seqkv.cluster.v1.Report
-	(*ProposeRequest)(nil),  // 14: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 15: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 16: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 17: seqkv.cluster.v1.Vote
-	(*ShardReads)(nil),      // 18: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 19: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 20: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 21: seqkv.cluster.v1.ExportRequest
-	(*InitRequest)(nil),     // 22: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 23: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 24: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 25: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 26: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 27: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 28: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 29: seqkv.wire.v1.ReadResult
+	(*KeyRange)(nil),        // 11: seqkv.cluster.v1.KeyRange
+	(*Loss)(nil),            // 12: seqkv.cluster.v1.Loss
+	(*ReplicaReport)(nil),   // 13: seqkv.cluster.v1.ReplicaReport
+	(*ImportReport)(nil),    // 14: seqkv.cluster.v1.ImportReport
+	(*Report)(nil),          // 15: seqkv.cluster.v1.Report
+	(*ProposeRequest)(nil),  // 16: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 17: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 18: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 19: seqkv.cluster.v1.Vote
+	(*ShardReads)(nil),      // 20: seqkv.cluster.v1.ShardReads
+	(*ShardResults)(nil),    // 21: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 22: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 23: seqkv.cluster.v1.ExportRequest
+	(*InitRequest)(nil),     // 24: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 25: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 26: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 27: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 28: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 29: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 30: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 31: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -1987,31 +2161,36 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	6,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	7,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	26, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	28, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	7,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	5,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
-	5,  // 10: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 11: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	26, // 12: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	11, // 13: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	5,  // 14: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	12, // 15: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	27, // 16: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	26, // 17: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	16, // 18: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	28, // 19: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	29, // 20: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	0,  // 21: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	5,  // 22: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	1,  // 23: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	5,  // 24: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 25: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	13, // 26: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
+	12, // 11: seqkv.cluster.v1.Holdings.loss:type_name -> seqkv.cluster.v1.Loss
+	11, // 12: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
+	11, // 13: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
+	5,  // 14: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
+	7,  // 15: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	28, // 16: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	13, // 17: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	5,  // 18: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	14, // 19: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	12, // 20: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	29, // 21: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	28, // 22: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	18, // 23: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	30, // 24: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	31, // 25: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	0,  // 26: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	5,  // 27: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	1,  // 28: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	5,  // 29: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	7,  // 30: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	15, // 31: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2025,7 +2204,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ type replica struct {
 	needsRecovery bool
 	// wasForced reports that a recovery has continued without the entries of some replicas.
 	wasForced bool
-	id            uint64
+	id        uint64
 	// addresses maps member IDs to addresses, including members that the local log does not list yet.
 	addresses map[uint64]string
 

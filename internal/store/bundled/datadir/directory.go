@@ -26,12 +26,15 @@ const (
 // checkpoint, after which the log can be truncated.
 const minFreeDiskBytes = 256 << 20
 
+// unknownFreeBytes is the free space of a file system that does not report it.
+const unknownFreeBytes = 1 << 60
+
 // Directory is the locked data directory of one store process.
 type Directory struct {
 	FS              vfs.FS
 	path, storeName string
 	lock            io.Closer
-	isDiskFull      atomic.Bool
+	freeBytes       atomic.Int64
 }
 
 // Open creates and locks the directory at path for the store with storeName. It returns the
@@ -41,6 +44,7 @@ func Open(fileSystem vfs.FS, path, storeName string) (*Directory, *clusterpb.Top
 		return nil, nil, fmt.Errorf("cannot create data directory %q: %w", path, err)
 	}
 	d := &Directory{FS: fileSystem, path: path, storeName: storeName}
+	d.freeBytes.Store(unknownFreeBytes)
 	var err error
 	if d.lock, err = fileSystem.Lock(d.getPath(lockFileName)); err != nil {
 		return nil, nil, fmt.Errorf("cannot lock data directory %q, which another process may be using: %w", path, err)
@@ -64,15 +68,18 @@ func Open(fileSystem vfs.FS, path, storeName string) (*Directory, *clusterpb.Top
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
-// MeasureUsage updates the result of IsFull.
+// MeasureUsage updates the results of GetFreeBytes and IsFull.
 func (d *Directory) MeasureUsage() {
 	if usage, err := d.FS.GetDiskUsage(d.path); err == nil {
-		d.isDiskFull.Store(usage.AvailBytes < minFreeDiskBytes)
+		d.freeBytes.Store(int64(min(usage.AvailBytes, unknownFreeBytes)))
 	}
 }
 
 // IsFull reports whether the last measurement found less than minFreeDiskBytes. It does no I/O.
-func (d *Directory) IsFull() bool { return d.isDiskFull.Load() }
+func (d *Directory) IsFull() bool { return d.GetFreeBytes() < minFreeDiskBytes }
+
+// GetFreeBytes returns the free space at the last measurement. It does no I/O.
+func (d *Directory) GetFreeBytes() int64 { return d.freeBytes.Load() }
 
 func (d *Directory) getPath(name string) string { return d.FS.PathJoin(d.path, name) }
 

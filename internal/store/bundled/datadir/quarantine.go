@@ -5,25 +5,72 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // QuarantinePrefix starts the name of a storage directory that was set aside. A number follows.
 const QuarantinePrefix = StorageDirectoryName + ".quarantined-"
 
+// findQuarantinePath returns an unused path.
+func (d *Directory) findQuarantinePath() (string, error) {
+	for number := 1; ; number++ {
+		path := d.getPath(fmt.Sprint(QuarantinePrefix, number))
+		if _, err := d.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+}
+
 // QuarantineStorage renames the storage directory to an unused name.
 func (d *Directory) QuarantineStorage() error {
-	for number := 1; ; number++ {
-		target := d.FS.PathJoin(d.path, fmt.Sprint(QuarantinePrefix, number))
-		if _, err := d.FS.Stat(target); err == nil {
-			continue
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := d.FS.Rename(d.FS.PathJoin(d.path, StorageDirectoryName), target); err != nil {
-			return err
-		}
-		return Sync(d.FS, d.path)
+	target, err := d.findQuarantinePath()
+	if err == nil {
+		err = d.FS.Rename(d.GetStoragePath(), target)
 	}
+	if err != nil {
+		return err
+	}
+	return Sync(d.FS, d.path)
+}
+
+// QuarantineStorageCopy copies the files of the closed storage engine to a directory with an unused name.
+// Table files never change, so they are linked and take no space until the engine deletes them.
+func (d *Directory) QuarantineStorageCopy() error {
+	target, err := d.findQuarantinePath()
+	if err != nil {
+		return err
+	}
+	if err := d.copyStorage(target); err != nil {
+		return errors.Join(err, d.FS.RemoveAll(target))
+	}
+	return nil
+}
+
+func (d *Directory) copyStorage(target string) error {
+	names, err := d.FS.List(d.GetStoragePath())
+	if err == nil {
+		err = Create(d.FS, target)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path, copyFile := d.FS.PathJoin(d.GetStoragePath(), name), vfs.Copy
+		if strings.HasSuffix(name, ".sst") {
+			copyFile = vfs.LinkOrCopy
+		}
+		info, err := d.FS.Stat(path)
+		if err == nil && !info.IsDir() {
+			err = copyFile(d.FS, path, d.FS.PathJoin(target, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return Sync(d.FS, target)
 }
 
 // RemoveQuarantinedStorage deletes every storage directory that was set aside.

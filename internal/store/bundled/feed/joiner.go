@@ -60,14 +60,6 @@ func (j *Joiner) JoinBatch(ctx context.Context, batch *pb.Batch, extents topolog
 	return &j.changes, nil
 }
 
-// GetEntryBytes returns the size of the entries that were read for the last batch.
-func (j *Joiner) GetEntryBytes() (byteCount int) {
-	for _, entry := range j.entries {
-		byteCount += len(entry)
-	}
-	return byteCount
-}
-
 // Close ends the streams from peers.
 func (j *Joiner) Close() {
 	for _, cursor := range j.cursors {

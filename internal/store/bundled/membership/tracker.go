@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type Config struct {
 	Address  string
 	// Seeds are dialed while no process of the topology is live.
 	Seeds []string
-	Clock *Clock
+	Clock *clustertime.Clock
 	// OnChange requests a new view and report before the next tick.
 	OnChange func()
 	// OnTopologyOffered reports that the offered topology is newer than the adopted one.

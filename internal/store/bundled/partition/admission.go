@@ -61,16 +61,34 @@ func decideAdmission(view *membership.View) *Admission {
 			)
 		}
 	}
+	for _, placement := range topology.GetPartitionPlacements(view.Topology) {
+		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsLogIndexFull); full != nil {
+			a.TransactionRefusal = txn.ErrOverloaded.Withf("the logs of stores %q cannot be truncated until a majority "+
+				"of every shard's copies has made a checkpoint, and --memory cannot index more; the request was not enqueued", full)
+		}
+	}
 	for _, placement := range append(topology.GetShardPlacements(view.Topology), view.Topology.Partitions[0].Placement) {
-		full := slices.DeleteFunc(
-			slices.Clone(placement.Members),
-			func(name string) bool { return !view.Reports[name].GetIsDiskFull() },
-		)
-		if len(placement.Members)-len(full) < topology.GetQuorum(view.Topology) {
+		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsDiskFull); full != nil {
 			a.TransactionRefusal = txn.ErrDiskFull.Withf("the disks of stores %q are full; the request was not enqueued", full)
 		}
 	}
 	return a
+}
+
+// findBlockingMembers returns the members of placement whose reports satisfy isBlocked, or nil if the
+// others are a majority.
+func findBlockingMembers(
+	view *membership.View,
+	placement *clusterpb.Placement,
+	isBlocked func(*clusterpb.Report) bool,
+) []string {
+	blocked := slices.DeleteFunc(slices.Clone(placement.Members), func(name string) bool {
+		return !isBlocked(view.Reports[name])
+	})
+	if len(placement.Members)-len(blocked) >= topology.GetQuorum(view.Topology) {
+		return nil
+	}
+	return blocked
 }
 
 // getMajorityLag returns the lag that a majority of the copies of shard achieves, or all of them if

@@ -5,6 +5,8 @@ import (
 )
 
 var (
+	retentionLimitBytes = metrics.NewGauge("seqkv_store_log_retention_limit_bytes",
+		"Log that this store keeps for an absent copy: --log-retention, or less for lack of disk space.")
 	enqueuedEntries = metrics.NewCounter("seqkv_store_enqueued_entries_total",
 		"Entries that this process made durable in the queue.")
 	refusedEnqueues = metrics.NewCounter("seqkv_store_refused_enqueues_total",

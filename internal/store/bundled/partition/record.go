@@ -50,11 +50,14 @@ func (r record) setTime(clusterTime int64) { binary.LittleEndian.PutUint64(r[2:]
 func (r record) getCount() uint32          { return binary.LittleEndian.Uint32(r[10:]) }
 func (r record) getElements() txn.Reader   { return txn.NewReader(r[recordHeaderBytes:]) }
 
-// getGuard returns nil unless r is a batch with a guard.
-func (r record) getGuard() *pb.Guard {
+// getBatch returns nil unless r is a batch.
+func (r record) getBatch() *pb.Batch {
+	if r.getKind() != recordBatch {
+		return nil
+	}
 	message, _ := r.decode()
 	batch, _ := message.(*pb.Batch)
-	return batch.GetGuard()
+	return batch
 }
 
 // decode checks the format of r and returns its message, which aliases r: a *pb.Batch, a

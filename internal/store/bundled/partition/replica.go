@@ -224,21 +224,58 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		return errClockNotRunning
 	}
 	data.setTime(now)
-	propose := r.Log.ProposeControl
+	propose, batch := r.Log.ProposeControl, data.getBatch()
+	if batch != nil {
+		if err := store.ValidateBatch(batch); err != nil {
+			return err
+		}
+	}
 	if data.getKind() == recordEntries {
 		propose = r.Log.Propose
-	} else if guard := data.getGuard(); guard != nil {
+	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
 	}
 	// The mutex keeps Apply from passing the index before it is registered.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err := r.checkSpans(batch); err != nil {
+		return err
+	}
 	logIndex, term, err := propose(data)
 	if err == nil {
 		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: data, done: done})
 		r.publishEarlyEnd()
 	}
 	return err
+}
+
+// checkSpans refuses a batch, which may be nil, that consumes entries that the leader knows not to exist.
+// Storage would wait for them, and then apply the results to other entries. It requires r.mutex.
+func (r *Replica) checkSpans(batch *pb.Batch) error {
+	leader := r.Log.GetLeader()
+	// Before it has applied an entry of its term, a leader does not know the end of the queue.
+	if batch.GetEpoch() != r.state.GetEpoch() || !leader.IsLocal || r.appliedTerm.Load() != leader.Term {
+		return nil
+	}
+	for _, span := range batch.GetSpans() {
+		end := r.entries.end
+		for index := 0; index < len(r.proposed) && span.Partition == 0; index++ {
+			if data := r.proposed[index].data; data.getKind() == recordEntries {
+				end += uint64(data.getCount())
+			}
+		}
+		if int(span.Partition) < len(r.topology.GetPartitions()) &&
+			(span.Partition != 0 || span.Start+uint64(span.Count) <= end) {
+			continue
+		}
+		if guard := batch.Guard; guard != nil && !r.Log.HasEntry(guard.Index, guard.Term) {
+			// The log refuses it as fenced.
+			return nil
+		}
+		return txn.ErrBatchGap.Withf("batch %d ends partition %d at position %d, which does not exist",
+			batch.Sequence, span.Partition, span.Start+uint64(span.Count))
+	}
+	return nil
 }
 
 // GetState returns a copy of the state, and the time of the last record.

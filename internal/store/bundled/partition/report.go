@@ -18,6 +18,7 @@ func (s *Set) AddToReport(report *clusterpb.Report, layout *clusterpb.Topology, 
 	for _, local := range s.GetReplicas() {
 		firstProblem = cmp.Or(firstProblem, s.reportReplica(report, local, layout, now))
 	}
+	report.NeedsCheckpoint, report.IsLogIndexFull = s.needsCheckpoint.Load(), s.isIndexFull.Load()
 	return firstProblem
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -45,13 +46,15 @@ type Config struct {
 	// Seeds are asked for the members of partition 0 while there is no topology.
 	Seeds     []string
 	Directory *datadir.Directory
-	Clock     *membership.Clock
+	Clock     *clustertime.Clock
 	Cluster   Cluster
 
 	// GetCacheBytes returns the log cache size of each of replicaCount replicas.
 	GetCacheBytes func(replicaCount int) int
 	// LogRetentionBytes limits the log that all replicas together keep for a minority of copies.
 	LogRetentionBytes int64
+	// IndexBytes limits the memory that indexes the logs of all replicas.
+	IndexBytes int64
 	// MinLogAge is the age below which records are never truncated.
 	MinLogAge time.Duration
 	// TruncationPointBytes is the distance between possible truncation points.
@@ -69,6 +72,8 @@ type Set struct {
 	name     string
 	replicas [store.MaxPartitions]atomic.Pointer[Replica]
 	tasks    sync.WaitGroup
+	// These are the fields of the report that RunTruncation decides.
+	needsCheckpoint, isIndexFull atomic.Bool
 }
 
 // NewSet returns an empty Set.

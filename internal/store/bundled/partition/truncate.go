@@ -33,6 +33,11 @@ func (r *Replica) newTruncationPoint(logIndex uint64) truncationPoint {
 	}}
 }
 
+// measureUntil returns the size of the log between c and a later position.
+func (c *truncationPoint) measureUntil(logIndex, logBytes uint64) logSize {
+	return logSize{byteCount: logBytes - c.logBytes, recordCount: logIndex - c.logIndex}
+}
+
 // isCoveredBy reports whether the batches through state include every batch, and have consumed
 // every entry, that precedes c in the log of partition.
 func (c *truncationPoint) isCoveredBy(state *pb.State, partition uint32) bool {
@@ -40,29 +45,36 @@ func (c *truncationPoint) isCoveredBy(state *pb.State, partition uint32) bool {
 		c.snapshot.EntryCount <= store.GetCursor(state, partition)
 }
 
-// truncate discards what no copy needs. While the log exceeds maxBytes it also discards what only
+// truncate discards what no copy needs. While the log exceeds limit it also discards what only
 // a minority of copies needs. All copies are durable through allDurable, and a majority through
-// majorityDurable; either may be nil.
-func (r *Replica) truncate(allDurable, majorityDurable *pb.State, maxBytes uint64) error {
+// majorityDurable; either may be nil. It returns the size of what a later majorityDurable would let it discard.
+func (r *Replica) truncate(allDurable, majorityDurable *pb.State, limit logSize) (required logSize, err error) {
 	r.mutex.Lock()
+	for index, point := range r.truncationPoints[min(1, len(r.truncationPoints)):] {
+		if !point.isCoveredBy(majorityDurable, r.partition) {
+			last := r.truncationPoints[len(r.truncationPoints)-1]
+			required = r.truncationPoints[index].measureUntil(last.logIndex, last.logBytes)
+			break
+		}
+	}
 	count := 0
 	for ; count+1 < len(r.truncationPoints); count++ {
 		next := &r.truncationPoints[count+1]
-		isOverLimit := r.logBytes-r.truncationPoints[count].logBytes > maxBytes
+		isOverLimit := r.truncationPoints[count].measureUntil(r.lastApplied, r.logBytes).exceeds(limit)
 		if !next.isCoveredBy(majorityDurable, r.partition) || (!isOverLimit && !next.isCoveredBy(allDurable, r.partition)) {
 			break
 		}
 	}
 	if count == 0 {
 		r.mutex.Unlock()
-		return nil
+		return required, nil
 	}
 	r.truncationPoints = slices.Delete(r.truncationPoints, 0, count)
 	first := r.truncationPoints[0]
 	r.entries.truncate(first.logIndex)
 	r.batches.truncate(first.logIndex)
 	r.mutex.Unlock()
-	return r.Log.Compact(first.logIndex, codec.Encode(first.snapshot))
+	return required, r.Log.Compact(first.logIndex, codec.Encode(first.snapshot))
 }
 
 // mark is a sample of the commit log, which translates a sequence into queue cursors.
@@ -108,14 +120,14 @@ func (s *Set) RunTruncation(ctx context.Context) {
 			allDurable, marks = marks[index].state, marks[index:]
 		}
 		replicas := s.GetReplicas()
+		limit := s.getRetentionLimit(replicas)
+		var totalRequired logSize
 		for _, local := range replicas {
-			if err := local.truncate(
-				allDurable,
-				majorityDurable,
-				uint64(s.config.LogRetentionBytes)/uint64(len(replicas)),
-			); err != nil {
+			required, err := local.truncate(allDurable, majorityDurable, limit.divide(len(replicas)))
+			if totalRequired = totalRequired.add(required); err != nil {
 				slog.Warn("cannot truncate log", "partition", local.partition, "error", err)
 			}
 		}
+		s.updatePressure(totalRequired, limit)
 	}
 }

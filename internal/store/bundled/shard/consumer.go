@@ -100,6 +100,5 @@ func (c *consumer) applyBatch(batch *pb.Batch) error {
 		return err
 	}
 	c.applied.Advance(batch.Sequence)
-	c.consumedBytes.Add(int64(batch.SizeVT() + c.joiner.GetEntryBytes()))
 	return nil
 }

@@ -40,9 +40,13 @@ func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
 
 // exportSnapshot sends an empty dump once the snapshot is pinned, and then its content.
 func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.Dump) error) error {
-	before := topology.FindExtent(d.copies.Load().served, request.Extent)
+	copies, loss := d.loadCopies()
+	before := topology.FindExtent(copies.served, request.Extent)
 	if before == nil || before.FromSequence > request.Sequence {
 		return errNotHeld
+	}
+	if len(loss.GetOutcomes()) > 0 || rangeSet(loss.GetRows()).findOverlap(topology.GetRange(request.Extent)) != nil {
+		return errLost
 	}
 	export, err := d.engine.OpenExport(&request.Sequence)
 	if err != nil {
@@ -67,12 +71,20 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 
 // exportPages sends rows or outcomes, each page from the snapshot that is the latest at the time.
 func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump) error) (err error) {
-	copies := d.copies.Load()
+	copies, loss := d.loadCopies()
 	if topology.FindExtent(copies.served, request.Extent) == nil {
 		return errNotHeld
 	}
 	remaining, lastID := topology.GetRange(request.Extent), txn.ID{}
 	copy(lastID[:], request.AfterId)
+	ids := txn.Range{Start: roundUpToID(getSuccessor(lastID[:])), End: request.EndId}
+	lost := rangeSet(loss.GetOutcomes()).findOverlap(ids)
+	if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
+		lost = rangeSet(loss.GetRows()).findOverlap(remaining)
+	}
+	if lost != nil {
+		return errLost
+	}
 	for dump := (&pb.Dump{}); !dump.Last; {
 		if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
 			dump, err = d.engine.ReadRowPage(remaining, pageBytes)
@@ -90,9 +102,11 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 		}
 		if count := len(dump.Outcomes); count > 0 {
 			lastID = txn.Record(dump.Outcomes[count-1]).ID()
+			dump.Last = dump.Last || !ids.Contains(lastID[:])
 		}
 		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
-			return !topology.ContainsSlot(request.Extent, topology.GetSlot(outcome[:len(lastID)]))
+			id := outcome[:len(lastID)]
+			return !ids.Contains(id) || !topology.ContainsSlot(request.Extent, topology.GetSlot(id))
 		})
 		if err := send(dump); err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -100,14 +100,25 @@ func (d *Store) reconcileCopies() error {
 			return err
 		}
 		mayHaveOrphanedRows = false
-		index := slices.IndexFunc(missing, func(extent *clusterpb.Extent) bool { return d.selectSource(extent) != nil })
-		if index >= 0 && d.hasCaughtUp.Load() && !d.config.Directory.IsFull() {
-			if err := d.importCopy(missing[index]); err != nil {
+		if !d.hasCaughtUp.Load() || d.config.Directory.IsFull() {
+			continue
+		}
+		if d.loss.Load() != nil {
+			if err := d.importLoss(); err != nil {
+				return err
+			}
+		}
+		if index := slices.IndexFunc(missing, d.hasSource); index >= 0 {
+			if err := d.importCopy(missing[index], missing); err != nil {
 				return err
 			}
 		}
 	}
 	return context.Cause(d.ctx)
+}
+
+func (d *Store) hasSource(extent *clusterpb.Extent) bool {
+	return len(d.config.findSources(extent)) > 0
 }
 
 // dropCopies makes kept the served extents and deletes the rows of dropped. Outcomes stay until
@@ -119,7 +130,7 @@ func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
 		next := newCopySet(served)
 		next.served, next.servesEverything = kept, kept.IsEverything()
 		d.setCopySet(next)
-		if err := d.storeCopySet(kept); err != nil {
+		if err := d.storeCopySet(kept, d.loss.Load()); err != nil {
 			return err
 		}
 		d.setCopySet(newCopySet(kept))
@@ -132,30 +143,12 @@ func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
 	return nil
 }
 
-// selectSource returns a random peer with a current copy of extent, or nil.
-func (d *Store) selectSource(extent *clusterpb.Extent) *membership.Peer {
-	view := d.config.Cluster.GetView()
-	var sources []*membership.Peer
-	for name, report := range view.Reports {
-		if name != d.config.Name && report.Lag != membership.LagReplaying &&
-			topology.FindExtent(report.Extents, extent) != nil {
-			sources = append(sources, view.Peers[name])
-		}
-	}
-	if len(sources) == 0 {
-		return nil
-	}
-	return sources[rand.IntN(len(sources))]
-}
-
 // importer is the state of one copy. It survives failures of the source.
 type importer struct {
 	*Store
 	extent *clusterpb.Extent
-	// The rows in remaining, and the outcomes after lastID, are not imported yet.
-	remaining            txn.Range
-	lastID               []byte
-	hasRows, hasOutcomes bool
+	// pending is not imported yet. No source had the ranges in skipped.
+	pending, skipped storage.Loss
 	// sequence is the latest snapshot that contributed.
 	sequence    uint64
 	copiedBytes uint64
@@ -164,8 +157,9 @@ type importer struct {
 }
 
 // importCopy returns an error only if the engine has failed. It gives up if the topology no longer
-// assigns any part of extent to this process.
-func (d *Store) importCopy(extent *clusterpb.Extent) error {
+// assigns any part of extent to this process, or if extent has no source for long while another element
+// of missing has one. What every source has lost becomes the loss of the new copy.
+func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet) error {
 	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
 	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End))
 	if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {
@@ -173,8 +167,10 @@ func (d *Store) importCopy(extent *clusterpb.Extent) error {
 	}
 	d.setCopySet(newCopySet(served, extent))
 	defer d.importProgress.Store(nil)
-	job := &importer{Store: d, extent: extent, remaining: topology.GetRange(extent)}
-	for !job.hasOutcomes {
+	job := &importer{Store: d, extent: extent, pending: storage.Loss{
+		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{{Start: roundUpToID(nil)}},
+	}}
+	for lastSourceTime := start; !job.isDone(); {
 		isAssigned := slices.ContainsFunc(cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
 			return topology.IsMember(shard.Placement, d.config.Name) &&
 				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(extent))
@@ -188,7 +184,11 @@ func (d *Store) importCopy(extent *clusterpb.Extent) error {
 			cluster.GetTopology().Shards,
 			func(shard *clusterpb.Shard) bool { return shard.Extent.EqualVT(extent) },
 		)
-		if !isAssigned || (isSplit && errors.Is(err, ErrNoSource)) {
+		if !errors.Is(err, ErrNoSource) {
+			lastSourceTime = time.Now()
+		}
+		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && slices.ContainsFunc(missing, d.hasSource)
+		if !isAssigned || ((isSplit || isBlocking) && errors.Is(err, ErrNoSource)) {
 			d.setCopySet(newCopySet(served))
 			return d.engine.DropRange(d.ctx, topology.GetRange(extent))
 		}
@@ -200,54 +200,78 @@ func (d *Store) importCopy(extent *clusterpb.Extent) error {
 	if err := d.engine.WaitForSequence(d.ctx, job.sequence); err != nil {
 		return err
 	}
-	position, complete := d.engine.GetApplied(), extent.CloneVT()
-	complete.FromSequence, complete.FromVersion = position.Sequence, position.Version
-	served = served.Merge(complete)
-	if err := d.storeCopySet(served); err != nil {
+	if err := d.publishCopies(served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), job.skipped)); err != nil {
 		return err
 	}
-	d.setCopySet(newCopySet(served))
 	slog.Info("copied shard", "start", string(extent.Start), "bytes", job.copiedBytes, "duration", time.Since(start))
 	return nil
 }
 
-// importPass imports rows for passDuration or, once they are complete, all outcomes.
+func (j *importer) isDone() bool { return len(j.pending.Rows)+len(j.pending.Outcomes) == 0 }
+
+// importPass imports or skips a leading part of the first pending range. Rows come before outcomes.
 func (j *importer) importPass() error {
-	source := j.selectSource(j.extent)
-	if source == nil {
+	sources := j.config.findSources(j.extent)
+	if len(sources) == 0 {
 		return ErrNoSource
 	}
-	request := &clusterpb.ExportRequest{
-		Kind:    clusterpb.ExportRequest_KIND_OUTCOMES,
-		Extent:  j.extent.CloneVT(),
-		AfterId: j.lastID,
+	hasPendingRows := len(j.pending.Rows) > 0
+	pending, skipped, getLost := &j.pending.Outcomes, &j.skipped.Outcomes, (*clusterpb.Loss).GetOutcomes
+	if hasPendingRows {
+		pending, skipped, getLost = &j.pending.Rows, &j.skipped.Rows, (*clusterpb.Loss).GetRows
 	}
-	if !j.hasRows {
-		request.Kind, request.Extent.Start = clusterpb.ExportRequest_KIND_ROWS, j.remaining.Start
-		j.setRecentWrites(&writeSet{keyRange: j.remaining, keys: make(map[string]struct{})})
-		defer j.setRecentWrites(nil)
-	}
-	request.Sequence = j.applied.GetValue()
-	stream, err := j.config.Exports.openExport(j.ctx, source.Address, request)
-	if err != nil {
+	first := &(*pending)[0]
+	address, part := selectPart(sources, *first, getLost)
+	if address == "" {
+		*skipped = append(*skipped, part)
+	} else if isComplete, err := j.importPart(address, part, hasPendingRows); !isComplete {
 		return err
 	}
+	if first.Start = part.End; bytes.Equal(part.End, first.End) {
+		*pending = (*pending)[1:]
+	}
+	return nil
+}
+
+// importPart imports the rows in part for passDuration, or all outcomes in it.
+func (j *importer) importPart(address string, part txn.Range, isRows bool) (isComplete bool, err error) {
+	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT()}
+	if isRows {
+		request.Kind, request.Extent.Start, request.Extent.End = clusterpb.ExportRequest_KIND_ROWS, part.Start, part.End
+		j.setRecentWrites(&writeSet{keyRange: part, keys: make(map[string]struct{})})
+		defer j.setRecentWrites(nil)
+	} else {
+		request.Kind = clusterpb.ExportRequest_KIND_OUTCOMES
+		request.AfterId, request.EndId = getPreviousID(part.Start), part.End
+	}
+	request.Sequence = j.applied.GetValue()
+	stream, err := j.config.Exports.openExport(j.ctx, address, request)
+	if err != nil {
+		return false, err
+	}
 	defer stream.Close()
-	for start := time.Now(); j.hasRows || time.Since(start) < passDuration; {
+	for start := time.Now(); !isRows || time.Since(start) < passDuration; {
 		dump, err := j.config.Exports.ReceiveDump(j.ctx, stream)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if err := j.importDump(dump); err != nil {
 			j.cancel(err)
-			return err
+			return false, err
 		}
 		if dump.Last {
-			j.hasRows, j.hasOutcomes = true, j.hasRows
-			break
+			return true, nil
+		}
+		// A source of an earlier release ignores EndId, and a last row can be the last key of part.
+		pending := j.pending.Outcomes
+		if isRows {
+			pending = j.pending.Rows
+		}
+		if !part.Contains(pending[0].Start) {
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 func (d *Store) setRecentWrites(writes *writeSet) {
@@ -264,13 +288,13 @@ func (j *importer) importDump(dump *pb.Dump) error {
 		if err != nil {
 			return err
 		}
-		j.remaining.Start = getSuccessor(rows[len(rows)-1].Key)
+		j.pending.Rows[0].Start = getSuccessor(rows[len(rows)-1].Key)
 	}
 	for outcomes := range slices.Chunk(dump.Outcomes, maxImportRows) {
 		if err := j.engine.Import(j.ctx, &pb.Dump{Outcomes: outcomes}); err != nil {
 			return err
 		}
-		j.lastID = outcomes[len(outcomes)-1][:len(txn.ID{})]
+		j.pending.Outcomes[0].Start = roundUpToID(getSuccessor(outcomes[len(outcomes)-1][:len(txn.ID{})]))
 	}
 	size := dump.SizeVT()
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)

@@ -39,8 +39,12 @@ type Config struct {
 	Directory *datadir.Directory
 	// MemoryBytes is the budget of the storage engine.
 	MemoryBytes int64
-	// LogRetentionBytes is twice the applied log at which a checkpoint is forced.
-	LogRetentionBytes int64
+	// MinCheckpointInterval separates the checkpoints that are forced by a large log.
+	MinCheckpointInterval time.Duration
+	// ScrubInterval separates the starts of two scrubs.
+	ScrubInterval time.Duration
+	// SourceTimeout is how long an import without a source may delay the imports of other shards.
+	SourceTimeout time.Duration
 
 	Cluster Cluster
 	Feed    *feed.Feed
@@ -58,10 +62,14 @@ type Manager struct {
 	peerReadCount atomic.Int32
 	// lagSamples has the times at which batches that storage has not applied were first known.
 	lagSamples []lagSample
+
+	// quarantineMutex orders setting storage aside with deleting it, and guards mayHaveQuarantine.
+	quarantineMutex   sync.Mutex
+	mayHaveQuarantine bool
 }
 
 // NewManager returns a Manager that has no Store until Run opens one.
-func NewManager(config Config) *Manager { return &Manager{config: config} }
+func NewManager(config Config) *Manager { return &Manager{config: config, mayHaveQuarantine: true} }
 
 // GetStore returns nil while the storage engine is being opened or replaced.
 func (m *Manager) GetStore() *Store { return m.data.Load() }
@@ -74,19 +82,27 @@ func (m *Manager) ExpireWaits(now time.Time) {
 	}
 }
 
-// Run opens the engine and feeds it. It replaces an engine that is corrupt or behind the log.
+// Run opens the engine and feeds it. It repairs a corrupt engine, and replaces one that is behind the log.
 // It returns nil once ctx ends, or the error after which the process must exit.
 func (m *Manager) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var release sync.WaitGroup
+	defer release.Wait()
+	defer cancel()
+	release.Go(func() { m.runQuarantineRelease(ctx) })
 	for mustSkipLog := false; ctx.Err() == nil; {
 		err := m.runEngine(ctx, mustSkipLog)
 		mustSkipLog = errors.Is(err, txn.ErrTruncated)
+		if ctx.Err() == nil && errors.Is(err, storage.ErrCorrupt) {
+			err = m.repairStorage(ctx, err)
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
 		if mustSkipLog || errors.Is(err, storage.ErrCorrupt) {
 			slog.Warn("setting storage aside until it has been rebuilt from its peers", "cause", err)
 			storageRebuilds.Inc()
-			err = m.config.Directory.QuarantineStorage()
+			err = m.setAside(m.config.Directory.QuarantineStorage)
 		}
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
@@ -98,19 +114,20 @@ func (m *Manager) Run(ctx context.Context) error {
 	return nil
 }
 
+func (m *Manager) getEngineOptions() storage.Options {
+	directory := m.config.Directory
+	return storage.Options{Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes}
+}
+
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and
 // starts at the head of the log.
 func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	d := &Store{config: &m.config}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.cancel(waitlist.ErrClosed)
-	d.engine, err = storage.Open(storage.Options{
-		Dir:          m.config.Directory.GetStoragePath(),
-		FS:           m.config.Directory.FS,
-		MemoryBytes:  m.config.MemoryBytes,
-		OnCorruption: d.cancel,
-	})
-	if err != nil {
+	options := m.getEngineOptions()
+	options.OnCorruption = d.cancel
+	if d.engine, err = storage.Open(options); err != nil {
 		return err
 	}
 	defer func() {
@@ -129,7 +146,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
-	tasks.Go(d.releaseQuarantine)
+	tasks.Go(d.runScrubs)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
 	return context.Cause(d.ctx)

@@ -8,7 +8,11 @@ var (
 	importedBytes = metrics.NewCounter("seqkv_store_imported_bytes_total",
 		"Bytes of shards copied from other store processes.")
 	storageRebuilds = metrics.NewCounter("seqkv_store_storage_rebuilds_total",
-		"Times that storage was discarded because it was corrupt or behind the log.")
+		"Times that storage was replaced because it was beyond repair or behind the log.")
+	storageRepairs = metrics.NewCounter("seqkv_store_storage_repairs_total",
+		"Times that damaged table files were removed from storage.")
+	lostRanges = metrics.NewGauge("seqkv_store_lost_ranges",
+		"Ranges of rows or outcomes that this store lost to disk damage and has not imported yet.")
 	storageLag = metrics.NewGauge("seqkv_store_storage_lag_seconds",
 		"Age of the oldest committed batch that this process has not applied.")
 	batchWaitDuration = metrics.NewDurationHistogram("seqkv_store_batch_wait_duration_seconds",

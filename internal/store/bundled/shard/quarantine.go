@@ -1,28 +1,66 @@
 package shard
 
 import (
+	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// releaseQuarantine deletes the storage that was set aside once every assigned shard is durable.
-func (d *Store) releaseQuarantine() {
-	for wakeup.Sleep(d.ctx, membership.TickInterval) {
-		durable := topology.ExtentSet(d.copies.Load().getDurableExtents(d.engine.GetDurable().Sequence))
-		isIncomplete := slices.ContainsFunc(d.config.Cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
-			return topology.IsMember(shard.Placement, d.config.Name) && topology.FindExtent(durable, shard.Extent) == nil
-		})
-		if isIncomplete || !d.hasCaughtUp.Load() {
-			continue
+// releaseInterval separates two checks of whether the storage that was set aside is still needed.
+const releaseInterval = 250 * time.Millisecond
+
+// setAside calls quarantine, which sets storage aside, while no Store is open.
+func (m *Manager) setAside(quarantine func() error) error {
+	m.quarantineMutex.Lock()
+	defer m.quarantineMutex.Unlock()
+	m.mayHaveQuarantine = true
+	return quarantine()
+}
+
+// runQuarantineRelease deletes the storage that was set aside once its replacement is durable. A disk
+// may be too small for both, so on a full disk the copies of the peers count as the replacement.
+func (m *Manager) runQuarantineRelease(ctx context.Context) {
+	for wakeup.Sleep(ctx, releaseInterval) {
+		m.quarantineMutex.Lock()
+		if m.mayHaveQuarantine && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
+			m.mayHaveQuarantine = false
+			if err := m.config.Directory.RemoveQuarantinedStorage(); err != nil {
+				slog.Warn("cannot delete the storage that was set aside", "error", err)
+			}
 		}
-		if err := d.config.Directory.RemoveQuarantinedStorage(); err != nil {
-			slog.Warn("cannot delete the storage that was set aside", "error", err)
-		}
-		return
+		m.quarantineMutex.Unlock()
 	}
+}
+
+// isReplaced reports whether every assigned shard is complete and durable.
+func (m *Manager) isReplaced() bool {
+	d := m.data.Load()
+	if d == nil || !d.hasCaughtUp.Load() {
+		return false
+	}
+	durable := topology.ExtentSet(d.copies.Load().getDurableExtents(d.engine.GetDurable().Sequence))
+	isMissing := func(shard *clusterpb.Shard) bool {
+		return topology.IsMember(shard.Placement, m.config.Name) && topology.FindExtent(durable, shard.Extent) == nil
+	}
+	return !slices.ContainsFunc(m.config.Cluster.GetTopology().Shards, isMissing) && d.loss.Load() == nil
+}
+
+// arePeersIntact reports whether a majority of the copies of every shard of this process is on other
+// processes, current and without loss.
+func (m *Manager) arePeersIntact() bool {
+	view := m.config.Cluster.GetView()
+	if view.Topology == nil {
+		return false
+	}
+	return !slices.ContainsFunc(view.Topology.Shards, func(shard *clusterpb.Shard) bool {
+		intact := slices.DeleteFunc(m.config.findSources(shard.Extent), func(source importSource) bool {
+			return source.loss != nil
+		})
+		return topology.IsHolder(shard.Placement, m.config.Name) && len(intact) < topology.GetQuorum(view.Topology)
+	})
 }

@@ -41,11 +41,15 @@ func (d *Store) Read(
 		}
 		batchWaitDuration.Observe(time.Since(start).Seconds())
 	}
-	before, appliedSequence := d.copies.Load(), d.applied.GetValue()
+	before, loss := d.loadCopies()
+	appliedSequence := d.applied.GetValue()
 	if !before.canServe(request) {
 		return store.NewFailedResult(errNotHeld)
 	}
 	result := d.engine.Read(request)
+	if isAffected(loss, request, result) {
+		return store.NewFailedResult(errLost)
+	}
 	// Rows are deleted only after their extent has left the served ones.
 	if after := d.copies.Load(); after != before && !after.canServe(request) {
 		return store.NewFailedResult(errNotHeld)

@@ -25,7 +25,9 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 	}
 	durable := data.engine.GetDurable().Sequence
 	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
-	report.Extents, report.Import = data.copies.Load().getDurableExtents(durable), data.importProgress.Load()
+	copies, loss := data.loadCopies()
+	report.Extents, report.Loss, report.Import = copies.getDurableExtents(durable), loss, data.importProgress.Load()
+	lostRanges.Set(float64(len(loss.GetRows()) + len(loss.GetOutcomes())))
 	if lag := m.measureLag(
 		now,
 		report.AppliedSequence,

@@ -13,7 +13,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
@@ -39,6 +38,8 @@ type Store struct {
 	cancel context.CancelCauseFunc
 
 	copies atomic.Pointer[copySet]
+	// loss is nil unless the copies lack something. Readers use loadCopies.
+	loss atomic.Pointer[clusterpb.Loss]
 	// applied follows the sequence of the engine.
 	applied waitlist.List
 	// filters is fed while the layout is sharded.
@@ -50,13 +51,21 @@ type Store struct {
 	// completeSequence is the first batch whose snapshot has all of a restore: zero without a
 	// restore, and math.MaxUint64 during one.
 	completeSequence atomic.Uint64
-	// consumedBytes is the size of the log that was applied since the last checkpoint.
-	consumedBytes atomic.Int64
 
 	// applyMutex orders batches with imports and with changes of copies.
 	applyMutex sync.Mutex
 	// recentWrites is not nil while rows are imported.
 	recentWrites *writeSet
+}
+
+// loadCopies returns the copies, and a loss that covers what they lack.
+func (d *Store) loadCopies() (*copySet, *clusterpb.Loss) {
+	for {
+		copies, loss := d.copies.Load(), d.loss.Load()
+		if d.copies.Load() == copies {
+			return copies, loss
+		}
+	}
 }
 
 // GetEngine returns the storage engine, which is closed when d is replaced.
@@ -71,13 +80,12 @@ func (d *Store) GetExtents() topology.ExtentSet { return d.copies.Load().served 
 // initialize loads the stored copies and waits until the process has joined its cluster.
 func (d *Store) initialize(mustSkipLog bool) error {
 	cluster, position := d.config.Cluster, d.engine.GetApplied()
-	var stored clusterpb.Holdings
-	if position.Metadata != nil {
-		if err := codec.Decode("storage metadata", position.Metadata, &stored); err != nil {
-			return err
-		}
+	served, loss, err := decodeMetadata(position.Metadata)
+	if err != nil {
+		return err
 	}
-	d.copies.Store(newCopySet(stored.Extents))
+	d.copies.Store(newCopySet(served))
+	d.loss.Store(loss)
 	d.applied.Advance(position.Sequence)
 	start, err := d.awaitHead()
 	switch {
@@ -102,7 +110,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 			return err
 		}
 		d.applied.Advance(position.Sequence)
-		err = d.storeCopySet(nil)
+		err = d.storeCopySet(nil, nil)
 	case position.Sequence == 0 && position.Metadata == nil:
 		// Every shard is empty before the first batch. FromSequence keeps peers from counting on
 		// these copies until the replay has shown that the log is not truncated.
@@ -113,7 +121,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 				assigned[len(assigned)-1].FromSequence = start.Sequence
 			}
 		}
-		err = d.storeCopySet(assigned)
+		err = d.storeCopySet(assigned, nil)
 		d.copies.Store(newCopySet(assigned))
 	}
 	if err != nil {
@@ -141,11 +149,23 @@ func (d *Store) awaitHead() (partition.Head, error) {
 func (d *Store) hasReplayed() bool { return d.applied.GetValue() >= d.startSequence }
 
 // storeCopySet makes served the extents that the engine has after a restart.
-func (d *Store) storeCopySet(served topology.ExtentSet) error {
-	if err := d.engine.SetMetadata(codec.Encode(&clusterpb.Holdings{Extents: served})); err != nil {
+func (d *Store) storeCopySet(served topology.ExtentSet, loss *clusterpb.Loss) error {
+	if err := d.engine.SetMetadata(encodeMetadata(served, loss)); err != nil {
 		return err
 	}
 	return d.makeCheckpoint()
+}
+
+// publishCopies makes served and loss durable and then visible.
+func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) error {
+	if err := d.storeCopySet(served, loss); err != nil {
+		return err
+	}
+	// No reader may see a new copy without its loss, or an old copy without its own.
+	d.loss.Store(mergeLosses(d.loss.Load(), loss))
+	d.setCopySet(newCopySet(served))
+	d.loss.Store(loss)
+	return nil
 }
 
 // makeCheckpoint waits while the disk is full.
@@ -158,7 +178,7 @@ func (d *Store) makeCheckpoint() error {
 }
 
 func isDiskFull(err error) bool {
-	return errors.Is(err, txn.ErrDiskFull) || errors.Is(err, syscall.ENOSPC)
+	return errors.Is(err, txn.ErrDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (d *Store) setCopySet(next *copySet) {
@@ -167,19 +187,21 @@ func (d *Store) setCopySet(next *copySet) {
 	d.copies.Store(next)
 }
 
-// forceCheckpoints makes a checkpoint ahead of the engine's own schedule when the log that awaits
-// one is large, or when peers wait for a copy to become durable.
+// forceCheckpoints makes a checkpoint ahead of the engine's own schedule when some process waits for one
+// to truncate its log, or when peers wait for a copy to become durable.
 func (d *Store) forceCheckpoints() error {
-	for durableSequence := uint64(0); wakeup.Sleep(d.ctx, membership.TickInterval); {
-		if sequence := d.engine.GetDurable().Sequence; sequence != durableSequence {
-			durableSequence = sequence
-			d.consumedBytes.Store(0)
-		}
+	var lastTime time.Time
+	for wakeup.Sleep(d.ctx, membership.TickInterval) {
+		durableSequence, appliedSequence := d.engine.GetDurable().Sequence, d.applied.GetValue()
 		isAwaited := slices.ContainsFunc(d.copies.Load().served, func(extent *clusterpb.Extent) bool {
-			return durableSequence < extent.FromSequence && extent.FromSequence <= d.applied.GetValue()
+			return durableSequence < extent.FromSequence && extent.FromSequence <= appliedSequence
 		})
-		isLogLarge := d.consumedBytes.Load() > d.config.LogRetentionBytes/2
-		if isAwaited || isLogLarge || (d.config.Directory.IsFull() && durableSequence < d.applied.GetValue()) {
+		isLogLarge := false
+		for _, report := range d.config.Cluster.GetView().Reports {
+			isLogLarge = isLogLarge || (report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
+		}
+		if isAwaited || (durableSequence < appliedSequence && (isLogLarge || d.config.Directory.IsFull())) {
+			lastTime = time.Now()
 			if err := d.makeCheckpoint(); err != nil {
 				return err
 			}

@@ -330,7 +330,7 @@ func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Re
 	for _, shard := range topology.Shards {
 		isIncomplete := func(name string) bool {
 			return reports[name].GetTopologyVersion() != topology.Version ||
-				FindExtent(reports[name].Extents, shard.Extent) == nil
+				FindExtent(reports[name].Extents, shard.Extent) == nil || reports[name].Loss != nil
 		}
 		if !slices.ContainsFunc(shard.Placement.Members, isIncomplete) {
 			shard.Placement.Leaving = nil

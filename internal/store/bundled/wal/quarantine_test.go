@@ -74,4 +74,3 @@ func TestIntactLogHasNothingToSetAside(t *testing.T) {
 		require.NoError(t, f.disk.Close())
 	}
 }
-

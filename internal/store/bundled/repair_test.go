@@ -1,0 +1,256 @@
+package bundled
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// markedRowCount rows fill about 200 blocks of a table file.
+const markedRowCount = 1500
+
+func useFrequentScrubs(config *Config) {
+	useShortLog(config)
+	config.ScrubInterval = time.Second
+}
+
+// getMarkedKey returns keys that are spread over the shards, and that the workload does not write.
+func getMarkedKey(index int) string {
+	return fmt.Sprintf("%c~~%04d", 'a'+index*26/markedRowCount, index)
+}
+
+// getMarkedValue returns bytes that occur nowhere else, and that no compression changes.
+func getMarkedValue(index int) []byte {
+	value := make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value)
+	return value
+}
+
+// writeMarkedRows writes rows and outcomes that can be found in table files, and that no log has any more.
+// It returns the IDs of the transactions.
+func (w *workload) writeMarkedRows() (ids []txn.ID) {
+	var decisions []*storetest.Decision
+	for index := range markedRowCount {
+		decisions = append(decisions, w.NewWinner(storetest.Put(getMarkedKey(index), string(getMarkedValue(index)))))
+		ids = append(ids, decisions[index].Transaction.ID)
+	}
+	sequence := w.Apply(decisions...).Sequence
+	w.applyUntil(func() (err error) {
+		for _, process := range w.cluster.processes {
+			if process.shards.GetStore().GetEngine().GetDurable().Sequence < sequence {
+				err = errors.Join(err, fmt.Errorf("%s has no checkpoint of batch %d", process.name, sequence))
+			}
+			if process.replicas.GetReplica(0) != nil {
+				err = errors.Join(err, checkTruncated(process, sequence))
+			}
+		}
+		return err
+	})
+	return ids
+}
+
+// damageBlocks changes each occurrence of marker in the table files of a stopped process, and returns
+// their number.
+func damageBlocks(t *testing.T, process *testProcess, marker []byte) (count int) {
+	fs := process.config.FS
+	for _, name := range listFiles(t, &process.config, datadir.StorageDirectoryName) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		file, err := fs.OpenReadWrite(fs.PathJoin(process.config.Dir, datadir.StorageDirectoryName, name), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, marker); offset >= 0 {
+			_, err = file.WriteAt(make([]byte, len(marker)), int64(offset))
+			count++
+		}
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return count
+}
+
+func damageRow(t *testing.T, process *testProcess, index int) int {
+	return damageBlocks(t, process, getMarkedValue(index)[500:508])
+}
+
+// waitUntilRepaired reads all rows and outcomes of each process, which finds any damage, until that succeeds
+// and nothing is set aside.
+func (c *testCluster) waitUntilRepaired() {
+	for _, process := range c.getRunning() {
+		c.waitUntil(func() error {
+			data := process.shards.GetStore()
+			if data == nil {
+				return errors.New("storage is not open")
+			}
+			_, rowErr := data.GetEngine().ReadRowPage(txn.Range{}, 1<<30)
+			_, outcomeErr := data.GetEngine().ReadOutcomePage(txn.ID{}, 1<<30)
+			return errors.Join(rowErr, outcomeErr, process.CheckReady(), checkQuarantineCount(c.t, process, 0))
+		})
+	}
+}
+
+func TestCopiesThatAreAllDamagedInDifferentBlocksLoseNothing(t *testing.T) {
+	runOnBothLayouts(t, useFrequentScrubs, func(t *testing.T, c *testCluster, w *workload) {
+		ids := w.writeMarkedRows()
+		slices.SortFunc(ids, func(a, b txn.ID) int { return bytes.Compare(a[:], b[:]) })
+		for _, process := range c.processes {
+			c.stop(process)
+		}
+		outcomeCount := 0
+		for index, process := range c.processes {
+			// Every copy of every shard gets a damaged block.
+			for _, first := range []int{0, 130, 360, 600, 900} {
+				damageRow(t, process, first+index*20)
+			}
+			if index < 2 {
+				// An outcome of a sharded layout is on three of the five processes.
+				for _, id := range ids[index*1000:][:5] {
+					outcomeCount += damageBlocks(t, process, w.Records[id][20:28])
+				}
+			}
+		}
+		require.Positive(t, outcomeCount)
+		for _, process := range c.processes {
+			c.start(process)
+		}
+		w.applyBatches(20)
+		c.waitUntilRepaired()
+		w.applyBatches(2)
+		w.checkAll()
+	})
+}
+
+func TestScrubFindsDamageThatNothingReads(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
+	w, damaged := c.startWorkload(), c.processes[0]
+	ids := w.writeMarkedRows()
+	c.stop(damaged)
+	// The cache is loaded with rows only.
+	marker := w.Records[ids[markedRowCount/2]][20:28]
+	require.Positive(t, damageBlocks(t, damaged, marker))
+	c.start(damaged)
+	c.waitUntil(func() error {
+		if data := damaged.shards.GetStore(); data == nil || len(data.GetExtents()) == 0 || data.GetExtents()[0].FromVersion == 0 {
+			return errors.New("nothing was imported")
+		}
+		return nil
+	})
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
+	t.Parallel()
+	const lostIndex = 700
+	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
+	w := c.startWorkload()
+	w.writeMarkedRows()
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+	intact := c.processes[2].config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	for _, process := range c.processes {
+		require.Positive(t, damageRow(t, process, lostIndex))
+	}
+	for _, process := range c.processes {
+		c.start(process)
+	}
+	waitForLoss := func(process *testProcess) {
+		c.waitUntil(func() error {
+			if health := process.cluster.GetView().Local.Health; !strings.Contains(health, "lost 1 key ranges") {
+				return errors.New(health)
+			}
+			return nil
+		})
+	}
+	for _, process := range c.processes {
+		waitForLoss(process)
+		require.NoError(t, checkQuarantineCount(t, process, 1))
+	}
+
+	// A store with an empty disk copies what there is, and knows what it lacks.
+	c.stop(c.processes[2])
+	c.processes[2].config.FS = vfs.NewCrashableMem()
+	c.start(c.processes[2])
+	waitForLoss(c.processes[2])
+	lostKey := []byte(getMarkedKey(lostIndex))
+	for _, process := range c.processes {
+		read := func(request *pb.ReadRequest) *pb.ReadResult {
+			return process.Read(c.newContext(), []*pb.ReadRequest{request})[0]
+		}
+		for _, request := range []*pb.ReadRequest{
+			{Keys: [][]byte{lostKey}}, {Scan: &pb.ScanRange{Start: lostKey, Limit: 1}},
+			{Scan: &pb.ScanRange{End: append(lostKey, 0), Limit: 1, Reverse: true}}, {Scan: &pb.ScanRange{Limit: txn.MaxScanRows}},
+		} {
+			require.ErrorIs(t, wire.DecodeError(read(request).Error), storage.ErrCorrupt)
+		}
+		for _, index := range []int{0, lostIndex - 200, lostIndex + 200} {
+			result := read(&pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte(getMarkedKey(index)), Limit: 1}})
+			require.Nil(t, result.Error)
+			require.Equal(t, getMarkedValue(index), result.Rows[0].Value)
+		}
+		require.Error(t, process.Backup(c.newContext(), func(*pb.Dump) error { return nil }))
+	}
+
+	// The range returns with a disk that has it.
+	c.stop(c.processes[2])
+	c.processes[2].config.FS = intact
+	c.start(c.processes[2])
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+func TestImportWithoutASourceDoesNotBlockOtherShards(t *testing.T) {
+	t.Parallel()
+	shape := clusterShape{processCount: 7, hasDedicatedLog: true, splitKeys: []string{"g", "m", "t"}}
+	c := startCluster(t, withConfig(shape, useShortLog))
+	w, importer := c.startWorkload(), c.processes[6]
+	w.writeMarkedRows()
+	// More than the burst of the rate limit goes into each shard.
+	for _, prefix := range []string{"a", "g", "m", "t"} {
+		for index := range 12 {
+			w.Apply(w.NewWinner(storetest.Put(fmt.Sprint(prefix, "~~~", index), strings.Repeat("v", txn.MaxValueBytes))))
+		}
+	}
+	c.stop(importer)
+	importer.config.FS, importer.config.CopyRate, importer.config.RebuildDelay = vfs.NewCrashableMem(), 1<<20, time.Second
+	c.start(importer)
+	var blocked *clusterpb.Extent
+	c.waitUntil(func() error {
+		if blocked = importer.cluster.GetView().Local.Import.GetExtent(); blocked == nil {
+			return errors.New("no import has begun")
+		}
+		return nil
+	})
+	for _, process := range c.processes[3:6] {
+		if topology.FindExtent(process.shards.GetStore().GetExtents(), blocked) != nil {
+			c.stop(process)
+		}
+	}
+	c.waitUntil(func() error {
+		if extents := importer.shards.GetStore().GetExtents(); len(extents) < 2 {
+			return fmt.Errorf("%d of the 2 shards that have a source are imported", len(extents))
+		}
+		return nil
+	})
+}

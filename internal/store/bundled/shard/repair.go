@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// Damage is repaired in two steps. The closed engine drops the key ranges that it cannot read, and
+// records them as its loss. It then applies the log and serves all other keys as before, and imports
+// the lost ranges from whichever peers have them. So copies that are damaged in different ranges repair
+// each other. See journal/storage-repair.md.
+
+const (
+	// scrubBytesPerSecond verifies 700 GB a day.
+	scrubBytesPerSecond = 8 << 20
+	// firstScrubDivisor gives the share of Config.ScrubInterval that precedes the first scrub.
+	firstScrubDivisor = 100
+)
+
+// repairStorage removes the damage that cause reports. It returns storage.ErrCorrupt if the engine must
+// be rebuilt as a whole.
+func (m *Manager) repairStorage(ctx context.Context, cause error) error {
+	slog.Warn("repairing storage; its files are set aside until the repair is complete", "cause", cause)
+	recordLoss := func(metadata []byte, added storage.Loss) ([]byte, error) {
+		if metadata == nil {
+			return nil, storage.ErrCorrupt.Withf("storage is damaged before its first checkpoint")
+		}
+		served, loss, err := decodeMetadata(metadata)
+		return encodeMetadata(served, addLoss(loss, added)), err
+	}
+	for isSetAside := false; ; {
+		var err error
+		if !isSetAside {
+			err = m.setAside(m.config.Directory.QuarantineStorageCopy)
+			isSetAside = err == nil
+		}
+		if isSetAside {
+			err = storage.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
+		}
+		switch {
+		case err == nil:
+			storageRepairs.Inc()
+			return nil
+		case isDiskFull(err) && m.arePeersIntact():
+			return storage.ErrCorrupt.Withf("there is no space for a repair: %v", err)
+		case !isDiskFull(err) || !wakeup.Sleep(ctx, diskFullRetryDelay):
+			return err
+		}
+	}
+}
+
+// importLoss imports the lost ranges that peers can supply now. It returns an error only if the engine
+// has failed.
+func (d *Store) importLoss() error {
+	before, served := d.loss.Load(), d.copies.Load().served
+	var remaining storage.Loss
+	var sequence uint64
+	for _, extent := range served {
+		job := &importer{Store: d, extent: extent}
+		for _, lost := range before.Rows {
+			if getRange(lost).Overlaps(topology.GetRange(extent)) {
+				job.pending.Rows = append(job.pending.Rows, topology.IntersectRanges(getRange(lost), topology.GetRange(extent)))
+			}
+		}
+		job.pending.Outcomes = slices.DeleteFunc(rangeSet(before.Outcomes).getRanges(), func(ids txn.Range) bool {
+			return len(ids.End) > 0 && txn.ID(ids.End).Time() < d.engine.GetApplied().Horizon
+		})
+		for err := error(nil); err == nil && !job.isDone(); {
+			err = job.importPass()
+		}
+		d.importProgress.Store(nil)
+		if d.ctx.Err() != nil {
+			return context.Cause(d.ctx)
+		}
+		remaining.Rows = append(append(remaining.Rows, job.skipped.Rows...), job.pending.Rows...)
+		remaining.Outcomes = append(append(remaining.Outcomes, job.skipped.Outcomes...), job.pending.Outcomes...)
+		sequence = max(sequence, job.sequence)
+	}
+	after := addLoss(nil, remaining)
+	if after.EqualVT(before) {
+		wakeup.Sleep(d.ctx, importRetryDelay)
+		return nil
+	}
+	if err := d.engine.WaitForSequence(d.ctx, sequence); err != nil {
+		return err
+	}
+	var repaired topology.ExtentSet
+	for _, extent := range served {
+		repaired = append(repaired, d.markComplete(extent))
+	}
+	slog.Info("imported lost ranges", "remaining_row_range_count", len(after.GetRows()),
+		"remaining_outcome_range_count", len(after.GetOutcomes()))
+	return d.publishCopies(repaired, after)
+}
+
+// markComplete returns extent as a copy that may be read from the applied batch on.
+func (d *Store) markComplete(extent *clusterpb.Extent) *clusterpb.Extent {
+	position, complete := d.engine.GetApplied(), extent.CloneVT()
+	complete.FromSequence, complete.FromVersion = position.Sequence, position.Version
+	return complete
+}
+
+// runScrubs verifies the stored data periodically. The engine reports the damage that it finds.
+func (d *Store) runScrubs() {
+	for delay := d.config.ScrubInterval / firstScrubDivisor; wakeup.Sleep(d.ctx, delay); {
+		start := time.Now()
+		err := d.engine.Scrub(d.ctx, scrubBytesPerSecond)
+		if err != nil && d.ctx.Err() == nil && !errors.Is(err, storage.ErrCorrupt) {
+			slog.Error("scrub could not read all of storage", "error", err)
+		}
+		delay = d.config.ScrubInterval - time.Since(start)
+	}
+}

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// importSource is a peer with a current copy, which may lack loss.
+type importSource struct {
+	address string
+	loss    *clusterpb.Loss
+}
+
+// findSources returns the peers with a current copy of extent, in random order.
+func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) {
+	view := c.Cluster.GetView()
+	for name, report := range view.Reports {
+		if name != c.Name && report.Lag != membership.LagReplaying && topology.FindExtent(report.Extents, extent) != nil {
+			sources = append(sources, importSource{address: view.Peers[name].Address, loss: report.Loss})
+		}
+	}
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	return sources
+}
+
+// selectPart returns a source and the leading part of keyRange that it has. If every source has lost
+// the start of keyRange, it returns no address and the leading part that all of them have lost.
+func selectPart(
+	sources []importSource,
+	keyRange txn.Range,
+	getLost func(*clusterpb.Loss) []*clusterpb.KeyRange,
+) (address string, part txn.Range) {
+	part = keyRange
+	for _, source := range sources {
+		switch lost := rangeSet(getLost(source.loss)).findOverlap(keyRange); {
+		case lost == nil:
+			return source.address, keyRange
+		case bytes.Compare(lost.Start, keyRange.Start) > 0:
+			return source.address, txn.Range{Start: keyRange.Start, End: lost.Start}
+		case compareEnds(lost.End, part.End) < 0:
+			part.End = lost.End
+		}
+	}
+	return "", part
+}
