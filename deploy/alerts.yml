@@ -110,3 +110,25 @@ groups:
         expr: (seqkv_tls_authority_expiry_timestamp_seconds > 0) - time() < 90 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate authority of {{ $labels.instance }} expires within 90 days."}
+      - alert: SeqkvLostRanges
+        expr: seqkv_store_lost_ranges > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "No peer has supplied what {{ $labels.instance }} lost to disk damage. Keep its quarantined directories."}
+      - alert: SeqkvDiskDamaged
+        expr: increase(seqkv_store_storage_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Store {{ $labels.instance }} has repaired damaged files. Check its disk."}
+      - alert: SeqkvDiskReadErrors
+        expr: increase(seqkv_storage_read_errors_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Reads from the disk of {{ $labels.instance }} fail. Replace the disk."}
+      - alert: SeqkvMismatchedTransaction
+        expr: increase(seqkv_store_mismatched_transactions_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A committed transaction wrote nothing. The log of {{ $labels.instance }} has its ID. Report this bug."}
+      - alert: SeqkvClockOffset
+        expr: abs(seqkv_store_clock_offset_seconds) > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Cluster time differs from the wall clock of {{ $labels.instance }}. See 'seqkv status'."}

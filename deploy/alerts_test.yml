@@ -227,3 +227,48 @@ tests:
       - expr: *firing
         eval_time: 1m
         exp_samples: [{labels: '{alertname="SeqkvAuthorityExpiring"}', value: 1}]
+  - name: LostRanges
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_store_lost_ranges{job="seqkv-store"}', values: 1x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvLostRanges"}', value: 1}]
+  - name: DiskDamaged
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_store_storage_repairs_total{job="seqkv-store"}', values: 0x5 1x55}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvDiskDamaged"}', value: 1}]
+  - name: DiskReadErrors
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_storage_read_errors_total{job="seqkv-store"}', values: 0x5 1x55}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvDiskReadErrors"}', value: 1}]
+  - name: MismatchedTransaction
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_store_mismatched_transactions_total{job="seqkv-store"}', values: 0x5 1x55}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvMismatchedTransaction"}', value: 1}]
+  - name: ClockOffset
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_store_clock_offset_seconds{job="seqkv-store"}', values: 3600x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvClockOffset"}', value: 1}]

@@ -5,12 +5,15 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -39,4 +42,53 @@ func TestLoweredOutcomeRetentionTakesEffect(t *testing.T) {
 	}))
 	require.Greater(t, time.Since(start), retention-time.Second)
 	require.Equal(t, "1", read(t, cluster.Clients[0], "gold").Items[0].Value)
+}
+
+func TestWrongClusterTimeIsReportedAndCorrected(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"three", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			cluster, _ := layouts[layout](t)
+			setWallClocks := func(offset time.Duration) {
+				for _, store := range cluster.Stores {
+					require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.ClockOffset = offset }))
+				}
+			}
+			waitForWarning := func(expected string) {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					status, err := cluster.GetStatus(ctx)
+					if err != nil {
+						return err
+					}
+					actual := strings.Join(status.Warnings, "; ")
+					if !strings.Contains(actual, expected) || (expected == "" && strings.Contains(actual, "cluster time")) {
+						return fmt.Errorf("warnings are %q, expected %q", actual, expected)
+					}
+					return nil
+				}))
+			}
+			client := cluster.Clients[3]
+			outcome := commit(t, client, newAdd("gold", 1))
+
+			// Cluster time that is behind is corrected by a restart of all stores.
+			setWallClocks(1000 * time.Hour)
+			waitForWarning("behind the wall clock")
+			killAll(cluster.Stores)
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			waitForWarning("")
+
+			// Cluster time that is ahead slows down.
+			setWallClocks(0)
+			waitForWarning("ahead of the wall clock")
+			require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+				offset := getMetric(t, cluster.Stores[0], "seqkv_store_clock_offset_seconds")
+				if expected := (1000*time.Hour - time.Second).Seconds(); offset > expected || offset < expected-60 {
+					return fmt.Errorf("offset is %f s, expected just below %f s", offset, expected)
+				}
+				return nil
+			}))
+			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			require.Equal(t, outcome, commitWithID(t, client, outcome.ID, newAdd("gold", 1)))
+		})
+	}
 }

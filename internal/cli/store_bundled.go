@@ -16,15 +16,20 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	config := bundled.Config{LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
-	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a store that is down; one that needs more is rebuilt from its peers")
+	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention",
+		"most log to keep for a store that is down; one that needs more is rebuilt from its peers")
 	flags.Var((*byteSize)(&config.CopyRate), "copy-rate", "bytes per second that this store reads for rebuilds, moves and backups")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", bundled.DefaultScrubInterval,
+		"time between two verifications of the checksums of all stored data")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:
 			return nil, newUsageError("the bundled backend requires --data-dir and --peers")
 		case config.RebuildDelay <= 0:
 			return nil, newUsageError("--rebuild-delay is %s, expected a positive duration", config.RebuildDelay)
+		case config.ScrubInterval <= 0:
+			return nil, newUsageError("--scrub-interval is %s, expected a positive duration", config.ScrubInterval)
 		}
 		if err := checkAddresses("--peers", config.Peers); err != nil {
 			return nil, err

@@ -116,10 +116,27 @@ func (f *FS) Rename(oldName, newName string) error {
 // GetDiskUsage implements vfs.FS.
 func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
-	if f.settings.Load().IsFull {
+	settings := f.settings.Load()
+	if settings.CapacityBytes != 0 {
+		usage.TotalBytes = settings.CapacityBytes
+		usage.UsedBytes = min(measureDirectory(settings.CountedDirectory), usage.TotalBytes)
+		usage.AvailBytes = usage.TotalBytes - usage.UsedBytes
+	}
+	if settings.IsFull {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
 	return usage, err
+}
+
+// measureDirectory returns the size of the files under directory. It skips those that disappear.
+func measureDirectory(directory string) (byteCount uint64) {
+	_ = filepath.Walk(directory, func(_ string, info os.FileInfo, err error) error {
+		if err == nil {
+			byteCount += uint64(info.Size())
+		}
+		return nil
+	})
+	return byteCount
 }
 
 // Unwrap implements vfs.FS.

@@ -133,7 +133,7 @@ func (e *Engine) reportError(err error) error {
 }
 
 func (e *Engine) reportCompactionError(err error) {
-	if e.lifetime.Err() == nil {
+	if e.lifetime.Err() == nil && e.corruption.Load() == nil {
 		e.options.Logger.Error("storage compaction failed", "error", e.reportError(err))
 	}
 }

@@ -1,0 +1,125 @@
+//go:build unix
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultfs"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+// newRandomValue returns bytes that depend on index, and that no compression changes.
+func newRandomValue(index, byteCount int) []byte {
+	value := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value)
+	return value
+}
+
+// putValue retries until the write has an outcome. It fails the test if a disk is full.
+func putValue(t *testing.T, db *seqkv.DB, key string, value []byte) {
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		mutation := seqkv.Mutation{Kind: seqkv.MutationPut, Key: []byte(key), Value: value}
+		outcome, err := db.Commit(ctx, &seqkv.Transaction{ID: db.NewID(), Mutations: []seqkv.Mutation{mutation}})
+		require.NotErrorIs(t, err, seqkv.ErrDiskFull)
+		if err == nil && outcome.Status != seqkv.StatusCommitted {
+			return fmt.Errorf("status is %s", outcome.Status)
+		}
+		return err
+	}))
+}
+
+// damageStoredValue overwrites some bytes of value in the table files of a stopped store.
+func damageStoredValue(t *testing.T, store *devcluster.Process, value []byte) {
+	paths, err := filepath.Glob(filepath.Join(store.DataDirectory, "storage", "*.sst"))
+	require.NoError(t, err)
+	damagedCount := 0
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, value[100:116]); offset >= 0 {
+			clear(content[offset:][:16])
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			damagedCount++
+		}
+	}
+	require.Positive(t, damagedCount)
+}
+
+func TestStoresThatAreAllDamagedRepairEachOther(t *testing.T) {
+	t.Parallel()
+	const rowCount, valueBytes = 90, 4 << 10
+	options := devcluster.Options{StoreFlags: []string{"--scrub-interval", "1s"}}
+	cluster := startCluster(t, harness.Options{Options: options})
+	client := cluster.Clients[3]
+	var keys []string
+	for index := range rowCount {
+		keys = append(keys, fmt.Sprintf("row/%03d", index))
+		putValue(t, client.DB, keys[index], newRandomValue(index, valueBytes))
+	}
+	for index, store := range cluster.Stores {
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			if lag := getMetric(t, store, "seqkv_store_storage_lag_seconds"); lag > 0 {
+				return fmt.Errorf("store %d is %g s behind", index, lag)
+			}
+			return nil
+		}))
+	}
+	for index, store := range cluster.Stores {
+		// A store makes a checkpoint when it stops.
+		require.NoError(t, store.Stop())
+		damageStoredValue(t, store, newRandomValue(10+30*index, valueBytes))
+	}
+
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	for _, store := range cluster.Stores {
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			repairCount := getMetric(t, store, "seqkv_store_storage_repairs_total")
+			if paths, _ := filepath.Glob(filepath.Join(store.DataDirectory, "*quarantined*")); repairCount == 0 || paths != nil {
+				return fmt.Errorf("%s has made %g repairs and has set aside %q", store.Name, repairCount, paths)
+			}
+			return nil
+		}))
+		require.Zero(t, getMetric(t, store, "seqkv_store_storage_rebuilds_total"))
+	}
+	for _, reader := range cluster.Clients {
+		for index, item := range read(t, reader, keys...).Items {
+			require.True(t, string(newRandomValue(index, valueBytes)) == item.Value, keys[index])
+		}
+	}
+}
+
+// TestDeadFollowerDoesNotFillTheDisksOfItsPeers writes more log than the disks have space for.
+func TestDeadFollowerDoesNotFillTheDisksOfItsPeers(t *testing.T) {
+	t.Parallel()
+	skipWithRaceDetector(t)
+	// A store refuses transactions once less than 256 MiB are free.
+	const capacityBytes, writtenBytes, bytesPerSecond, valueBytes = 576 << 20, 340 << 20, 10 << 20, 256 << 10
+	cluster := startCluster(t, harness.Options{})
+	dead := cluster.Stores[2]
+	for _, store := range cluster.Stores {
+		require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) {
+			settings.CapacityBytes, settings.CountedDirectory = capacityBytes, store.DataDirectory
+		}))
+	}
+	dead.Kill()
+	limiter := rate.NewLimiter(bytesPerSecond, valueBytes)
+	for index := range writtenBytes / valueBytes {
+		require.NoError(t, limiter.WaitN(t.Context(), valueBytes))
+		putValue(t, cluster.Clients[3].DB, "key", newRandomValue(index, valueBytes))
+	}
+	require.NoError(t, errors.Join(dead.Start(), cluster.WaitForRecovery(t.Context())))
+	require.Positive(t, getMetric(t, dead, "seqkv_store_storage_rebuilds_total"))
+}
