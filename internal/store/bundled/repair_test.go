@@ -75,7 +75,8 @@ func damageBlocks(t *testing.T, process *testProcess, marker []byte) (count int)
 		if !strings.HasSuffix(name, ".sst") {
 			continue
 		}
-		file, err := fs.OpenReadWrite(fs.PathJoin(process.config.Dir, datadir.StorageDirectoryName, name), vfs.WriteCategoryUnspecified)
+		path := fs.PathJoin(process.config.Dir, datadir.StorageDirectoryName, name)
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		content, err := io.ReadAll(file)
 		require.NoError(t, err)
@@ -150,7 +151,8 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 	require.Positive(t, damageBlocks(t, damaged, marker))
 	c.start(damaged)
 	c.waitUntil(func() error {
-		if data := damaged.shards.GetStore(); data == nil || len(data.GetExtents()) == 0 || data.GetExtents()[0].FromVersion == 0 {
+		data := damaged.shards.GetStore()
+		if data == nil || len(data.GetExtents()) == 0 || data.GetExtents()[0].FromVersion == 0 {
 			return errors.New("nothing was imported")
 		}
 		return nil
@@ -200,7 +202,8 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 		}
 		for _, request := range []*pb.ReadRequest{
 			{Keys: [][]byte{lostKey}}, {Scan: &pb.ScanRange{Start: lostKey, Limit: 1}},
-			{Scan: &pb.ScanRange{End: append(lostKey, 0), Limit: 1, Reverse: true}}, {Scan: &pb.ScanRange{Limit: txn.MaxScanRows}},
+			{Scan: &pb.ScanRange{End: append(lostKey, 0), Limit: 1, Reverse: true}},
+			{Scan: &pb.ScanRange{Limit: txn.MaxScanRows}},
 		} {
 			require.ErrorIs(t, wire.DecodeError(read(request).Error), storage.ErrCorrupt)
 		}

@@ -112,7 +112,8 @@ func TestFullDiskGivesUpStorageThatPeersHave(t *testing.T) {
 	// The disk is full until this file is deleted with the old storage.
 	const fileBytes = 32 << 20
 	disk := newSmallDisk(stale.config.FS, 0)
-	file, err := disk.Create(disk.PathJoin(stale.config.Dir, datadir.StorageDirectoryName, "large"), vfs.WriteCategoryUnspecified)
+	path := disk.PathJoin(stale.config.Dir, datadir.StorageDirectoryName, "large")
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.Write(make([]byte, fileBytes))
 	require.NoError(t, errors.Join(err, file.Close()))

@@ -96,7 +96,12 @@ func (f *limitedFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // readTable calls read with a reader of the table file at path that bypasses Pebble's caches.
-func (e *Engine) readTable(ctx context.Context, path string, limiter *rate.Limiter, read func(*sstable.Reader) error) error {
+func (e *Engine) readTable(
+	ctx context.Context,
+	path string,
+	limiter *rate.Limiter,
+	read func(*sstable.Reader) error,
+) error {
 	file, err := e.fs.Open(path)
 	if err != nil {
 		return err

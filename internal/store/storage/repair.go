@@ -306,7 +306,8 @@ func (r *spanRewrite) findBlockEnd(path string, key []byte, blockCount int) (end
 		}
 		for _, handle := range layout.Index {
 			ignoreMetadata := func(*tableblock.Metadata, []byte) error { return nil }
-			buffer, err := reader.BlockReader().Read(ctx, tableblock.NoReadEnv, nil, handle, blockkind.SSTableIndex, ignoreMetadata)
+			buffer, err := reader.BlockReader().Read(
+				ctx, tableblock.NoReadEnv, nil, handle, blockkind.SSTableIndex, ignoreMetadata)
 			if err != nil {
 				return err
 			}
@@ -332,7 +333,8 @@ func (r *spanRewrite) findBlockEnd(path string, key []byte, blockCount int) (end
 // getLostRanges returns the parts of r.lost in space, without its prefix.
 func (r *spanRewrite) getLostRanges(space keyspace) (ranges []txn.Range) {
 	for _, lost := range r.lost {
-		if part := lost.intersect(keySpan{start: []byte{byte(space)}, end: []byte{byte(space) + 1}}); isBelow(part.start, part.end) {
+		part := lost.intersect(keySpan{start: []byte{byte(space)}, end: []byte{byte(space) + 1}})
+		if isBelow(part.start, part.end) {
 			// The end of the keyspace becomes the empty end.
 			ranges = append(ranges, txn.Range{Start: limitBound(part.start[1:]), End: limitBound(part.end[1:])})
 		}

@@ -183,7 +183,8 @@ func TestRepairIsAtomicAtEveryFileOperation(t *testing.T) {
 	}))
 	var loss Loss
 	options := Options{Dir: "storage", FS: recording, Logger: discardLogger}
-	require.NoError(t, Repair(t.Context(), options, newDamageError(c.paths[0], io.EOF), func(_ []byte, lost Loss) ([]byte, error) {
+	cause := newDamageError(c.paths[0], io.EOF)
+	require.NoError(t, Repair(t.Context(), options, cause, func(_ []byte, lost Loss) ([]byte, error) {
 		loss = lost
 		return []byte("repaired"), nil
 	}))

@@ -228,6 +228,7 @@ func testFence(t *testing.T, d *Driver) {
 func testInvalidBatch(t *testing.T, d *Driver) {
 	d.Apply(d.NewWinner(Put("key", "first")))
 	batch := d.Prepare(d.NewWinner(Put("key", "second")))
+	malformed := store.AppendResult(nil, txn.StatusCommitted, []byte{0xff})
 	addSpan := func(b *pb.Batch, partition uint32) {
 		span := &pb.Span{Partition: partition, Start: store.GetCursor(d.State, partition), Count: 1000}
 		for _, existing := range b.Spans {
@@ -245,7 +246,7 @@ func testInvalidBatch(t *testing.T, d *Driver) {
 	}{
 		{func(b *pb.Batch) { b.Results = nil }, txn.ErrInvalidArgument},
 		{func(b *pb.Batch) { b.LastVersion++ }, txn.ErrInvalidArgument},
-		{func(b *pb.Batch) { b.Results = store.AppendResult(nil, txn.StatusCommitted, []byte{0xff}) }, txn.ErrInvalidArgument},
+		{func(b *pb.Batch) { b.Results = malformed }, txn.ErrInvalidArgument},
 		{func(b *pb.Batch) { addSpan(b, 0) }, txn.ErrBatchGap},
 		{func(b *pb.Batch) { addSpan(b, store.MaxPartitions-1) }, txn.ErrBatchGap},
 	} {
