@@ -159,11 +159,11 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	if len(trusted) > 0 {
 		candidates = trusted
 	}
-	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES || len(candidates) < 2 {
+	if r.request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
 		return candidates
 	}
-	// Commits wait for summaries and reads for batches, so these come from the replica that learns of a
-	// commit first: a follower with consensus.Config.HasPairCommit, and otherwise the leader.
+	// Commits wait for summaries, so these come from the replica that learns of a commit first: a
+	// follower with consensus.Config.HasPairCommit, and otherwise the leader.
 	leader := view.GetLeader(r.request.Partition).Peer
 	hasPairCommit := r.request.Partition != 0 && view.Topology.ReplicaCount == 3 &&
 		r.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion4
