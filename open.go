@@ -28,7 +28,8 @@ type Config struct {
 	// VerdictAdvertiseAddress is that listener's address as other nodes dial it, if it differs.
 	VerdictAdvertiseAddress string
 
-	// Priority orders the candidates for the sequencer lease; higher is preferred. The default is 1.
+	// Priority orders the candidates for the sequencer lease; higher is preferred. The default is 1,
+	// at which a store process is preferred.
 	Priority uint32
 	// ExcludeFromLease keeps this node from ever becoming the sequencer.
 	ExcludeFromLease bool

@@ -101,7 +101,7 @@ groups:
         expr: sum(rate(seqkv_fallback_lookups_total[5m])) + sum(rate(seqkv_unparseable_verdicts_total[5m])) > 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Nodes look verdicts up in the store. Check the verdict addresses and the running versions."}
+        annotations: {summary: "Nodes look verdicts up in the store. Check the links from the sequencer to the stores, and the running versions."}
       - alert: SeqkvCertificateExpiring
         expr: (seqkv_tls_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -41,7 +41,8 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringVar(&config.Name, "name", "", "process name in status reports (default hostname-pid)")
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
 	flags.StringVar(&respAddress, "resp-listen", "", "address of the Redis protocol, for client libraries (default off)")
-	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0", "address where other nodes connect while this node is the sequencer")
+	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0",
+		"address where other nodes connect while this node is the sequencer, below cluster version 4")
 	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 leaves it unchanged")
