@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/cli"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/simulation/trace"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/workload"
 )
@@ -33,9 +36,11 @@ type Cluster struct {
 
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func()
-	hasClockJump  bool
-	clockSteps    []history.Interval
-	pauses        map[string][]history.Interval
+	// damagedStore is the only store whose files are damaged, or nil. It may notice that at any time.
+	damagedStore *Machine
+	hasClockJump bool
+	clockSteps   []history.Interval
+	pauses       map[string][]history.Interval
 
 	failures chan string
 	result   Result
@@ -78,6 +83,8 @@ func (c *Cluster) listStoreAddresses() (addresses []string) {
 }
 
 func (c *Cluster) startCluster() {
+	// The overlay of package wire reads this variable.
+	_ = os.Setenv("SIMULATED_CLUSTER_VERSION", strconv.Itoa(cmp.Or(c.layout.clusterVersion, wire.MaxVersion)))
 	for _, m := range c.listMachines() {
 		c.start(m)
 	}
@@ -88,13 +95,12 @@ func (c *Cluster) startCluster() {
 	c.waitForRecovery()
 }
 
-// runOperatorCommand runs the seqkv command against the current stores, and requires it to succeed.
+// runOperatorCommand runs the seqkv command against the current stores until it succeeds. A store
+// may refuse a change for a moment after it has become ready.
 func (c *Cluster) runOperatorCommand(arguments ...string) {
-	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-	defer cancel()
+	arguments = append(slices.Clip(arguments), "--stores="+strings.Join(c.listStoreAddresses(), ","))
 	c.trace.Logf("seqkv %q", arguments)
-	storesFlag := "--stores=" + strings.Join(c.listStoreAddresses(), ",")
-	if err := c.runCommand(ctx, cli.Environment{}, append(slices.Clip(arguments), storesFlag)...); err != nil {
-		c.failf("progress: seqkv %q: %v", arguments, err)
-	}
+	c.waitUntil(fmt.Sprintf("seqkv %q succeeds", arguments), func(ctx context.Context) error {
+		return c.runCommand(ctx, cli.Environment{}, arguments...)
+	})
 }

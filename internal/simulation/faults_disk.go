@@ -49,6 +49,16 @@ var diskFaults = []Fault{
 		c.restartSometimes(target)
 		return nil
 	}},
+	{Name: "file-damage", Target: DamagedStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
+		target.process.Kill()
+		description, err := target.disk.DamageFile()
+		if err != nil {
+			c.failf("simulator: cannot damage a file of %s: %v", target.name, err)
+		}
+		c.trace.Logf("%s", description)
+		c.restartSometimes(target)
+		return nil
+	}},
 	{
 		Name: "rollback-with-stale-peer", Target: StoreLeader, IsDestructive: true, MayBlock: true,
 		Inject: rollBackWithStalePeer,

@@ -45,6 +45,12 @@ var (
 	setReplicas = newTopologyChange("set-replicas", func(c *Cluster) {
 		c.runOperatorCommand("cluster", "set-replicas", "--no-wait", pickOne("3", "5"))
 	})
+
+	finalizeUpgrade = Fault{Name: "finalize-upgrade", Target: WholeCluster, IsExclusive: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			c.runOperatorCommand("upgrade", "finalize")
+			return nil
+		}}
 )
 
 func newTopologyChange(name string, change func(*Cluster)) Fault {

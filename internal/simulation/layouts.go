@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
@@ -14,6 +15,8 @@ import (
 type layout struct {
 	name                                     string
 	storeCount, replicaCount, partitionCount int
+	// clusterVersion is the first cluster version. The default is the highest.
+	clusterVersion int
 	// initFlags and storeFlags are added to 'seqkv init' and 'seqkv store'.
 	initFlags, storeFlags []string
 	// extraFaults apply in addition to commonFaults.
@@ -35,6 +38,14 @@ var layouts = map[string]layout{
 	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
 	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
 	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1},
+	"upgraded": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,
+		extraFaults: []Fault{finalizeUpgrade, finalizeUpgrade},
+	},
+	"dedicated-log": {
+		storeCount: 7, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
+		initFlags: []string{"--dedicated-log", "--split-keys", splitKeys}, extraFaults: []Fault{splitAndMove, addPartition},
+	},
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
 		initFlags:   []string{"--split-keys", splitKeys},

@@ -51,6 +51,9 @@ func (m *Machine) execute(call func(*seqkv.DB) error) error {
 	case err := <-result:
 		return err
 	case <-node.Exited():
+		if len(result) > 0 {
+			return <-result
+		}
 		return workload.ErrNodeLost
 	}
 }
@@ -114,7 +117,7 @@ func (c *Cluster) start(m *Machine) {
 	c.trace.Logf("start %s", m.name)
 	c.network.SetPower(m.name, true)
 	m.process = process.Start(m.name, m.main, func(err error) {
-		hasDiskFault := m.disk != nil && (m.disk.FailsSyncs || m.disk.IsFull)
+		hasDiskFault := m.disk != nil && (m.disk.FailsSyncs || m.disk.IsFull || m == c.damagedStore)
 		if !hasDiskFault && (err != nil || !m.process.IsTerminated()) {
 			c.failf("exit: %s exited without cause: %v", m.name, err)
 		}

@@ -29,6 +29,9 @@ const (
 	AnyStore
 	Sequencer
 	StoreLeader
+	// DamagedStore is the same store in every round. Damage can stay unnoticed for many rounds, so
+	// damaging several stores could destroy every copy.
+	DamagedStore
 	// WholeCluster faults have a nil target.
 	WholeCluster
 )
@@ -81,6 +84,11 @@ func (c *Cluster) pickTarget(target Target, status *seqkv.ClusterStatus) *Machin
 	switch {
 	case target == WholeCluster:
 		return nil
+	case target == DamagedStore:
+		if !slices.Contains(c.stores, c.damagedStore) {
+			c.damagedStore = pickOne(c.stores...)
+		}
+		return c.damagedStore
 	case target == Sequencer || (target == AnyMachine && rand.N(2) == 0):
 		candidates, role = c.nodes, status.Sequencer
 	}

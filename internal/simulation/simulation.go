@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	roundCount = 6
+	roundCount    = 6
+	maxPreemption = 5 * time.Millisecond
 	// maxCallDuration is the documented limit.
 	maxCallDuration = 5 * time.Second
 	// maxRunDuration ends a run in which a step blocks for ever, and maxSentBytes one in which two
@@ -87,6 +88,7 @@ func Run(config Config, exit func(Result)) error {
 func (c *Cluster) runScenario(faults []Fault) {
 	c.startCluster()
 	idleLatency := c.measureLatency()
+	process.SetPreemption(pickOne[uint32](0, 1000, 100, 20), pickOne(100*time.Microsecond, maxPreemption))
 	stopWorkload := workload.Start(c.clients, workload.Options{
 		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4), MeanPause: pickOne[time.Duration](5, 10, 20) * time.Millisecond,
 		HasOnlyPuts: rand.N(putsOnlyInterval) == 0,
@@ -95,6 +97,7 @@ func (c *Cluster) runScenario(faults []Fault) {
 		c.runRound(c.pickFaults(faults))
 	}
 	stopWorkload()
+	process.SetPreemption(0, 0)
 	c.checkHistory()
 	c.checkLatency(idleLatency)
 }

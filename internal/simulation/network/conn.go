@@ -150,34 +150,44 @@ func (c *conn) Read(buffer []byte) (count int, err error) {
 	return count, nil
 }
 
-func (c *conn) Write(data []byte) (count int, err error) {
+// WriteNonblocking returns the number of bytes that fit in the window. Write reports any error.
+func (c *conn) WriteNonblocking(data []byte) int {
+	if c.isClosed || c.isReset {
+		return 0
+	}
+	if c.peer.isClosed {
+		if !c.network.isOff[c.link.To] {
+			c.peer.send(segment{err: newError("read", syscall.ECONNRESET)})
+		}
+		return len(data)
+	}
 	if c.isDialed && len(data) > frameTypeOffset {
 		c.link.frameTypes[data[frameTypeOffset]] = true
 	}
+	data = slices.Clone(data[:min(len(data), windowBytes-c.peer.inputBytes)])
 	c.network.SentBytes += len(data)
 	c.network.trace.Record("send", c.link.To, data)
-	for count < len(data) {
-		if err := c.checkUsable("write", c.writeDeadline); err != nil {
-			return count, err
-		}
-		if c.peer.isClosed {
-			if !c.network.isOff[c.link.To] {
-				c.peer.send(segment{err: newError("read", syscall.ECONNRESET)})
-			}
-			return len(data), nil
-		}
-		size := min(len(data)-count, windowBytes-c.peer.inputBytes)
-		if size == 0 {
-			waitForSignal(c.writable, c.writeDeadline)
-			continue
-		}
+	for remainder := data; len(remainder) > 0; {
+		size := len(remainder)
 		if rand.N(splitInterval) == 0 {
 			size = 1 + rand.N(size)
 		}
-		c.send(segment{data: slices.Clone(data[count : count+size])})
-		count += size
+		c.send(segment{data: remainder[:size]})
+		remainder = remainder[size:]
 	}
-	return count, nil
+	return len(data)
+}
+
+func (c *conn) Write(data []byte) (count int, err error) {
+	for {
+		if err := c.checkUsable("write", c.writeDeadline); err != nil {
+			return count, err
+		}
+		if count += c.WriteNonblocking(data[count:]); count == len(data) {
+			return count, nil
+		}
+		waitForSignal(c.writable, c.writeDeadline)
+	}
 }
 
 func (c *conn) Close() error {

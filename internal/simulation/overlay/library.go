@@ -16,6 +16,8 @@ var (
 	mapsSource string
 	//go:embed testdata/net.go
 	netSource string
+	//go:embed testdata/sync.go
+	syncSource string
 )
 
 func insertAfter(path, anchor, code string) Patch {
@@ -43,9 +45,17 @@ var libraryPatches = []Patch{
 		waitReasonSyncWaitGroupWait: true, waitReasonChanReceive: true, waitReasonChanSend: true, waitReasonSelect: true,`),
 	returnInBubble("runtime/sema.go", "func internal_sync_nanotime() int64", "getg().bubble.now"),
 
+	// Preemption before and after critical sections.
+	insertAfter("sync/mutex.go", "func (m *Mutex) Lock() {", "countLock(1)"),
+	insertAfter("sync/mutex.go", "func (m *Mutex) Unlock() {", "defer countLock(-1)"),
+	{"sync/mutex.go", "TryLock() bool {", "TryLock() (isLocked bool) {\ndefer countAttempt(&isLocked)"},
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "countLock(1)"),
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RUnlock() {", "defer countLock(-1)"),
+	{"sync/rwmutex.go", "TryRLock() bool {", "TryRLock() (isLocked bool) {\ndefer countAttempt(&isLocked)"},
+
 	// Goroutines and timers belong to the process that created them.
-	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "process int32"),
-	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "newg.process = callergp.process"),
+	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "process, lockCount int32"),
+	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "newg.process, newg.lockCount = callergp.process, 0"),
 	insertAfter("runtime/time.go", "type timer struct {", "process int32"),
 	insertBefore("runtime/time.go", "t.modify(when, period, f, arg, 0)\n\tt.init = true", "t.process = getg().process"),
 	insertAfter("runtime/time.go", "gp.bubble = bubble", "gp.process = t.process"),
@@ -87,6 +97,7 @@ func (o *Overlay) patchLibrary() error {
 	mapsDirectory := filepath.Join(o.libraryRoot, "internal/runtime/maps")
 	o.files[filepath.Join(o.libraryRoot, "runtime/simulation.go")] = runtimeSource
 	o.files[filepath.Join(o.libraryRoot, "net/simulation.go")] = netSource
+	o.files[filepath.Join(o.libraryRoot, "sync/simulation.go")] = syncSource
 	o.files[filepath.Join(mapsDirectory, "simulation.go")] = mapsSource
 	if err := o.visitSources(mapsDirectory, func(path, content string) {
 		o.files[path] = strings.ReplaceAll(content, "typ.Hasher(", "hashKey(typ, ")

@@ -5,15 +5,22 @@ import (
 	_ "embed"
 	"path/filepath"
 	"regexp"
-	"strings"
 )
 
-//go:embed testdata/bind.go
-var bindSource string
+var (
+	//go:embed testdata/bind.go
+	bindSource string
+	//go:embed testdata/wire.go
+	wireSource string
+)
 
-// portableDirectories are compiled as for a system other than Linux, because their Linux code calls
-// the kernel directly.
-var portableDirectories = []string{"internal/wire"}
+// replacedFiles, in internal/wire, give way to wireSource.
+var replacedFiles = []string{"poller_linux.go", "poller_other.go", "rawio_linux.go", "rawio_other.go"}
+
+// initialVersionPatch lets a layout start at an earlier cluster version, as after an upgrade.
+var initialVersionPatch = Patch{
+	"internal/store/bundled", "ClusterVersion: wire.MaxVersion", "ClusterVersion: wire.GetSimulatedClusterVersion()",
+}
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and
 // truncate the log. Each Original is the name of a constant, and each Replacement its value.
@@ -37,21 +44,14 @@ func (o *Overlay) setConstant(constant Patch) error {
 
 func (o *Overlay) patchProduct() error {
 	o.files[filepath.Join(o.moduleRoot, "internal/simulation/process/bind.go")] = bindSource
+	o.files[filepath.Join(o.moduleRoot, "internal/wire/simulation.go")] = wireSource
+	for _, name := range replacedFiles {
+		o.files[filepath.Join(o.moduleRoot, "internal/wire", name)] = ""
+	}
 	for _, constant := range reducedConstants {
 		if err := o.setConstant(constant); err != nil {
 			return err
 		}
 	}
-	for _, directory := range portableDirectories {
-		if err := o.visitSources(filepath.Join(o.moduleRoot, directory), func(path, content string) {
-			if strings.HasSuffix(path, "_linux.go") {
-				o.files[path] = ""
-			} else if portable, ok := strings.CutPrefix(content, "//go:build !linux"); ok {
-				o.files[path] = "//" + portable
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return o.applyPatches(o.moduleRoot, []Patch{initialVersionPatch})
 }

@@ -1,7 +1,7 @@
 // Package process runs groups of goroutines as simulated processes, which can be paused and killed.
 //
-// It needs the runtime of package overlay. There, one goroutine runs at a time until it blocks, so
-// simulation code needs no mutex; time passes only while all are blocked; and the order of
+// It needs the runtime of package overlay. There, one goroutine runs at a time until it blocks or
+// uses a mutex, so simulation code needs none; time passes only while all are blocked; and the order of
 // goroutines and the results of math/rand follow from the seed.
 package process
 
@@ -35,6 +35,7 @@ var (
 		Kill(id int32)
 		SetPaused(id int32, isPaused bool)
 		SetClockOffset(id int32, nanoseconds int64)
+		SetPreemption(interval uint32, maxNanoseconds int64)
 	}
 	installNetwork func(Network)
 )
@@ -81,6 +82,12 @@ func handlePanic(value any) {
 
 // GetStepCount returns the number of goroutine switches so far.
 func GetStepCount() uint64 { return scheduler.GetStepCount() }
+
+// SetPreemption makes goroutines sleep for up to maxDuration at one in interval of the points before
+// and after their critical sections. An interval of zero turns that off. The first process is exempt.
+func SetPreemption(interval uint32, maxDuration time.Duration) {
+	scheduler.SetPreemption(interval, int64(maxDuration))
+}
 
 // GetCurrent returns the process of the calling goroutine.
 func GetCurrent() *Process { return processes[scheduler.GetProcess()] }

@@ -32,6 +32,9 @@ var simulation struct {
 	runnableCount uint32
 	runnable      [maxSimulatedGoroutines]guintptr
 	processes     [maxSimulatedProcesses]simulatedProcess
+
+	preemptionInterval       uint32
+	maxPreemptionNanoseconds int64
 }
 
 //go:nosplit
@@ -143,3 +146,28 @@ func (Simulator) SetPaused(id int32, isPaused bool) {
 func (Simulator) SetClockOffset(id int32, nanoseconds int64) {
 	simulation.processes[id].clockOffset = nanoseconds
 }
+
+func (Simulator) SetPreemption(interval uint32, maxNanoseconds int64) {
+	simulation.preemptionInterval, simulation.maxPreemptionNanoseconds = interval, maxNanoseconds
+}
+
+// CountLock runs before a lock, with delta 1, and after an unlock, with delta -1. It preempts only a
+// goroutine that holds no lock, because processes share the mutexes of global variables and one that is
+// killed would never release them.
+func (Simulator) CountLock(delta int32) {
+	gp := getg()
+	if gp.bubble == nil || gp != gp.m.curg {
+		return
+	}
+	previousCount := gp.lockCount
+	gp.lockCount = max(0, previousCount+delta)
+	if min(previousCount, gp.lockCount) > 0 || gp.m.locks > 0 || gp.process == 0 ||
+		simulation.processes[gp.process].isKilled ||
+		simulation.preemptionInterval == 0 || drawIndex(simulation.preemptionInterval) != 0 {
+		return
+	}
+	// The duration is spread evenly over ten powers of two.
+	timeSleep(1 + int64(drawSimulationRandom()>>1)%simulation.maxPreemptionNanoseconds>>drawIndex(10))
+}
+
+func (Simulator) CountAcquiredLock() { getg().lockCount++ }
