@@ -69,6 +69,8 @@ var libraryPatches = []Patch{
 
 	// Randomness: hash keys, map seeds, math/rand, the order of select cases and of simultaneous timers.
 	insertBefore("runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:])"),
+	// The start of a thread would shift the numbers that package variables draw.
+	{"runtime/rand.go", "mp.cheaprand = rand()", "mp.cheaprand = bootstrapRand()"},
 	returnInBubble("runtime/rand.go", "func rand() uint64", "drawSimulationRandom()"),
 	{"runtime/select.go", "cheaprandn(", "drawIndex("},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulationRandom())"},

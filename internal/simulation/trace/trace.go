@@ -34,7 +34,7 @@ func (t *Trace) Record(kind, subject string, data []byte) {
 	_, _ = t.hasher.Write(t.buffer)
 	_, _ = t.hasher.Write(data)
 	if t.Events != nil {
-		t.printLine(t.Events, fmt.Appendf(nil, "step %d %s %s %d bytes %.32x hash %s\n",
+		t.printLine(t.Events, fmt.Appendf(nil, "step %d %s %s %d bytes %.64x hash %s\n",
 			process.GetStepCount(), kind, subject, len(data), data, t.GetHash()))
 	}
 }
