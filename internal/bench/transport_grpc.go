@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // stockLink is a client.Link of unary calls on one grpc-go channel, as a program with generated stubs
@@ -25,12 +27,23 @@ type stockLink struct {
 	token   string
 }
 
+// windowBytes is a fixed flow control window. To tune it, grpc-go would send a ping after each response.
+const windowBytes = 1 << 20
+
+// dialRaw gives the load generator the system calls that it has with the other transports. Ordinary ones
+// wake the runtime's monitor thread in a process that is otherwise idle; see journal/wake-ups.md.
+func dialRaw(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	return wire.NewRawConn(conn), err
+}
+
 func newStockLink(address string, config client.Config) client.Link {
 	transportCredentials := insecure.NewCredentials()
 	if config.NewTLSConfig != nil {
 		transportCredentials = credentials.NewTLS(config.NewTLSConfig())
 	}
 	channel, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(dialRaw), grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(
 			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)))
 	return &stockLink{channel: channel, err: err, token: config.Token}

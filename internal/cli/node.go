@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	apiDrainTimeout = 6 * time.Second
 	// openRetryDelay separates two attempts to reach a store.
 	openRetryDelay = 100 * time.Millisecond
+	// nodeBallastBytes is the least allocation between two garbage collections. A node keeps a few
+	// megabytes, so it would otherwise collect after every few hundred transactions. Unlike a higher GOGC,
+	// this does not multiply the memory of large requests. See journal/network-api.md.
+	nodeBallastBytes = 32 << 20
 )
 
 func init() { registerCommand(newNodeCommand) }
@@ -50,6 +55,7 @@ func newNodeCommand(app *application) *cobra.Command {
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0, app.tlsDirectory, app.insecure
+		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
 		return app.runNode(command.Context(), config, listenAddress, respAddress, adminFlags)
 	}
 	return command

@@ -24,10 +24,11 @@ type connectionLimiter struct {
 	// connections maps each open connection to its element in unused, or to nil.
 	connections map[net.Conn]*list.Element
 	unused      list.List
+	hijacked    map[net.Conn]bool
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
-	return &connectionLimiter{limit: limit, connections: map[net.Conn]*list.Element{}}
+	return &connectionLimiter{limit: limit, connections: map[net.Conn]*list.Element{}, hijacked: map[net.Conn]bool{}}
 }
 
 // trackState is an http.Server.ConnState hook.
@@ -48,7 +49,19 @@ func (l *connectionLimiter) trackState(conn net.Conn, state http.ConnState) {
 			// Closing a TLS connection writes an alert, which can block.
 			go oldest.Close()
 		}
-	case http.StateClosed, http.StateHijacked:
+	case http.StateHijacked:
+		l.hijacked[conn] = true
+	case http.StateClosed:
+		delete(l.connections, conn)
+	}
+}
+
+// releaseIfHijacked stops counting conn if net/http will not report that it has closed.
+func (l *connectionLimiter) releaseIfHijacked(conn net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.hijacked[conn] {
+		delete(l.hijacked, conn)
 		delete(l.connections, conn)
 	}
 }

@@ -60,8 +60,12 @@ func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {
 	if p.AllowAnyHost || p.Identity != nil || p.Tokens != nil {
 		return nil
 	}
-	if host := (&url.URL{Host: request.Host}).Hostname(); !isLoopbackHost(host) {
-		return txn.ErrPermissionDenied.Withf("header Host is %.64q, expected localhost or a loopback address", request.Host)
+	// A gRPC client with a target of several addresses sends all of them, percent-encoded or not.
+	authorities, _ := url.PathUnescape(request.Host)
+	for authority := range strings.SplitSeq(authorities, ",") {
+		if !isLoopbackHost((&url.URL{Host: authority}).Hostname()) {
+			return txn.ErrPermissionDenied.Withf("header Host is %.64q, expected localhost or a loopback address", request.Host)
+		}
 	}
 	return nil
 }

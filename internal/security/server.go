@@ -2,11 +2,18 @@ package security
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/h2"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Limits of an HTTP listener.
@@ -14,7 +21,6 @@ const (
 	maxConnections       = 4096
 	maxHeaderBytes       = 16 << 10
 	maxConcurrentStreams = 1024
-	maxFrameBytes        = 64 << 10
 	// maxReceiveBufferBytes limits the request bytes that one HTTP/2 connection buffers unread.
 	maxReceiveBufferBytes = 512 << 10
 	headerTimeout         = 5 * time.Second
@@ -26,43 +32,57 @@ const (
 	idleTimeout       = 5 * time.Minute
 )
 
+// http2Preface is the part of the client's preface that net/http takes for a request.
+const http2Preface = "PRI * HTTP/2.0\r\n\r\n"
+
 // Server is a running HTTP listener.
 type Server struct {
-	server *http.Server
-	done   chan struct{}
+	policy  Policy
+	handler http.Handler
+	limiter *connectionLimiter
+	server  *http.Server
+	http2   h2.Server
+	done    chan struct{}
 }
 
-// StartServer serves handler on listener as HTTP/1.1 and HTTP/2, with TLS if p has an Identity.
+// RefusalWriter is a handler that has its own encoding of errors.
+type RefusalWriter interface {
+	WriteRefusal(http.ResponseWriter, *http.Request, *txn.Error)
+}
+
+// connKey is the context key of the net.Conn of an HTTP/1 request.
+type connKey struct{}
+
+// StartServer serves handler on listener as HTTP/1.1 and HTTP/2, with TLS if p has an Identity. A
+// connection that handler hijacks counts toward the limit until handler returns.
 func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
+	started := &Server{policy: p, handler: handler, limiter: newConnectionLimiter(maxConnections), done: make(chan struct{})}
+	started.http2.Limits = h2.Limits{
+		MaxStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, ReceiveWindowBytes: maxReceiveBufferBytes,
+		HandshakeTimeout: headerTimeout, RequestTimeout: requestTimeout, ResponseTimeout: responseTimeout,
+		WriteStallTimeout: writeStallTimeout, IdleTimeout: idleTimeout,
+	}
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if err := p.checkBrowserRequest(request); err != nil {
-				WriteRefusal(writer, err)
-				return
-			}
-			handler.ServeHTTP(writer, request)
-		}),
-		Protocols:         &protocols,
+		Handler: http.HandlerFunc(started.serveHTTP1),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				started.limiter.trackState(conn, http.StateActive)
+				started.http2.ServeConn(conn, conn, http.HandlerFunc(started.serveRequest))
+			},
+		},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      responseTimeout,
-		ConnState:         newConnectionLimiter(maxConnections).trackState,
 		IdleTimeout:       idleTimeout,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxConcurrentStreams,
-			MaxReadFrameSize:              maxFrameBytes,
-			MaxReceiveBufferPerConnection: maxReceiveBufferBytes,
-			WriteByteTimeout:              writeStallTimeout,
+		ConnState:         started.limiter.trackState,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
 		},
 		// Any client can cause these messages, such as failed handshakes, at any rate.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	started := &Server{server: server, done: make(chan struct{})}
+	started.server = server
 	go func() {
 		defer close(started.done)
 		var err error
@@ -79,14 +99,51 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 	return started
 }
 
+// serveHTTP1 serves a request of net/http, which may be the preface of HTTP/2 without TLS.
+func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
+	defer s.limiter.releaseIfHijacked(request.Context().Value(connKey{}).(net.Conn))
+	if request.Method != "PRI" || request.ProtoMajor != 2 {
+		s.serveRequest(writer, request)
+		return
+	}
+	conn, buffers, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	buffered, _ := buffers.Peek(buffers.Reader.Buffered())
+	input := io.MultiReader(strings.NewReader(http2Preface+string(buffered)), conn)
+	s.http2.ServeConn(conn, input, http.HandlerFunc(s.serveRequest))
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	err := s.policy.checkBrowserRequest(request)
+	if err == nil {
+		s.handler.ServeHTTP(writer, request)
+	} else if encoder, ok := s.handler.(RefusalWriter); ok {
+		encoder.WriteRefusal(writer, request, err)
+	} else {
+		WriteRefusal(writer, err)
+	}
+}
+
 // Drain refuses new requests, waits until the running ones finish or ctx ends, and closes s.
 func (s *Server) Drain(ctx context.Context) {
+	var drains sync.WaitGroup
+	// A client that is told to go away dials again, which must find the listener closed.
+	drains.Add(1)
+	s.server.RegisterOnShutdown(sync.OnceFunc(func() {
+		defer drains.Done()
+		s.http2.Drain(ctx)
+	}))
 	_ = s.server.Shutdown(ctx)
-	s.Close()
+	drains.Wait()
+	_ = s.server.Close()
+	<-s.done
 }
 
 // Close closes the listener and every connection.
 func (s *Server) Close() {
-	_ = s.server.Close()
-	<-s.done
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	s.Drain(ctx)
 }

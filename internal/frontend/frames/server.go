@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxConnections limits the upgraded connections. Further clients use gRPC.
-	maxConnections = 4096
 	// writeStallTimeout closes a connection whose client does not read its responses.
 	writeStallTimeout = 10 * time.Second
 	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
@@ -86,7 +84,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) addConnection(conn *serverConn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining || len(s.connections) >= maxConnections {
+	if s.isDraining {
 		return false
 	}
 	s.connections[conn] = struct{}{}

@@ -14,8 +14,15 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// withoutCompression keeps the memory of a request proportional to the bytes that its client sent.
+// withoutCompression is for connect, which would not charge the bytes that it decompresses.
 var withoutCompression = connect.WithCompression("gzip", nil, nil)
+
+var errorWriter = connect.NewErrorWriter()
+
+// writeError answers request with err, in the protocol of request.
+func writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	_ = errorWriter.Write(writer, request, convert.EncodeError(err))
+}
 
 // callKey is the context key of the *kvservice.Call of a request.
 type callKey struct{}
@@ -47,8 +54,8 @@ func (s *Server) registerMethod(method frontend.Method) {
 	serve := func(ctx context.Context, request *envelope) (*envelope, error) {
 		return serveUnary(ctx, method, request)
 	}
-	handler, errorWriter := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options), connect.NewErrorWriter(options)
-	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
+	handler := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options)
+	s.unaryPaths[method.GetPath()] = func(writer http.ResponseWriter, request *http.Request) {
 		token := security.ParseBearerToken(request.Header.Get("Authorization"))
 		call, err := s.service.BeginCall(method, s.service.Gateway.NewSession(token, request.RemoteAddr))
 		defer call.End()
@@ -56,21 +63,32 @@ func (s *Server) registerMethod(method frontend.Method) {
 			err = method.CountError(refusal)
 		}
 		if err != nil {
-			_ = errorWriter.Write(writer, request, convert.EncodeError(err))
+			writeError(writer, request, err)
+			return
+		}
+		if isBinaryGRPC(request) {
+			serveBinaryGRPC(writer, request, method, &call)
 			return
 		}
 		request = request.WithContext(context.WithValue(request.Context(), callKey{}, &call))
 		request.Body = &requestBody{ReadCloser: request.Body, method: method, charge: &call.Charge}
 		handler.ServeHTTP(writer, request)
-	})
+	}
+	s.mux.Handle("POST "+method.GetPath(), s.unaryPaths[method.GetPath()])
 }
 
 // checkHeaders refuses the content types that a web page may send without a CORS preflight, among
-// them the default of curl, and a declared length over the limit.
+// them the default of curl, an encoding that connect would refuse without a reason, and a declared
+// length over the limit.
 func checkHeaders(request *http.Request) *txn.Error {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
 	if !strings.HasPrefix(contentType, "application/") || strings.HasPrefix(contentType, "application/x-www-form-urlencoded") {
 		return txn.ErrInvalidArgument.Withf("header Content-Type is %.64q, expected application/json or application/grpc", contentType)
+	}
+	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding"} {
+		if encoding := request.Header.Get(name); encoding != "" && encoding != "identity" && !isBinaryGRPC(request) {
+			return txn.ErrInvalidArgument.Withf("header %s is %.64q, but only binary gRPC may be compressed", name, encoding)
+		}
 	}
 	if request.ContentLength > frontend.MaxRequestBytes {
 		return frontend.ErrRequestTooLarge

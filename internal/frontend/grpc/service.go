@@ -3,7 +3,6 @@ package grpc
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -18,6 +17,8 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/frames"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxMetadataRequestBytes limits a request of the health and reflection services.
@@ -29,29 +30,58 @@ type Server struct {
 	frames  *frames.Server
 	service *kvservice.Service
 	mux     *http.ServeMux
+	// unaryPaths has the handlers of the methods, which are found without the cost of mux.
+	unaryPaths map[string]http.HandlerFunc
+	// draining ends when Drain is called. Handlers of endless streams then return.
+	draining   context.Context
+	beginDrain context.CancelFunc
 }
 
 // StartServer serves gateway on listener.
 func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
-	s := &Server{service: &kvservice.Service{Gateway: gateway}, mux: http.NewServeMux()}
+	s := &Server{service: &kvservice.Service{Gateway: gateway}, mux: http.NewServeMux(), unaryPaths: map[string]http.HandlerFunc{}}
+	s.draining, s.beginDrain = context.WithCancel(context.Background())
 	for method := range frontend.MethodCount {
 		s.registerMethod(method)
 	}
 	s.frames = frames.NewServer(s.service)
 	s.mux.Handle("GET "+frames.Path, s.frames)
 
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMetadataRequestBytes), withoutCompression)
+	options := connect.WithReadMaxBytes(maxMetadataRequestBytes)
 	reflector := grpcreflect.NewStaticReflector(seqkvv1connect.KVServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
-	s.mux.Handle(grpchealth.NewHandler(s, options))
+	s.registerHealth(options)
 	admin.RegisterHealth(s.mux, gateway.CheckReady)
-	s.http = gateway.Policy.StartServer(listener, s.mux)
+	s.http = gateway.Policy.StartServer(rawListener{listener}, s)
 	return s
+}
+
+// rawListener accepts connections with cheap system calls.
+type rawListener struct{ net.Listener }
+
+func (l rawListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return wire.NewRawConn(conn), err
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if handler := s.unaryPaths[request.URL.Path]; handler != nil && request.Method == http.MethodPost {
+		handler(writer, request)
+	} else {
+		s.mux.ServeHTTP(writer, request)
+	}
+}
+
+// WriteRefusal implements security.RefusalWriter, so that a gRPC client gets a status with a reason.
+func (s *Server) WriteRefusal(writer http.ResponseWriter, request *http.Request, err *txn.Error) {
+	writeError(writer, request, err)
 }
 
 // Drain refuses new calls, waits until the running ones finish or ctx ends, and closes s.
 func (s *Server) Drain(ctx context.Context) {
+	s.beginDrain()
 	var drains sync.WaitGroup
 	drains.Go(func() { s.http.Drain(ctx) })
 	s.frames.Drain(ctx)
@@ -63,15 +93,4 @@ func (s *Server) Close() {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	s.Drain(ctx)
-}
-
-// Check implements grpchealth.Checker.
-func (s *Server) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	if request.Service != "" && request.Service != seqkvv1connect.KVServiceName {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown service %.64q", request.Service))
-	}
-	if s.service.Gateway.CheckReady() != nil {
-		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
-	}
-	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 }

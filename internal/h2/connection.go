@@ -1,0 +1,216 @@
+package h2
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// These are the initial values of RFC 9113. maxFrameBytes is kept in both directions.
+	maxFrameBytes      = 16 << 10
+	headerTableBytes   = 4096
+	initialWindowBytes = 1<<16 - 1
+	maxWindowBytes     = 1<<31 - 1
+
+	readBufferBytes = 16 << 10
+	// lingerTimeout is how long a client may take to close a connection that has no further use. Closing
+	// it here with unread input would discard the last response.
+	lingerTimeout = 250 * time.Millisecond
+)
+
+var errStreamClosed = errors.New("HTTP/2 stream is closed")
+
+// connection is one client. The goroutine of serve reads its frames.
+type connection struct {
+	conn          net.Conn
+	remoteAddress string
+	handler       http.Handler
+	limits        Limits
+	closed        chan struct{}
+
+	// Only the goroutine of serve uses these.
+	input  io.Reader
+	reader *http2.Framer
+	// unstarted has the streams whose handlers wait for the input that has already arrived, so that they
+	// find their body complete.
+	unstarted []*stream
+
+	// mutex guards the remaining fields, and those of the streams. changed signals every change that a
+	// goroutine can wait for.
+	mutex   sync.Mutex
+	changed sync.Cond
+	output
+	streams      map[uint32]*stream
+	lastStreamID uint32
+	// receiveWindow is what the client may still send, and unreturnedBytes what has been consumed since
+	// the last update of that window.
+	receiveWindow, unreturnedBytes int
+	sendWindow, initialSendWindow  int64
+	isDraining, isClosed           bool
+	idleTimer                      *time.Timer
+	// idleStreamID is lastStreamID when idleTimer was set.
+	idleStreamID uint32
+}
+
+func newConnection(conn net.Conn, input io.Reader, handler http.Handler, limits Limits) *connection {
+	c := &connection{
+		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits,
+		closed: make(chan struct{}), input: input, streams: map[uint32]*stream{},
+		receiveWindow: limits.ReceiveWindowBytes, sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+	}
+	c.changed.L = &c.mutex
+	c.pending, c.spare = &bytes.Buffer{}, &bytes.Buffer{}
+	c.writer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
+	_ = c.writer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(limits.MaxStreams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(limits.ReceiveWindowBytes)},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(limits.MaxHeaderBytes)})
+	_ = c.writer.WriteWindowUpdate(0, uint32(limits.ReceiveWindowBytes-initialWindowBytes))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.idleTimer = time.AfterFunc(limits.IdleTimeout, c.drainIfIdle)
+	return c
+}
+
+// Read is the input of the frame reader. It first does the work that the frames so far have caused.
+func (c *connection) Read(buffer []byte) (int, error) {
+	for _, s := range c.unstarted {
+		go s.runHandler()
+	}
+	clear(c.unstarted)
+	c.unstarted = c.unstarted[:0]
+	c.mutex.Lock()
+	c.flush()
+	for c.pending.Len() > maxPendingBytes && !c.isClosed {
+		c.changed.Wait()
+	}
+	c.mutex.Unlock()
+	return c.input.Read(buffer)
+}
+
+func (c *connection) serve() {
+	input := bufio.NewReaderSize(c, readBufferBytes)
+	c.reader = http2.NewFramer(nil, input)
+	c.reader.SetMaxReadFrameSize(maxFrameBytes)
+	c.reader.SetReuseFrames()
+	c.reader.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	c.reader.MaxHeaderListSize = uint32(c.limits.MaxHeaderBytes)
+
+	handshakeTimer := time.AfterFunc(c.limits.HandshakeTimeout, c.close)
+	err := c.receivePreface(input)
+	handshakeTimer.Stop()
+	for err == nil {
+		err = c.receiveFrame()
+	}
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.mutex.Lock()
+		_ = c.writer.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil)
+		c.flush()
+		c.mutex.Unlock()
+	}
+}
+
+func (c *connection) receivePreface(input io.Reader) error {
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(input, preface); err != nil {
+		return err
+	}
+	if string(preface) != http2.ClientPreface {
+		return errProtocol
+	}
+	frame, err := c.reader.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if settings, ok := frame.(*http2.SettingsFrame); ok && !settings.IsAck() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.handleSettings(settings)
+	}
+	return errProtocol
+}
+
+// beginDrain tells the client to start no further stream.
+func (c *connection) beginDrain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isDraining {
+		c.isDraining = true
+		_ = c.writer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
+		c.flush()
+	}
+}
+
+// lingerIfDrained starts the timeout of a draining connection that has sent everything.
+func (c *connection) lingerIfDrained() {
+	if c.isDraining && len(c.streams) == 0 {
+		_ = c.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+	}
+}
+
+func (c *connection) drainIfIdle() {
+	c.mutex.Lock()
+	isIdle := len(c.streams) == 0 && c.idleStreamID == c.lastStreamID
+	if c.idleStreamID = c.lastStreamID; !c.isClosed {
+		c.idleTimer.Reset(c.limits.IdleTimeout)
+	}
+	c.mutex.Unlock()
+	if isIdle {
+		c.beginDrain()
+	}
+}
+
+func (c *connection) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked()
+}
+
+func (c *connection) closeLocked() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.idleTimer.Stop()
+	for _, s := range c.streams {
+		s.abort()
+	}
+	c.changed.Broadcast()
+	// Closing a TLS connection writes an alert, which can block. HTTP/2 delimits its messages without it.
+	conn := c.conn
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	_ = conn.Close()
+	close(c.closed)
+}
+
+// waitForChange waits on c.changed. It returns false instead if deadline, which may be zero, has passed.
+func (c *connection) waitForChange(deadline time.Time) bool {
+	if !deadline.IsZero() {
+		timeout := time.Until(deadline)
+		if timeout <= 0 {
+			return false
+		}
+		defer time.AfterFunc(timeout, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.changed.Broadcast()
+		}).Stop()
+	}
+	c.changed.Wait()
+	return true
+}

@@ -1,0 +1,147 @@
+package h2
+
+import (
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+)
+
+// response is the state of a stream that only its handler uses.
+type response struct {
+	header     http.Header
+	hasHeaders bool
+	// trailerNames is what the header Trailer declared.
+	trailerNames []string
+}
+
+// Header implements http.ResponseWriter.
+func (s *stream) Header() http.Header {
+	if s.header == nil {
+		s.header = http.Header{}
+	}
+	return s.header
+}
+
+// WriteHeader implements http.ResponseWriter. Like Write, it sends nothing by itself.
+func (s *stream) WriteHeader(status int) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.writeHeaders(status)
+}
+
+// waitUntilWritable returns the number of body bytes that the next frame can have, which is at least
+// minBytes. After an error s is aborted.
+func (s *stream) waitUntilWritable(minBytes int64) (int, error) {
+	c := s.connection
+	for !s.isAborted {
+		count := max(0, min(s.sendWindow, c.sendWindow, maxFrameBytes))
+		switch {
+		case count >= minBytes && c.pending.Len() <= maxPendingBytes:
+			return int(count), nil
+		case c.pending.Len() > 0 && c.spare != nil:
+			c.flush()
+		case !c.waitForChange(s.writeDeadline):
+			s.reset(http2.ErrCodeCancel)
+			return 0, os.ErrDeadlineExceeded
+		}
+	}
+	return 0, errStreamClosed
+}
+
+func (s *stream) reset(code http2.ErrCode) {
+	if !s.isAborted {
+		_ = s.connection.writer.WriteRSTStream(s.id, code)
+		s.abort()
+	}
+}
+
+func (s *stream) writeHeaders(status int) {
+	if s.hasHeaders {
+		return
+	}
+	s.hasHeaders = true
+	if _, err := s.waitUntilWritable(0); err != nil {
+		return
+	}
+	c, statusText := s.connection, "200"
+	if status != http.StatusOK {
+		statusText = strconv.Itoa(status)
+	}
+	c.addField(":status", statusText)
+	for name, values := range s.header {
+		if !strings.HasPrefix(name, http.TrailerPrefix) {
+			c.addHeader(name, values)
+		}
+	}
+	for _, names := range s.header["Trailer"] {
+		for name := range strings.SplitSeq(names, ",") {
+			s.trailerNames = append(s.trailerNames, http.CanonicalHeaderKey(strings.TrimSpace(name)))
+		}
+	}
+	c.writeHeaderBlock(s.id, false)
+}
+
+// Write implements http.ResponseWriter. It blocks while flow control or a slow client leaves no capacity.
+func (s *stream) Write(data []byte) (int, error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.writeHeaders(http.StatusOK)
+	for offset := 0; offset < len(data) && s.request.Method != http.MethodHead; {
+		count, err := s.waitUntilWritable(1)
+		if err != nil {
+			return offset, err
+		}
+		count = min(count, len(data)-offset)
+		_ = c.writer.WriteData(s.id, false, data[offset:offset+count])
+		s.sendWindow, c.sendWindow, offset = s.sendWindow-int64(count), c.sendWindow-int64(count), offset+count
+	}
+	return len(data), nil
+}
+
+// Flush implements http.Flusher.
+func (s *stream) Flush() {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.writeHeaders(http.StatusOK)
+	s.connection.flush()
+}
+
+// finish ends s after its handler has returned or panicked.
+func (s *stream) finish(hasPanicked bool) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hasPanicked {
+		s.reset(http2.ErrCodeInternal)
+	}
+	if s.writeHeaders(http.StatusOK); !s.isAborted {
+		s.writeTrailers()
+	}
+	if !s.hasRequestEnded {
+		s.reset(http2.ErrCodeNo)
+	}
+	s.abort()
+	delete(c.streams, s.id)
+	c.flushShared()
+}
+
+func (s *stream) writeTrailers() {
+	c := s.connection
+	for _, name := range s.trailerNames {
+		c.addHeader(name, s.header[name])
+	}
+	for key, values := range s.header {
+		if name, ok := strings.CutPrefix(key, http.TrailerPrefix); ok {
+			c.addHeader(name, values)
+		}
+	}
+	if c.headerBlock.Len() == 0 {
+		_ = c.writer.WriteData(s.id, true, nil)
+	} else {
+		c.writeHeaderBlock(s.id, true)
+	}
+}
