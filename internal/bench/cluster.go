@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -82,6 +83,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options.SplitKeys = GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
 	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
 	options.NodeCount, options.NodeFlags = r.options.APINodeCount, slices.Concat([]string{"--pprof"}, options.NodeFlags)
+	if procs := cmp.Or(r.options.APINodeProcs, r.placement.getAPINodeProcs(options.NodeCount)); procs > 0 {
+		options.NodeFlags = append(options.NodeFlags, "--max-procs", strconv.Itoa(procs))
+	}
 	options.ServesRESP = r.options.Connection.Transport == transportRESP
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
 		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")

@@ -44,6 +44,8 @@ type Options struct {
 	// APINodeCount is the number of "seqkv node" processes to start for a Connection.Transport other
 	// than TransportEmbedded. Zero selects defaultAPINodeCount.
 	APINodeCount int
+	// APINodeProcs is their --max-procs. Zero selects their share of the cores.
+	APINodeProcs int
 
 	// Connection selects an existing cluster if it has store addresses.
 	Connection Connection

@@ -53,6 +53,15 @@ func (p placement) getStoreEnvironment(storeCount int) []string {
 	return []string{"GOMAXPROCS=" + strconv.Itoa(max(len(p.serviceCPUs)/storeCount+1, minStoreProcs))}
 }
 
+// getAPINodeProcs divides half of serviceCPUs among nodeCount "seqkv node" processes, and adds one for
+// bursts. It returns zero to leave their GOMAXPROCS unchanged.
+func (p placement) getAPINodeProcs(nodeCount int) int {
+	if len(p.serviceCPUs) == 0 || nodeCount == 0 {
+		return 0
+	}
+	return len(p.serviceCPUs)/2/nodeCount + 1
+}
+
 // getNodeCPUs returns the CPUs of the node with index while it is not sequencing.
 func (p placement) getNodeCPUs(index int) []int {
 	if !p.hasManyNodes {

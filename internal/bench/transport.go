@@ -94,6 +94,8 @@ func (o *Options) normalizeTransport() error {
 	case !connection.isRemote():
 	case o.APINodeCount < 0 || o.APINodeCount > maxAPINodeCount:
 		return fmt.Errorf("--api-nodes is %d, expected 1 to %d", o.APINodeCount, maxAPINodeCount)
+	case o.APINodeProcs < 0:
+		return fmt.Errorf("--api-node-procs is %d, expected at least 1", o.APINodeProcs)
 	case hasEndpoints != o.isExternal():
 		return fmt.Errorf("--transport %s needs addresses in both --stores and --api-nodes, or in neither", connection.Transport)
 	case o.HasPartition():

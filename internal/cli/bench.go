@@ -53,6 +53,7 @@ check fails.`,
 	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded, strings.Join(bench.Transports, ", "))
 	apiNodes := flags.StringSlice("api-nodes", nil,
 		"number of 'seqkv node' processes that serve --transport (default 4), or their addresses in a running cluster")
+	flags.IntVar(&options.APINodeProcs, "api-node-procs", 0, "GOMAXPROCS of each of --api-nodes (default: its share of the cores)")
 	flags.StringVar(&options.Connection.Token, "token", "", "bearer token for the addresses of --api-nodes; prefer SEQKV_TOKEN")
 	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000}, "offered transactions per second; several rates run in turn")
 	flags.Lookup("rate").DefValue = "2000"
