@@ -50,7 +50,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
-		options.TargetFileSizes[level] = maxIngestedFileBytes
+		options.TargetFileSizes[level] = int64(e.options.getTableBytes())
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:    8 << 10,
 			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
@@ -78,7 +78,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		return err
 	}
 	paced.isOpen.Store(true)
-	e.writerOptions = options.MakeWriterOptions(0, e.db.TableFormat())
+	e.pebbleOptions = options
 	if err = e.fs.RemoveAll(e.getStagingDirectory()); err == nil {
 		err = e.fs.MkdirAll(e.getStagingDirectory(), 0o700)
 	}

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -34,6 +33,7 @@ var ErrClosed = txn.ErrUnavailable.Withf("storage engine is closed")
 const (
 	defaultMemoryBytes        = 1 << 30
 	defaultCheckpointInterval = 30 * time.Second
+	defaultTableBytes         = 32 << 20
 )
 
 // Options configures an Engine. Only Dir is required.
@@ -49,7 +49,14 @@ type Options struct {
 	// OnCorruption is called at most once, with an ErrCorrupt, when damage is found. It must not block.
 	OnCorruption func(error)
 	Logger       *slog.Logger
+
+	// tableBytes is the size after which another table file is started. Benchmarks scale it down.
+	tableBytes uint64
+	// isUnpaced lets benchmarks write at the speed of the disk.
+	isUnpaced bool
 }
+
+func (o *Options) getTableBytes() uint64 { return cmp.Or(o.tableBytes, defaultTableBytes) }
 
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
@@ -64,7 +71,7 @@ type Engine struct {
 
 	fs            vfs.FS
 	db            *pebble.DB
-	writerOptions sstable.WriterOptions
+	pebbleOptions *pebble.Options
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
 	// corruption is the first ErrCorrupt.

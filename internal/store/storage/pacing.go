@@ -101,7 +101,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	if w.isCheckpoint {
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
 	}
-	if !isUrgent {
+	if !isUrgent && !e.options.isUnpaced {
 		// Both waits end early when the engine closes.
 		if share := w.getPauseShare(); share > 0 {
 			pause := max(min(pauseFactor*time.Since(w.runStart), maxPause), time.Duration(len(data))*pausePerMiB>>20)

@@ -288,8 +288,8 @@ func (r *spanRewrite) copyUntilError(span keySpan) (next []byte, err error) {
 		key := iterator.Key()
 		next = append(append(next[:0], key...), 0)
 		err = cmp.Or(r.files.set(keyspace(key[0]), key[1:], iterator.Value()), r.engine.lifetime.Err())
-		if err == nil && r.files.writer.Raw().EstimatedSize() >= maxIngestedFileBytes {
-			err = r.files.finishFile()
+		if err == nil {
+			err = r.files.finishFullFile()
 		}
 	}
 	return next, cmp.Or(err, iterator.Close())

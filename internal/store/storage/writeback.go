@@ -13,8 +13,6 @@ import (
 const (
 	// maxCollectedBytes bounds the time for which a checkpoint holds the lock of a segment.
 	maxCollectedBytes = 64 << 10
-	// maxIngestedFileBytes is the size after which a checkpoint starts another file.
-	maxIngestedFileBytes = 32 << 20
 	// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
 	maxSublevels         = 24
 	sublevelPollInterval = 50 * time.Millisecond
@@ -79,10 +77,8 @@ func (e *Engine) writeTable(files *runWriter, t *table, start []byte, until stam
 				return err
 			}
 		}
-		if files.writer != nil && files.writer.Raw().EstimatedSize() >= maxIngestedFileBytes {
-			if err := files.finishFile(); err != nil {
-				return err
-			}
+		if err := files.finishFullFile(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -151,7 +147,7 @@ func (w *runWriter) prepare(space keyspace, key []byte) error {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.writerOptions)
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat()))
 	return nil
 }
 
@@ -187,6 +183,14 @@ func (w *runWriter) finishFile() error {
 		return nil
 	}
 	return writer.Close()
+}
+
+// finishFullFile finishes the open file if it has the size of a table.
+func (w *runWriter) finishFullFile() error {
+	if w.writer == nil || w.writer.Raw().EstimatedSize() < w.engine.options.getTableBytes() {
+		return nil
+	}
+	return w.finishFile()
 }
 
 // removeFiles removes the files that Pebble has not taken.
