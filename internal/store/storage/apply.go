@@ -71,24 +71,10 @@ func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
 	if err := keyRange.Validate(); err != nil {
 		return err
 	}
-	return e.dropRange(ctx, e.rows, keyRange)
-}
-
-// Reset calls SetPosition and then deletes all rows and outcomes. Like DropRange it is not atomic.
-func (e *Engine) Reset(ctx context.Context, position Position) error {
-	if err := e.SetPosition(position); err != nil {
-		return err
-	}
-	if err := e.dropRange(ctx, e.rows, txn.Range{}); err != nil {
-		return err
-	}
-	return e.dropRange(ctx, e.outcomes, txn.Range{})
-}
-
-func (e *Engine) dropRange(ctx context.Context, t *table, keyRange txn.Range) (err error) {
+	var err error
 	for start, end := keyRange.Start, normalizeEnd(keyRange.End); err == nil && isBelow(start, end); {
 		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
-			c := cursor{table: t, stamp: stampLatest}
+			c := cursor{table: e.rows, stamp: stampLatest}
 			defer c.release()
 			start = e.writers.writers[0].deleteRangeStep(&c, start, end)
 			return nil

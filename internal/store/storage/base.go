@@ -99,7 +99,9 @@ func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
 // get returns versionAbsent for a missing key. The value is valid until the next call.
 func (r *storedReader) get(key []byte) (version uint64, value []byte, err error) {
 	r.lower = r.keyspace.appendKey(r.lower[:0], key)
-	r.iterator.SetBounds(nil, nil)
+	// The bounds keep Pebble from opening the next table of each level that has none for key.
+	r.upper = append(append(r.upper[:0], r.lower...), 0)
+	r.iterator.SetBounds(r.lower, r.upper)
 	if !r.iterator.SeekPrefixGE(r.lower) {
 		return versionAbsent, nil, r.iterator.Error()
 	}

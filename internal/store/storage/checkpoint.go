@@ -196,5 +196,9 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		e.advanceBase(checkpoint)
 	}
 	checkpointHistogram.Observe(time.Since(start).Seconds())
+	if err := e.expireOutcomes(); err != nil && e.lifetime.Err() == nil {
+		e.options.Logger.Error("storage could not remove expired outcomes and will retry", "error", e.reportError(err))
+	}
+	wakeup.Notify(e.metricsSignal)
 	return nil
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,17 +19,6 @@ import (
 // minScheduledFillFactor is the fill factor of level 0 from which Pebble is certain to compact it once
 // the levels below are within their target sizes.
 const minScheduledFillFactor = 2
-
-// Pebble also leaves tombstones above the rows that they delete for as long as no level is full. The
-// engine compacts a table whose tombstones free at least minGarbageBytes, and a share of the bytes in
-// its key range. The share is higher under writes, whose compactions soon free the space anyway.
-const (
-	minGarbageBytes       = 1 << 20
-	minIdleGarbagePercent = 15
-	minGarbagePercent     = 50
-	// Pebble has no event for the end of a snapshot or for a new estimate of garbage.
-	garbagePollInterval = 2 * time.Second
-)
 
 // compactionTracker follows Pebble's compaction events, which run under Pebble's lock.
 type compactionTracker struct {
@@ -85,23 +73,20 @@ func (t *compactionTracker) isAnyRunning(matches func(pebble.CompactionInfo) boo
 func (e *Engine) runForcedCompactions() {
 	poll := time.NewTicker(garbagePollInterval)
 	defer poll.Stop()
+	garbage := &garbageCompactor{engine: e}
 	for {
 		select {
 		case <-e.compactionSignal:
 		case <-poll.C:
+			garbage.isDue = true
 		case <-e.lifetime.Done():
 			return
 		}
-		sample := e.db.Metrics()
-		garbage := sample.Table.Garbage
-		hasGarbage := garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate >= minGarbageBytes
 		var err error
-		switch {
-		case e.isLevel0Stalled(sample):
+		if sample := e.db.Metrics(); e.isLevel0Stalled(sample) {
 			err = e.compactLongestChain()
-		// A snapshot other than the base may need the deleted rows.
-		case hasGarbage && sample.Compact.NumInProgress == 0 && sample.Snapshots.Count == 1:
-			err = e.compactGarbage()
+		} else {
+			err = errors.Join(e.compactLateOutcomes(sample), garbage.compactIfDue(sample))
 		}
 		if err != nil {
 			e.reportCompactionError(err)
@@ -120,41 +105,12 @@ func (e *Engine) compactLongestChain() error {
 	if err != nil || len(levels[0]) == 0 {
 		return err
 	}
-	chain := findLongestChain(levels[0])
-	return e.startCompaction(chain.start, chain.last, readsLevel0)
+	return e.startCompaction(findLongestChain(levels[0]).span, readsLevel0)
 }
 
-// compactGarbage starts a compaction of the first table of rows that is worth it, if there is one.
-// Pebble itself compacts the tombstones that have reached the last level.
-func (e *Engine) compactGarbage() error {
-	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rowKeyspace.getBounds()))
-	if err != nil {
-		return err
-	}
-	minPercent := uint64(minIdleGarbagePercent)
-	if e.history.getCheckpointAge() > 0 {
-		minPercent = minGarbagePercent
-	}
-	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
-		garbageBytes := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
-		if garbageBytes < minGarbageBytes {
-			continue
-		}
-		start, last := table.Smallest.UserKey, table.Largest.UserKey
-		totalBytes, err := e.db.EstimateDiskUsage(start, last)
-		if err != nil {
-			return err
-		}
-		if garbageBytes*100 >= totalBytes*minPercent {
-			return e.startCompaction(start, last, func(pebble.CompactionInfo) bool { return true })
-		}
-	}
-	return nil
-}
-
-// startCompaction requests a compaction of the keys from start through last out of the highest level
-// that has them. It returns once a compaction that satisfies isSufficient has begun.
-func (e *Engine) startCompaction(start, last []byte, isSufficient func(pebble.CompactionInfo) bool) error {
+// startCompaction requests a compaction of span out of the highest level that has keys in it. It
+// returns once a compaction that satisfies isSufficient has begun.
+func (e *Engine) startCompaction(span keySpan, isSufficient func(pebble.CompactionInfo) bool) error {
 	// Compact would go on to rewrite the range in every lower level. Cancellation stops it there, and
 	// does not affect a compaction that has begun.
 	ctx, cancel := context.WithCancel(e.lifetime)
@@ -166,38 +122,33 @@ func (e *Engine) startCompaction(start, last []byte, isSufficient func(pebble.Co
 	})
 	defer e.compactions.setBeginCallback(nil)
 	forcedCompactionCounter.Inc()
-	if err := e.db.Compact(ctx, start, getSuccessor(last), false); !errors.Is(err, context.Canceled) {
+	if err := e.db.Compact(ctx, span.start, span.end, false); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
 }
 
-// tableChain is a sequence of tables, each of which overlaps the previous one and is newer. Its keys
-// are from start through last.
+// tableChain is a sequence of tables, each of which overlaps the previous one and is newer.
 type tableChain struct {
-	length      int
-	start, last []byte
+	length int
+	span   keySpan
 }
 
 // findLongestChain returns the chain that determines the sublevel count of tables, which is not empty.
 func findLongestChain(tables []pebble.SSTableInfo) tableChain {
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.LargestSeqNum, b.LargestSeqNum) })
 	// chains[index] is the longest chain that ends with tables[index].
-	chains := make([]tableChain, len(tables))
+	chains, spans := make([]tableChain, len(tables)), make([]keySpan, len(tables))
 	for index, table := range tables {
-		start, last := table.Smallest.UserKey, table.Largest.UserKey
-		previous := tableChain{start: start, last: last}
-		for olderIndex, older := range tables[:index] {
-			overlaps := !isBelow(older.Largest.UserKey, start) && !isBelow(last, older.Smallest.UserKey)
+		spans[index] = getTableSpan(table)
+		var previous tableChain
+		for olderIndex, older := range spans[:index] {
+			overlaps := isBelow(spans[index].start, older.end) && isBelow(older.start, spans[index].end)
 			if overlaps && chains[olderIndex].length > previous.length {
 				previous = chains[olderIndex]
 			}
 		}
-		chains[index] = tableChain{
-			length: previous.length + 1,
-			start:  slices.MinFunc([][]byte{previous.start, start}, bytes.Compare),
-			last:   slices.MaxFunc([][]byte{previous.last, last}, bytes.Compare),
-		}
+		chains[index] = tableChain{length: previous.length + 1, span: previous.span.extend(spans[index])}
 	}
 	return slices.MaxFunc(chains, func(a, b tableChain) int { return cmp.Compare(a.length, b.length) })
 }

@@ -133,6 +133,14 @@ func (s keySpan) extend(other keySpan) keySpan {
 	return s
 }
 
+func getTableSpan(info pebble.SSTableInfo) keySpan {
+	span := keySpan{start: info.Smallest.UserKey, end: info.Largest.UserKey}
+	if !info.Largest.IsExclusiveSentinel() {
+		span.end = getSuccessor(span.end)
+	}
+	return span
+}
+
 // storedTable is what Pebble uses of one table file.
 type storedTable struct {
 	span keySpan
@@ -151,11 +159,7 @@ func (e *Engine) listTables() (map[string]storedTable, error) {
 	for _, level := range levels {
 		for _, info := range level {
 			path := e.getTablePath(info.BackingSSTNum)
-			span := keySpan{start: info.Smallest.UserKey, end: info.Largest.UserKey}
-			if !info.Largest.IsExclusiveSentinel() {
-				span.end = getSuccessor(span.end)
-			}
-			stored := storedTable{span: tables[path].span.extend(span)}
+			stored := storedTable{span: tables[path].span.extend(getTableSpan(info))}
 			if !info.Virtual {
 				stored.size = int64(info.Size)
 			}

@@ -49,6 +49,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		},
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.SpanPolicyFunc = e.getSpanPolicy
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = int64(e.options.getTableBytes())
 		options.Levels[level] = pebble.LevelOptions{

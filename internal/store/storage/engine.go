@@ -104,9 +104,12 @@ type Engine struct {
 	dirtyBytes atomic.Int64
 	// checkpointDeadline is when the running checkpoint stops pausing. It is nil if it must not pause.
 	checkpointDeadline atomic.Pointer[time.Time]
-	// durableStamp and ingestedFileCount belong to runCheckpoints.
-	durableStamp      stamp
-	ingestedFileCount int
+	// firstPartition is the first partition of outcomes that may be read. It is nil until the position is known.
+	firstPartition atomic.Pointer[uint64]
+	// The remaining fields belong to runCheckpoints.
+	expiredPartitionCount uint64
+	durableStamp          stamp
+	ingestedFileCount     int
 }
 
 // Open opens or creates the engine in options.Dir. It returns ErrCorrupt for damaged files.
@@ -146,6 +149,8 @@ func (e *Engine) open() error {
 		e.writers.writers[index] = writer{pool: e.pool, rows: cursor{table: e.rows, stamp: stampLatest}, outcomes: cursor{table: e.outcomes, stamp: stampLatest}}
 	}
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
+	e.history.exportHorizons = map[*Export]int64{}
+	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))
 	e.base.Store(&baseSnapshot{data: e.db.NewSnapshot()})
 	budgetGauge.Set(float64(e.poolBytes))
 	e.users.Go(e.runCheckpoints)

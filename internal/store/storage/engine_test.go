@@ -140,26 +140,6 @@ func TestRestoreBatchesKeepRowVersions(t *testing.T) {
 	}
 }
 
-func TestExpiredOutcomesLeaveTheDisk(t *testing.T) {
-	e := openEngine(t, Options{})
-	changes := makeNextBatch(e)
-	for _, clusterTime := range []int64{1000, 2000, 3000} {
-		changes.Outcomes = append(changes.Outcomes, txn.AppendRecord(nil, txn.NewID(clusterTime), txn.Hash{}, txn.StatusAborted, 0, 0, nil))
-	}
-	require.NoError(t, e.Apply(t.Context(), changes, nil))
-	makeCheckpoint(t, e)
-	expiry := makeNextBatch(e)
-	expiry.Batch.Horizon = 2000
-	require.NoError(t, e.Apply(t.Context(), expiry, nil))
-	reader, err := reopenEngine(t, e).openBase(outcomeKeyspace)
-	require.NoError(t, err)
-	defer reader.close()
-	var stored window
-	require.NoError(t, reader.readWindow(&stored, nil, maxKey, false, 10, 1000))
-	require.Equal(t, 2, stored.getRowCount())
-	require.EqualValues(t, 2000, txn.ID(stored.getKey(0)).Time())
-}
-
 func TestInvalidInputIsRefused(t *testing.T) {
 	e := openEngine(t, Options{})
 	longKey := make([]byte, 2*txn.MaxKeyBytes)
@@ -203,7 +183,7 @@ func TestWaitersWakeOnApplyCancellationAndClose(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, e.WaitForSequence(canceled, 1), txn.ErrCanceled)
 	errs := make(chan error)
-	go func() { errs <- e.WaitForVersion(t.Context(), 2) }()
+	go func() { errs <- e.WaitForSequence(t.Context(), 1) }()
 	go func() { errs <- e.WaitForSequence(t.Context(), 2) }()
 	applyWrites(t, e)
 	require.NoError(t, <-errs)

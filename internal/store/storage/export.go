@@ -36,11 +36,17 @@ type Selection struct {
 // It does not block. It returns txn.ErrSnapshotExpired if sequence is no longer available, which
 // can happen to any superseded batch; retry with a later one. The caller must close the export.
 func (e *Engine) OpenExport(sequence *uint64) (*Export, error) {
+	export := &Export{engine: e}
+	// Nothing expires until the horizon of the snapshot is known.
+	e.history.retainOutcomes(export, 0)
 	request, err := e.requestCheckpoint(sequence, true)
 	if err != nil {
+		e.history.releaseOutcomes(export)
 		return nil, err
 	}
-	return &Export{Position: request.snapshot.Position, engine: e, request: request}, nil
+	export.Position, export.request = request.snapshot.Position, request
+	e.history.retainOutcomes(export, export.Position.Horizon)
+	return export, nil
 }
 
 // Emit emits the selected rows in range and key order, and then the selected outcomes. The last
@@ -101,6 +107,7 @@ func (x *Export) emitRange(space keyspace, keyRange txn.Range, includeOutcome fu
 
 // Close releases the snapshot. It must be called exactly once, after Emit has returned.
 func (x *Export) Close() {
+	x.engine.history.releaseOutcomes(x)
 	go func() {
 		defer x.engine.users.Done()
 		if <-x.request.done; x.request.data != nil {

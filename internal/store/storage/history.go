@@ -50,6 +50,8 @@ type history struct {
 	durable         Position
 	// dirtySince is when the durable snapshot was superseded, or zero if it is the latest.
 	dirtySince time.Time
+	// exportHorizons has the horizon from which each open export needs outcomes.
+	exportHorizons map[*Export]int64
 	// garbagePages and pendingBases are totals over snapshots.
 	garbagePages, pendingBases int
 	// changed is closed by the next publication. It is nil while nobody waits.
@@ -190,19 +192,10 @@ func (e *Engine) GetDurable() Position {
 
 // WaitForSequence returns once the batch with sequence has been applied.
 func (e *Engine) WaitForSequence(ctx context.Context, sequence uint64) error {
-	return e.waitUntil(ctx, func(s *snapshot) bool { return s.Sequence >= sequence })
-}
-
-// WaitForVersion returns once the applied version is at least version.
-func (e *Engine) WaitForVersion(ctx context.Context, version uint64) error {
-	return e.waitUntil(ctx, func(s *snapshot) bool { return s.Version >= version })
-}
-
-func (e *Engine) waitUntil(ctx context.Context, isReached func(*snapshot) bool) error {
 	h := &e.history
 	for {
 		h.mutex.Lock()
-		if isReached(h.getLatest()) {
+		if h.getLatest().Sequence >= sequence {
 			h.mutex.Unlock()
 			return nil
 		}

@@ -125,15 +125,16 @@ func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
 	defer m.mutex.Unlock()
 	previous := m.batches[len(m.batches)-1].Batch
 	batch := &pb.Batch{Sequence: previous.Sequence + 1, LastVersion: previous.LastVersion}
-	now := int64(1e15 + batch.Sequence*700)
-	batch.Horizon = now - 50_000
+	// A partition of outcomes expires every 37 batches.
+	now := int64(1e15 + batch.Sequence*7_000_700)
+	batch.Horizon = now - 500e6
 	changes := &store.Changes{Batch: batch}
 	transactionCount, isParallel := random.IntN(12), random.IntN(12) == 0
 	if isParallel {
 		transactionCount = 40
 	}
 	for range transactionCount {
-		id := txn.NewID(now + 4000 - random.Int64N(10_000))
+		id := txn.NewID(now + 40e6 - random.Int64N(600e6))
 		record := txn.AppendRecord(nil, id, txn.Hash{}, txn.StatusAborted, 0, 0, generateValue(random))
 		changes.Outcomes, m.ids = append(changes.Outcomes, record), append(m.ids, id)
 		m.outcomes[id] = modelRow{sequence: batch.Sequence, value: record}

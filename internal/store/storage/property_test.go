@@ -218,11 +218,13 @@ func (s *simulation) crashAndReplay() {
 	s.replay()
 }
 
-// copyEngine resets the engine and imports an export that it made before.
+// copyEngine replaces the engine with a new one that has imported its export.
 func (s *simulation) copyEngine() {
 	export := s.openExport()
 	defer export.Close()
-	require.NoError(s.t, s.engine.Reset(s.t.Context(), Position{}))
+	s.fs = vfs.NewCrashableMem()
+	s.options.FS = s.fs
+	s.engine = openEngine(s.t, s.options)
 	s.checkPages()
 	s.checkExport(export, func(dump *pb.Dump) error { return s.engine.Import(s.t.Context(), dump) })
 	require.NoError(s.t, s.engine.SetPosition(export.Position))

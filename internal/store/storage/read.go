@@ -49,7 +49,7 @@ type reader struct {
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
 
 // Read serves request from the latest snapshot or from request.Version. It does not wait for
-// batches and ignores MinSequence: call WaitForSequence or WaitForVersion first.
+// batches and ignores MinSequence: call WaitForSequence first.
 func (e *Engine) Read(request *pb.ReadRequest) *pb.ReadResult {
 	if err := validateRequest(request); err != nil {
 		return store.NewFailedResult(err)

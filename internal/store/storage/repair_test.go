@@ -49,7 +49,7 @@ func newStoredContent(t *testing.T) *storedContent {
 			if c.rows[string(write.Key)] = write.Value; index%5 == 0 {
 				write = store.Write{Kind: txn.MutationDelete, Key: write.Key}
 				delete(c.rows, string(write.Key))
-				id := txn.ID{1, byte(round), byte(index >> 8), byte(index)}
+				id := txn.ID{1, 0, 0, 0, byte(round), byte(index >> 8), byte(index)}
 				record := txn.AppendRecord(nil, id, txn.Hash{byte(index)}, txn.StatusAborted, 0, 0, nil)
 				c.outcomes[string(id[:])], outcomes = record, append(outcomes, record)
 			}

@@ -29,15 +29,14 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 	}
 	files := &runWriter{engine: e}
 	defer files.removeFiles()
-	horizon := encodeIDBound(s.Horizon)
 	steps := []func() error{
-		func() error {
-			if s.Horizon == 0 {
-				return nil
+		func() (err error) {
+			if files.getFileLimit, err = e.newOutcomeCutter(s); err != nil {
+				return err
 			}
-			return files.deleteRange(outcomeKeyspace, nil, horizon)
+			defer func() { files.getFileLimit = nil }()
+			return e.writeTable(files, e.outcomes, encodeIDBound(s.Horizon), s.stamp)
 		},
-		func() error { return e.writeTable(files, e.outcomes, horizon, s.stamp) },
 		func() error { return files.set(positionKeyspace, nil, s.encode()) },
 		func() error { return e.writeTable(files, e.rows, nil, s.stamp) },
 	}
@@ -130,13 +129,22 @@ type runWriter struct {
 	paths    []string
 	writer   *sstable.Writer
 	key, end []byte
+	// getFileLimit, if set, returns the key before which a file that begins with start must end.
+	getFileLimit func(start []byte) []byte
+	fileLimit    []byte
 }
 
 // prepare opens a file if none is open, and sets w.key.
 func (w *runWriter) prepare(space keyspace, key []byte) error {
 	w.key = space.appendKey(w.key[:0], key)
-	if w.writer != nil {
+	if w.writer != nil && (w.getFileLimit == nil || isBelow(w.key, w.fileLimit)) {
 		return nil
+	}
+	if err := w.finishFile(); err != nil {
+		return err
+	}
+	if w.getFileLimit != nil {
+		w.fileLimit = w.getFileLimit(w.key)
 	}
 	e := w.engine
 	e.ingestedFileCount++
@@ -147,7 +155,12 @@ func (w *runWriter) prepare(space keyspace, key []byte) error {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat()))
+	level := 0
+	if space == outcomeKeyspace {
+		level = len(e.pebbleOptions.Levels) - 1
+	}
+	options := e.pebbleOptions.MakeWriterOptions(level, e.db.TableFormat())
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil
 }
 
