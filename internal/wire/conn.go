@@ -73,6 +73,9 @@ func (c *Conn) Receive() (Frame, error) {
 		if err == errWouldBlock { //nolint:errorlint // TLS and bufio return it unwrapped.
 			return frame, err
 		}
+		if err == nil && frame.Type == TypeCompressed {
+			frame, err = decompressFrame(frame.Body)
+		}
 		if err != nil {
 			c.closeWithError(err)
 			return frame, context.Cause(c.ctx)

@@ -35,6 +35,9 @@ const (
 	TypeReply
 	// TypePing is answered with an empty TypeReply by Conn.Receive.
 	TypePing
+	// TypeCompressed has another frame as one S2 block, from protocol version 4. Conn.Receive returns
+	// that frame.
+	TypeCompressed
 
 	FirstServiceType Type = 16
 )
@@ -110,15 +113,48 @@ func ReadFrame(reader *bufio.Reader, maxBytes int) (Frame, error) {
 	return (&frameReader{Reader: reader}).readFrame(maxBytes)
 }
 
+// decodeHeader returns a frame without IDs and body, their length, and the number of IDs.
+func decodeHeader(header []byte, maxBytes int) (frame Frame, length, idCount int, err error) {
+	length, idCount = int(binary.LittleEndian.Uint32(header)), int(binary.LittleEndian.Uint16(header[6:]))
+	frame = Frame{Type: Type(header[4]), Version: header[5], RequestID: binary.LittleEndian.Uint64(header[8:])}
+	if length > maxBytes || idCount*idBytes > length {
+		err = txn.ErrMalformed.Withf("frame has %d bytes and %d IDs, limit is %d bytes", length, idCount, maxBytes)
+	}
+	return frame, length, idCount, err
+}
+
+// decodeFrame is the inverse of AppendFrame. The body aliases encoded.
+func decodeFrame(encoded []byte) (Frame, error) {
+	if len(encoded) >= headerBytes {
+		frame, length, idCount, err := decodeHeader(encoded, MaxFrameBytes)
+		if frame.Body = encoded[headerBytes:]; err == nil && length == len(frame.Body) {
+			return frame.splitIDs(idCount), nil
+		}
+	}
+	return Frame{}, txn.ErrMalformed.Withf("inner frame of %d bytes has an invalid header", len(encoded))
+}
+
+// splitIDs moves idCount IDs from the start of the body to IDs.
+func (f Frame) splitIDs(idCount int) Frame {
+	if idCount > 0 {
+		f.IDs = make([]txn.ID, idCount)
+	}
+	for index := range f.IDs {
+		f.IDs[index], f.Body = txn.ID(f.Body), f.Body[idBytes:]
+	}
+	if len(f.Body) == 0 {
+		f.Body = nil
+	}
+	return f
+}
+
 func (r *frameReader) readHeader(maxBytes int) error {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
 		return err
 	}
-	r.length, r.idCount = int(binary.LittleEndian.Uint32(header)), int(binary.LittleEndian.Uint16(header[6:]))
-	r.frame = Frame{Type: Type(header[4]), Version: header[5], RequestID: binary.LittleEndian.Uint64(header[8:])}
-	if r.length > maxBytes || r.idCount*idBytes > r.length {
-		return txn.ErrMalformed.Withf("frame has %d bytes and %d IDs, limit is %d bytes", r.length, r.idCount, maxBytes)
+	if r.frame, r.length, r.idCount, err = decodeHeader(header, maxBytes); err != nil {
+		return err
 	}
 	_, _ = r.Discard(headerBytes)
 	r.isPartial = true
@@ -146,16 +182,7 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 	}
 	frame := r.frame
 	r.frame, r.isPartial = Frame{}, false
-	if r.idCount > 0 {
-		frame.IDs = make([]txn.ID, r.idCount)
-	}
-	for index := range frame.IDs {
-		frame.IDs[index], frame.Body = txn.ID(frame.Body), frame.Body[idBytes:]
-	}
-	if len(frame.Body) == 0 {
-		frame.Body = nil
-	}
-	return frame, nil
+	return frame.splitIDs(r.idCount), nil
 }
 
 // EncodeError converts err to its wire form. It returns nil for nil.

@@ -96,7 +96,7 @@ func (b *Backend) createParts() {
 		MinLogAge:  config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
 		OnChange: wakeMonitor, OnFailure: b.cancel,
 	})
-	b.enqueuer = partition.NewEnqueuer(b.cluster.GetView, b.replicas, config.getPendingBytes())
+	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
 	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas)
 	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas)

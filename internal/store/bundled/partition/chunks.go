@@ -81,7 +81,11 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 		if offset >= uint64(len(entries)) {
 			break
 		}
-		builder.addRecord(entries[offset].Data, ref.start, ref.time)
+		data, err := r.expandRecord(ref.logIndex, entries[offset].Data)
+		if err != nil {
+			return nil, err
+		}
+		builder.addRecord(data, ref.start, ref.time)
 	}
 	return builder.chunk, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -37,6 +38,7 @@ func (b *block) isFull() bool {
 // Enqueuer coalesces the entries of this process into records. It has no goroutine and no timer.
 type Enqueuer struct {
 	proposer        proposer
+	endpoint        *wire.Endpoint
 	maxPendingBytes int
 	admission       atomic.Pointer[Admission]
 
@@ -51,10 +53,11 @@ type Enqueuer struct {
 
 // NewEnqueuer returns an enqueuer that follows the queue leader in the result of GetView.
 // maxPendingBytes limits the entries that are accepted but not yet durable.
-func NewEnqueuer(getView func() *membership.View, replicas Source, maxPendingBytes int) *Enqueuer {
+func NewEnqueuer(endpoint *wire.Endpoint, getView func() *membership.View, replicas Source, maxPendingBytes int) *Enqueuer {
 	selectLeader := func() membership.Leader { return getView().QueueLeader }
 	e := &Enqueuer{
 		proposer:        proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
+		endpoint:        endpoint,
 		maxPendingBytes: maxPendingBytes,
 	}
 	e.admission.Store(&Admission{})
@@ -125,20 +128,30 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 
 // sendAndUnlock sends the blocks that the window allows and releases e.mutex.
 func (e *Enqueuer) sendAndUnlock() {
-	hasSent := false
+	sendable := make([]*block, 0, maxFullBlocks)
 	for len(e.waiting) > 0 &&
 		(e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
 		e.inFlightCount++
 		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
-		e.proposer.add(next.data, next.deadline, func(_ *pb.State, err error) { e.complete(next, err) })
-		hasSent = true
+		sendable = append(sendable, next)
 	}
 	e.mutex.Unlock()
-	if hasSent {
-		e.proposer.dispatch()
+	for _, next := range sendable {
+		e.sendBlock(next)
 	}
+}
+
+func (e *Enqueuer) sendBlock(next *block) {
+	data := next.data
+	if e.endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
+		data = data.compress()
+	}
+	entryBytes.Add(float64(len(next.data)))
+	compressedEntryBytes.Add(float64(len(data)))
+	e.proposer.add(data, next.deadline, func(_ *pb.State, err error) { e.complete(next, err) })
+	e.proposer.dispatch()
 }
 
 func (e *Enqueuer) complete(finished *block, err error) {

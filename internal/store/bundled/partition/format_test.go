@@ -52,6 +52,7 @@ func FuzzRecord(f *testing.F) {
 	for _, data := range newSampleRecords(f) {
 		f.Add([]byte(data))
 	}
+	f.Add([]byte(newSampleRecords(f)["entries"].compress()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := record(data).decode()
 		if err != nil {
@@ -60,6 +61,9 @@ func FuzzRecord(f *testing.F) {
 		}
 		r := &Replica{state: &pb.State{}}
 		_, _ = r.applyRecord(1, data, message)
-		require.LessOrEqual(t, r.entries.end+r.batches.end, uint64(len(data)))
+		require.LessOrEqual(t, r.entries.end+r.batches.end, uint64(record(data).getExpandedBytes()))
+		if _, err := record(data).expand(); err != nil {
+			require.ErrorIs(t, err, txn.ErrMalformed)
+		}
 	})
 }

@@ -9,6 +9,12 @@ var (
 		"Log that this store keeps for an absent copy: --log-retention, or less for lack of disk space.")
 	enqueuedEntries = metrics.NewCounter("seqkv_store_enqueued_entries_total",
 		"Entries that this process made durable in the queue.")
+	entryBytes = metrics.NewCounter("seqkv_store_entry_bytes_total",
+		"Size of the records of entries that this process sent to the queue, before compression.")
+	compressedEntryBytes = metrics.NewCounter("seqkv_store_compressed_entry_bytes_total",
+		"Size of the same records after compression.")
+	expandedRecords = metrics.NewCounter("seqkv_store_decompressed_records_total",
+		"Records of entries that this process decompressed.")
 	refusedEnqueues = metrics.NewCounter("seqkv_store_refused_enqueues_total",
 		"Enqueues refused because of overload or a full disk.")
 	queueDepth = metrics.NewGauge("seqkv_store_queue_depth",

@@ -188,15 +188,15 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
-	// A record that does not decode would stop every replica.
-	if _, err := record(request.Record).decode(); err != nil {
-		return conn.ReportMalformed(frame, err)
-	}
 	local, err := s.RequireReplica(request.Partition)
 	if err != nil {
 		return err
 	}
-	return local.propose(request.Record, func(state *pb.State, err error) {
+	err = local.propose(request.Record, func(state *pb.State, err error) {
 		conn.Reply(frame, &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}, nil)
 	})
+	if errors.Is(err, txn.ErrMalformed) {
+		return conn.ReportMalformed(frame, err)
+	}
+	return err
 }

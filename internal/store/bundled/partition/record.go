@@ -14,7 +14,8 @@ import (
 //
 //	format (1) | kind (1) | cluster time (8) | element count (4) | length-prefixed elements
 //
-// The elements of recordEntries are queue entries. The other kinds have one protobuf message.
+// The elements of recordEntries are queue entries, and recordCompressedEntries has them as one S2
+// block. The other kinds have one protobuf message.
 type record []byte
 
 type recordKind byte
@@ -24,6 +25,8 @@ const (
 	recordBatch
 	recordUpdate
 	recordTopology
+	// recordCompressedEntries requires cluster version 4.
+	recordCompressedEntries
 
 	recordHeaderBytes = 14
 )
@@ -45,24 +48,15 @@ func (r record) appendElement(element []byte) record {
 }
 
 func (r record) getKind() recordKind       { return recordKind(r[1]) }
+func (r record) setKind(kind recordKind)   { r[1] = byte(kind) }
 func (r record) getTime() int64            { return int64(binary.LittleEndian.Uint64(r[2:])) }
 func (r record) setTime(clusterTime int64) { binary.LittleEndian.PutUint64(r[2:], uint64(clusterTime)) }
 func (r record) getCount() uint32          { return binary.LittleEndian.Uint32(r[10:]) }
 func (r record) getElements() txn.Reader   { return txn.NewReader(r[recordHeaderBytes:]) }
 
-// getBatch returns nil unless r is a batch.
-func (r record) getBatch() *pb.Batch {
-	if r.getKind() != recordBatch {
-		return nil
-	}
-	message, _ := r.decode()
-	batch, _ := message.(*pb.Batch)
-	return batch
-}
-
 // decode checks the format of r and returns its message, which aliases r: a *pb.Batch, a
-// *pb.Update, a *clusterpb.Topology, or nil for recordEntries. The other methods require that
-// decode has succeeded.
+// *pb.Update, a *clusterpb.Topology, or nil for entries. It leaves the check of compressed entries
+// to expand. The other methods require that decode has succeeded.
 func (r record) decode() (wire.Unmarshaler, error) {
 	if len(r) < recordHeaderBytes || r[0] != codec.FormatVersion || r.getCount() == 0 {
 		return nil, txn.ErrMalformed.Withf(
@@ -80,6 +74,12 @@ func (r record) decode() (wire.Unmarshaler, error) {
 				return nil, err
 			}
 		}
+	case recordCompressedEntries:
+		if r.getExpandedBytes() < recordHeaderBytes+int(r.getCount()) {
+			return nil, txn.ErrMalformed.Withf("compressed log record does not expand to %d elements within %d bytes",
+				r.getCount(), maxExpandedBytes)
+		}
+		return nil, nil
 	case recordBatch:
 		message = &pb.Batch{}
 	case recordUpdate:

@@ -12,7 +12,7 @@ type recordRef struct {
 	logIndex uint64
 	// The record has the elements at positions [start, end).
 	start, end uint64
-	// offset is the total size of the records before this one, from an arbitrary origin.
+	// offset is the total expanded size of the records before this one, from an arbitrary origin.
 	offset uint64
 	time   int64
 	// version is the last version after a batch.
@@ -39,7 +39,7 @@ func (x *recordIndex) add(logIndex uint64, data record, clusterTime int64, versi
 		x.refs,
 		recordRef{logIndex: logIndex, start: start, end: x.end, offset: x.endOffset, time: clusterTime, version: version},
 	)
-	x.endOffset += uint64(len(data))
+	x.endOffset += uint64(data.getExpandedBytes())
 }
 
 // findFrom returns the records from the one that has position.

@@ -38,10 +38,11 @@ type resultFunc func(state *pb.State, err error)
 // proposedRecord is a record that this replica appended as the leader.
 type proposedRecord struct {
 	logIndex, term uint64
-	data           record
-	done           resultFunc
-	state          *pb.State
-	err            error
+	// data is in expanded form.
+	data  record
+	done  resultFunc
+	state *pb.State
+	err   error
 }
 
 // Replica is the state machine of one partition on this process.
@@ -58,6 +59,8 @@ type Replica struct {
 	appliedTerm atomic.Uint64
 	// lastCurrent is when Set.Report last saw the replica ready, or nil.
 	lastCurrent atomic.Pointer[time.Time]
+
+	expansions expansionCache
 
 	mutex            sync.Mutex
 	entries, batches recordIndex
@@ -127,6 +130,9 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 			proposed.state, proposed.err = nil, errLeadershipLost
 			if proposed.logIndex == entry.Index && proposed.term == entry.Term {
 				proposed.state, proposed.err = state, refusal
+				if record(entry.Data).getKind() != proposed.data.getKind() {
+					r.expansions.add(entry.Index, proposed.data)
+				}
 			}
 		}
 	}
@@ -223,14 +229,24 @@ func (r *Replica) propose(data record, done resultFunc) error {
 	if now == 0 {
 		return errClockNotRunning
 	}
+	// A record that does not decode would stop every replica.
+	message, err := data.decode()
+	if err != nil {
+		return err
+	}
 	data.setTime(now)
-	propose, batch := r.Log.ProposeControl, data.getBatch()
+	expanded, err := data.expand()
+	if err != nil {
+		return err
+	}
+	propose := r.Log.ProposeControl
+	batch, _ := message.(*pb.Batch)
 	if batch != nil {
 		if err := store.ValidateBatch(batch); err != nil {
 			return err
 		}
 	}
-	if data.getKind() == recordEntries {
+	if expanded.getKind() == recordEntries {
 		propose = r.Log.Propose
 	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
@@ -243,7 +259,7 @@ func (r *Replica) propose(data record, done resultFunc) error {
 	}
 	logIndex, term, err := propose(data)
 	if err == nil {
-		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: data, done: done})
+		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: expanded, done: done})
 		r.publishEarlyEnd()
 	}
 	return err

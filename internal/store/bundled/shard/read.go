@@ -102,7 +102,8 @@ func (m *Manager) ServeReads(conn *wire.Conn, frame wire.Frame) error {
 	}
 	go func() {
 		defer m.peerReadCount.Add(-1)
-		conn.Reply(frame, &clusterpb.ShardResults{Results: m.ReadParts(conn.Context(), reads.Requests)}, nil)
+		results := &clusterpb.ShardResults{Results: m.ReadParts(conn.Context(), reads.Requests)}
+		conn.SendCompressed(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, results)
 	}()
 	return nil
 }
