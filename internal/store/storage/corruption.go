@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,7 +18,10 @@ import (
 )
 
 // Only the content of a file is evidence of damage: a wrong checksum or format, or a file that is
-// missing or too short. A failed read is not, because the next one may succeed.
+// missing or too short. A failed read is not, because the next one may succeed; see unreadable.go.
+
+// errPebbleCorruption makes Pebble report an error that wraps it as damage, with the name of the file.
+var errPebbleCorruption = pebble.ErrCorruption //nolint:staticcheck // Pebble has no other way to mark an error.
 
 var readErrorCounter = newCounter("read_errors_total", "Reads of table files that failed with an I/O error.")
 
@@ -27,6 +32,12 @@ type damagedTableError struct {
 }
 
 func (e *damagedTableError) Error() string { return fmt.Sprintf("%s: %v", e.path, e.cause) }
+
+// Is matches only errUnreadable. If cause were unwrapped, Pebble would report each table as damaged whose
+// read is refused with this error.
+func (e *damagedTableError) Is(target error) bool {
+	return errors.Is(target, errUnreadable) && errors.Is(e.cause, errUnreadable)
+}
 
 // newDamageError returns an ErrCorrupt for the table file at path.
 func newDamageError(path string, cause error) error {
@@ -66,15 +77,22 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	if first := f.engine.corruption.Load(); first != nil {
 		return 0, *first
 	}
+	failures, address := &f.engine.readFailures, blockAddress{path: f.path, offset: offset}
 	length, err := f.File.ReadAt(data, offset)
 	if err == nil || (length == len(data) && errors.Is(err, io.EOF)) {
+		failures.recordSuccess(address)
 		return length, nil
 	}
 	f.engine.abortExcise(err)
+	if failures.recordFailure(address, err, time.Now()) {
+		return length, fmt.Errorf("%w: %w at offset %d: %v", errPebbleCorruption, errUnreadable, offset, err)
+	} else if failures.isRepairing && errors.Is(err, syscall.EIO) {
+		// This ends after minFailedReads.
+		return f.ReadAt(data, offset)
+	}
 	end := offset + int64(len(data))
 	if info, statErr := f.Stat(); statErr == nil && info.Size() < end {
-		return length, fmt.Errorf("%w: file has %d bytes, expected at least %d",
-			pebble.ErrCorruption, info.Size(), end) //nolint:staticcheck // Pebble has no other way to mark an error.
+		return length, fmt.Errorf("%w: file has %d bytes, expected at least %d", errPebbleCorruption, info.Size(), end)
 	}
 	readErrorCounter.Inc()
 	// The cause is not wrapped, because Pebble takes io.EOF for the end of a file.

@@ -77,7 +77,8 @@ type Engine struct {
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
 	// isExcising is set while a repair removes a span.
-	isExcising atomic.Bool
+	isExcising   atomic.Bool
+	readFailures failureTracker
 
 	pool           *pagePool
 	poolBytes      int64

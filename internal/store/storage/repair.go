@@ -45,6 +45,7 @@ type LossRecorder func(metadata []byte, loss Loss) ([]byte, error)
 func Repair(ctx context.Context, options Options, cause error, recordLoss LossRecorder) error {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
 	e := &Engine{options: options, pool: newPagePool()}
+	e.readFailures.isRepairing = errors.Is(cause, errUnreadable)
 	e.lifetime, e.endLifetime = context.WithCancel(ctx)
 	defer e.endLifetime()
 	defer e.pool.close()

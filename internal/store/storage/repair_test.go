@@ -277,6 +277,63 @@ func TestFailedReadIsNotCorruption(t *testing.T) {
 	}
 }
 
+func TestBlockThatStaysUnreadableIsRepaired(t *testing.T) {
+	const badOffset = 50_000
+	c := newStoredContent(t)
+	disk := &badSectorFS{FS: c.disk, path: c.paths[0], offset: badOffset}
+	options := Options{Dir: "storage", Logger: discardLogger, FS: disk}
+	e := openEngine(t, options)
+	for range 2 * minFailedReads {
+		require.ErrorIs(t, e.Scrub(t.Context(), unlimitedRate), txn.ErrUnavailable)
+	}
+	e.readFailures.mutex.Lock()
+	for address, failures := range e.readFailures.blocks {
+		failures.firstTime = failures.firstTime.Add(-unreadableTimeout)
+		e.readFailures.blocks[address] = failures
+	}
+	e.readFailures.mutex.Unlock()
+	damage := e.Scrub(t.Context(), unlimitedRate)
+	require.ErrorIs(t, damage, ErrCorrupt)
+	require.NoError(t, e.Close())
+
+	var loss Loss
+	require.NoError(t, Repair(t.Context(), options, damage, func(_ []byte, lost Loss) ([]byte, error) {
+		loss = lost
+		return nil, nil
+	}))
+	e = openEngine(t, options)
+	require.NoError(t, e.Scrub(t.Context(), unlimitedRate))
+	require.Len(t, loss.Rows, 1)
+	require.Less(t, c.checkRepaired(t, e, loss), len(c.rows)/10)
+}
+
+// badSectorFS fails the reads of one byte of one file.
+type badSectorFS struct {
+	vfs.FS
+	path   string
+	offset int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	offset int64
+}
+
+func (f *badSectorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err == nil && path == f.path {
+		return &badSectorFile{File: file, offset: f.offset}, nil
+	}
+	return file, err
+}
+
+func (f *badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
+	if offset <= f.offset && f.offset < offset+int64(len(data)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(data, offset)
+}
+
 func TestScrubIsLimitedToItsRate(t *testing.T) {
 	const valueBytes, rowCount, bytesPerSecond = 1000, 1500, 4 << 20
 	e, source := openEngine(t, Options{}), rand.NewChaCha8([32]byte{})

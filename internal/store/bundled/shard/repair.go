@@ -22,7 +22,8 @@ import (
 const (
 	// scrubBytesPerSecond verifies 700 GB a day.
 	scrubBytesPerSecond = 8 << 20
-	// firstScrubDivisor gives the share of Config.ScrubInterval that precedes the first scrub.
+	// firstScrubDivisor gives the share of Config.ScrubInterval that precedes the first scrub, and a
+	// repeated one.
 	firstScrubDivisor = 100
 )
 
@@ -114,9 +115,10 @@ func (d *Store) runScrubs() {
 	for delay := d.config.ScrubInterval / firstScrubDivisor; wakeup.Sleep(d.ctx, delay); {
 		start := time.Now()
 		err := d.engine.Scrub(d.ctx, scrubBytesPerSecond)
-		if err != nil && d.ctx.Err() == nil && !errors.Is(err, storage.ErrCorrupt) {
-			slog.Error("scrub could not read all of storage", "error", err)
-		}
 		delay = d.config.ScrubInterval - time.Since(start)
+		if err != nil && d.ctx.Err() == nil && !errors.Is(err, storage.ErrCorrupt) {
+			slog.Error("scrub could not read all of storage and will be repeated", "error", err)
+			delay = d.config.ScrubInterval / firstScrubDivisor
+		}
 	}
 }

@@ -1,0 +1,49 @@
+# Repair of damaged storage
+
+## Problem
+
+Any corruption error, and any `io.EOF`, deleted the storage directory. Nothing read cold blocks, so
+damage could wait for months. The first thing to read a whole copy is the export for another store's
+rebuild, so one bad block per copy could delete all three in turn.
+
+## Options
+
+None of the rejected ones was built; the reasons are from the design.
+
+| Option | Result |
+|---|---|
+| Rename the directory, and import from peers | Landed first. Nothing is deleted, but once every copy is set aside nothing serves. It remains the answer to a damaged manifest. |
+| Export from the directory that was set aside | That snapshot is frozen. The importer would have to replay the log from there and remember every key written since, without a bound. |
+| Keep the damaged engine running | Writes are blind, so it applies the log, but compactions fail and checkpoints stop at 24 sublevels. |
+| Copy the readable keys into a new engine | Simple, but it rewrites a whole store for one block, which outlasts the log retention. |
+| **Rewrite the span of the damaged file in place, and record what is missing** | The engine is intact afterwards and replays the log, so every source is current and the existing import fills the gaps. |
+
+The lost ranges are in the storage metadata, atomically with the removal, and in every report. An
+importer picks a source per range. What no source has becomes its own loss, so a repair and the import of
+a shard are one mechanism. Resuming after the last row received, without the reports, can loop for ever:
+one source's gap may start after that row and the other's before it.
+
+With loss, the extents are stored in a field that the first release does not know. That release then
+holds no copy, instead of serving lost keys as absent.
+
+## What failed
+
+- **Pebble 2.1.7 ignores read errors in an excise.** It seeks in each table that crosses a bound of the
+  span, takes a failed seek for the end of the table, and drops the rest. The randomized test found a
+  stale value outside the lost ranges in about one run of eight. The repair now verifies those tables
+  first and extends the span over damaged ones. If a read still fails during the excise, the process
+  panics before the manifest changes.
+- Probing for the end of a damaged range with seeks is too slow, because each failed read makes Pebble
+  search for a flipped bit. The repair reads the table's index, and doubles its step while nothing is
+  readable.
+- `DB.SSTables` fails if a file is missing, and reads then name no file. The repair creates empty files.
+- After the first error the engine refuses all table reads. That second error named no file, and made a
+  repairable copy look beyond repair. It now repeats the first.
+- Treating no I/O error as damage would let a bad sector stop compactions for good. So `EIO` counts once
+  it has persisted for a minute.
+
+## Limits
+
+A damaged block of a recent, sparse file covers many keys, so two copies' lost ranges overlap more
+often than their blocks do; the third copy must then have the overlap. The time of a repair on a large
+store was not measured. The tests use stores of a few megabytes.
