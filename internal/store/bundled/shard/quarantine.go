@@ -37,7 +37,8 @@ func (m *Manager) runQuarantineRelease(ctx context.Context) {
 	}
 }
 
-// isReplaced reports whether every assigned shard is complete and durable.
+// isReplaced reports whether every shard of this process is complete and durable. That includes a shard
+// that is leaving it, whose new members may not have a copy yet.
 func (m *Manager) isReplaced() bool {
 	d := m.data.Load()
 	if d == nil || !d.hasCaughtUp.Load() {
@@ -45,7 +46,7 @@ func (m *Manager) isReplaced() bool {
 	}
 	durable := topology.ExtentSet(d.copies.Load().getDurableExtents(d.engine.GetDurable().Sequence))
 	isMissing := func(shard *clusterpb.Shard) bool {
-		return topology.IsMember(shard.Placement, m.config.Name) && topology.FindExtent(durable, shard.Extent) == nil
+		return topology.IsHolder(shard.Placement, m.config.Name) && topology.FindExtent(durable, shard.Extent) == nil
 	}
 	return !slices.ContainsFunc(m.config.Cluster.GetTopology().Shards, isMissing) && d.loss.Load() == nil
 }
