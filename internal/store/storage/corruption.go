@@ -85,7 +85,7 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	}
 	f.engine.abortExcise(err)
 	if failures.recordFailure(address, err, time.Now()) {
-		return length, fmt.Errorf("%w: %w at offset %d: %v", errPebbleCorruption, errUnreadable, offset, err)
+		return length, fmt.Errorf("%w: %w at offset %d: %w", errPebbleCorruption, errUnreadable, offset, err)
 	} else if failures.isRepairing && errors.Is(err, syscall.EIO) {
 		// This ends after minFailedReads.
 		return f.ReadAt(data, offset)
