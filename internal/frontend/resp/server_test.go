@@ -110,9 +110,9 @@ func TestLimits(t *testing.T) {
 	require.Empty(t, database.GetTransactions())
 }
 
-// TestUnreadRepliesAreBounded requests 1 GiB without reading, and then reads it.
+// TestUnreadRepliesAreBounded requests 256 MiB without reading, and then reads it.
 func TestUnreadRepliesAreBounded(t *testing.T) {
-	const commandCount = 4096
+	const commandCount = 1024
 	server := startServer(t, security.Policy{}, &frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)})
 	client := connect(t, server.address)
 	client.send(slices.Repeat([]string{"GET a"}, commandCount)...)

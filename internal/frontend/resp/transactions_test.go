@@ -103,6 +103,20 @@ func TestPipelineSharesCommits(t *testing.T) {
 	require.Less(t, len(database.GetTransactions()), 10)
 }
 
+// TestPipelineExceedsLimitsOfOneTransaction writes and reads 35 MiB.
+func TestPipelineExceedsLimitsOfOneTransaction(t *testing.T) {
+	client := connect(t, seqkvtest.StartCluster(t).RESPEndpoint)
+	value := strings.Repeat("v", txn.MaxValueBytes)
+	var writes, reads []string
+	for index := range txn.MaxReadBytes/txn.MaxValueBytes + 12 {
+		writes, reads = append(writes, fmt.Sprint("SET ", index, " ", value)), append(reads, fmt.Sprint("GET ", index))
+	}
+	require.Equal(t, []string{"+OK"}, slices.Compact(client.callPipeline(writes...)))
+	for _, reply := range client.callPipeline(reads...) {
+		require.True(t, reply == "$"+value, "%.100s", reply)
+	}
+}
+
 // faultyDatabase loses the answers to commits and outcome queries, or reports reads as too old.
 type faultyDatabase struct {
 	frontend.Database
