@@ -14,9 +14,36 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
+
+// The settings that depend on the size of a store are measured in journal/storage-at-scale.md.
+const (
+	// From firstUnfilteredLevel on, a level can be too large for its filters to stay in the block cache.
+	// A read that misses a filter loads all of it, which is 70 times the size of the block that it saves.
+	firstUnfilteredLevel = 4
+	// maxManifestBytes bounds the history that Open replays.
+	maxManifestBytes = 4 << 20
+	// Tables leave reservedFileCount or a quarter of the process's descriptors to sockets and logs.
+	reservedFileCount = 4096
+	minOpenTables     = 1000
+	maxOpenTables     = 100_000
+)
+
+// getMaxOpenTables returns how many tables stay open. Opening one again takes four reads.
+func getMaxOpenTables(openFileLimit int) int {
+	return min(max(openFileLimit-max(openFileLimit/4, reservedFileCount), minOpenTables), maxOpenTables)
+}
+
+// getBaseLevelBytes returns the size of the level below level 0, which every fourth checkpoint rewrites.
+// It should hold the rows that are written often, and little else.
+func (o *Options) getBaseLevelBytes() int64 {
+	const minTableCount, preferredTableCount = 2, 32
+	tableBytes := int64(o.getTableBytes())
+	return max(o.MemoryBytes/4, min(o.MemoryBytes, preferredTableCount*tableBytes), minTableCount*tableBytes)
+}
 
 func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
 
@@ -35,7 +62,9 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		TargetByteDeletionRate:     deleteBytesPerSecond,
 		L0CompactionThreshold:      compactionSublevels,
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              max(e.options.MemoryBytes, 64<<20),
+		LBaseMaxBytes:              e.options.getBaseLevelBytes(),
+		MaxOpenFiles:               getMaxOpenTables(platform.GetOpenFileLimit()),
+		MaxManifestFileSize:        maxManifestBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.reportError(newDamageError(info.Path, info.Details)) },
@@ -58,8 +87,9 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 			FilterPolicy: bloom.FilterPolicy(10),
 		}
 	}
-	// The filters of the last level would not fit in the block cache.
-	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	for level := firstUnfilteredLevel; level < len(options.Levels); level++ {
+		options.Levels[level].FilterPolicy = pebble.NoFilterPolicy
+	}
 	// Row blocks take 40% less CPU to write than columnar blocks, and are smaller here.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for _, override := range overrides {
