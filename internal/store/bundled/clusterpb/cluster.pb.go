@@ -1609,9 +1609,11 @@ type ExportRequest struct {
 	// KIND_OUTCOMES starts after this transaction ID.
 	AfterId []byte `protobuf:"bytes,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
 	// KIND_OUTCOMES ends before this transaction ID, unless it is empty.
-	EndId         []byte `protobuf:"bytes,5,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndId []byte `protobuf:"bytes,5,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
+	// KIND_OUTCOMES includes the outcomes of these further extents. It needs cluster version 4.
+	OutcomeExtents []*Extent `protobuf:"bytes,6,rep,name=outcome_extents,json=outcomeExtents,proto3" json:"outcome_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1675,6 +1677,13 @@ func (x *ExportRequest) GetAfterId() []byte {
 func (x *ExportRequest) GetEndId() []byte {
 	if x != nil {
 		return x.EndId
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetOutcomeExtents() []*Extent {
+	if x != nil {
+		return x.OutcomeExtents
 	}
 	return nil
 }
@@ -2071,13 +2080,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\x9c\x02\n" +
+	"\fKIND_ENTRIES\x10\x03\"\xdf\x02\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bafter_id\x18\x04 \x01(\fR\aafterId\x12\x15\n" +
-	"\x06end_id\x18\x05 \x01(\fR\x05endId\"Q\n" +
+	"\x06end_id\x18\x05 \x01(\fR\x05endId\x12A\n" +
+	"\x0foutcome_extents\x18\x06 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0eoutcomeExtents\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +
@@ -2184,13 +2194,14 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 27: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
 	1,  // 28: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
 	5,  // 29: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 30: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	15, // 31: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	5,  // 30: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	7,  // 31: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	15, // 32: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }

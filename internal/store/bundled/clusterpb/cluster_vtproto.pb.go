@@ -594,6 +594,13 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 		copy(tmpBytes, rhs)
 		r.EndId = tmpBytes
 	}
+	if rhs := m.OutcomeExtents; rhs != nil {
+		tmpContainer := make([]*Extent, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OutcomeExtents = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1532,6 +1539,23 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 	}
 	if string(this.EndId) != string(that.EndId) {
 		return false
+	}
+	if len(this.OutcomeExtents) != len(that.OutcomeExtents) {
+		return false
+	}
+	for i, vx := range this.OutcomeExtents {
+		vy := that.OutcomeExtents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Extent{}
+			}
+			if q == nil {
+				q = &Extent{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3161,6 +3185,18 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OutcomeExtents) > 0 {
+		for iNdEx := len(m.OutcomeExtents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutcomeExtents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.EndId) > 0 {
 		i -= len(m.EndId)
 		copy(dAtA[i:], m.EndId)
@@ -4039,6 +4075,12 @@ func (m *ExportRequest) SizeVT() (n int) {
 	l = len(m.EndId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OutcomeExtents) > 0 {
+		for _, e := range m.OutcomeExtents {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7685,6 +7727,40 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 			m.EndId = append(m.EndId[:0], dAtA[iNdEx:postIndex]...)
 			if m.EndId == nil {
 				m.EndId = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeExtents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeExtents = append(m.OutcomeExtents, &Extent{})
+			if err := m.OutcomeExtents[len(m.OutcomeExtents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -11847,6 +11923,40 @@ func (m *ExportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EndId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeExtents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeExtents = append(m.OutcomeExtents, &Extent{})
+			if err := m.OutcomeExtents[len(m.OutcomeExtents)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

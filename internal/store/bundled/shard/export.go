@@ -72,7 +72,8 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 // exportPages sends rows or outcomes, each page from the snapshot that is the latest at the time.
 func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump) error) (err error) {
 	copies, loss := d.loadCopies()
-	if topology.FindExtent(copies.served, request.Extent) == nil {
+	extents := topology.ExtentSet(request.OutcomeExtents).Merge(request.Extent)
+	if !containsExtents(copies.served, extents) {
 		return errNotHeld
 	}
 	remaining, lastID := topology.GetRange(request.Extent), txn.ID{}
@@ -101,12 +102,13 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 			remaining.Start = getSuccessor(dump.Rows[count-1].Key)
 		}
 		if count := len(dump.Outcomes); count > 0 {
+			scannedOutcomes.Add(float64(count))
 			lastID = txn.Record(dump.Outcomes[count-1]).ID()
 			dump.Last = dump.Last || !ids.Contains(lastID[:])
 		}
 		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
 			id := outcome[:len(lastID)]
-			return !ids.Contains(id) || !topology.ContainsSlot(request.Extent, topology.GetSlot(id))
+			return !ids.Contains(id) || !extents.ContainsID(id)
 		})
 		if err := send(dump); err != nil {
 			return err

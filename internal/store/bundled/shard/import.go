@@ -96,6 +96,7 @@ func (d *Store) reconcileCopies() error {
 				dropped = append(dropped, shard.Extent)
 			}
 		}
+		dropped = append(dropped, d.prunePrefetch(layout.Shards, kept, missing)...)
 		if err := d.dropCopies(kept, dropped); err != nil {
 			return err
 		}
@@ -147,6 +148,8 @@ func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
 type importer struct {
 	*Store
 	extent *clusterpb.Extent
+	// prefetched is the other extents whose outcomes are imported too.
+	prefetched topology.ExtentSet
 	// pending is not imported yet. No source had the ranges in skipped.
 	pending, skipped storage.Loss
 	// sequence is the latest snapshot that contributed.
@@ -170,7 +173,14 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 	job := &importer{Store: d, extent: extent, pending: storage.Loss{
 		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{{Start: roundUpToID(nil)}},
 	}}
-	for lastSourceTime := start; !job.isDone(); {
+	if topology.FindExtent(d.prefetch.complete, extent) != nil {
+		job.pending.Outcomes = nil
+	}
+	for lastSourceTime, hasStartedOutcomes := start, false; !job.isDone(); {
+		if len(job.pending.Rows) == 0 && !hasStartedOutcomes {
+			hasStartedOutcomes = true
+			job.startPrefetch(missing)
+		}
 		isAssigned := slices.ContainsFunc(cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
 			return topology.IsMember(shard.Placement, d.config.Name) &&
 				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(extent))
@@ -200,6 +210,7 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 	if err := d.engine.WaitForSequence(d.ctx, job.sequence); err != nil {
 		return err
 	}
+	d.prefetch.complete = d.prefetch.complete.Merge(job.prefetched...)
 	if err := d.publishCopies(served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), job.skipped)); err != nil {
 		return err
 	}
@@ -219,6 +230,8 @@ func (j *importer) importPass() error {
 	pending, skipped, getLost := &j.pending.Outcomes, &j.skipped.Outcomes, (*clusterpb.Loss).GetOutcomes
 	if hasPendingRows {
 		pending, skipped, getLost = &j.pending.Rows, &j.skipped.Rows, (*clusterpb.Loss).GetRows
+	} else {
+		sources = j.selectPrefetchSources(sources)
 	}
 	first := &(*pending)[0]
 	address, part := selectPart(sources, *first, getLost)
@@ -243,6 +256,7 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 	} else {
 		request.Kind = clusterpb.ExportRequest_KIND_OUTCOMES
 		request.AfterId, request.EndId = getPreviousID(part.Start), part.End
+		request.OutcomeExtents = j.prefetched
 	}
 	request.Sequence = j.applied.GetValue()
 	stream, err := j.config.Exports.openExport(j.ctx, address, request)

@@ -7,6 +7,8 @@ import (
 var (
 	importedBytes = metrics.NewCounter("seqkv_store_imported_bytes_total",
 		"Bytes of shards copied from other store processes.")
+	scannedOutcomes = metrics.NewCounter("seqkv_store_scanned_outcomes_total",
+		"Outcomes that this store read for the shard copies of other store processes.")
 	storageRebuilds = metrics.NewCounter("seqkv_store_storage_rebuilds_total",
 		"Times that storage was replaced because it was beyond repair or behind the log.")
 	storageRepairs = metrics.NewCounter("seqkv_store_storage_repairs_total",

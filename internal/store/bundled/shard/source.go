@@ -13,6 +13,7 @@ import (
 // importSource is a peer with a current copy, which may lack loss.
 type importSource struct {
 	address string
+	extents topology.ExtentSet
 	loss    *clusterpb.Loss
 }
 
@@ -21,7 +22,8 @@ func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) 
 	view := c.Cluster.GetView()
 	for name, report := range view.Reports {
 		if name != c.Name && report.Lag != membership.LagReplaying && topology.FindExtent(report.Extents, extent) != nil {
-			sources = append(sources, importSource{address: view.Peers[name].Address, loss: report.Loss})
+			source := importSource{address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss}
+			sources = append(sources, source)
 		}
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })

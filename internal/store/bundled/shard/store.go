@@ -56,6 +56,7 @@ type Store struct {
 	applyMutex sync.Mutex
 	// recentWrites is not nil while rows are imported.
 	recentWrites *writeSet
+	prefetch     outcomePrefetch
 }
 
 // loadCopies returns the copies, and a loss that covers what they lack.
@@ -184,7 +185,7 @@ func isDiskFull(err error) bool {
 func (d *Store) setCopySet(next *copySet) {
 	d.applyMutex.Lock()
 	defer d.applyMutex.Unlock()
-	d.copies.Store(next)
+	d.copies.Store(next.includePrefetched(d.prefetch.applied))
 }
 
 // forceCheckpoints makes a checkpoint ahead of the engine's own schedule when some process waits for one
