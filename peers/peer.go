@@ -156,5 +156,5 @@ func checkTotals(ctx context.Context, pool pool, playerCount int) error {
 	if err != nil {
 		return err
 	}
-	return totals.Check(playerCount)
+	return totals.Check(workload.GetDataset(workload.Trade), playerCount)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/workload"
 )
 
-// These equal the call timeout and the retry backoff of package seqkv.
+// poolTimeout equals the call timeout of package seqkv. The peers do not order retries, so those back off.
 const (
 	poolTimeout = 5 * time.Second
 	minBackoff  = time.Millisecond

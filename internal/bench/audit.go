@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"runtime"
 	"strconv"
 	"sync"
@@ -38,7 +37,7 @@ func (a *auditor) observe(record *loadgen.Record) {
 	defer a.mutex.Unlock()
 	switch record.State {
 	case loadgen.StateCommitted:
-		a.evidence.addCommit(record.Version, record.Tag)
+		a.evidence.addCommit(record.Version, record.Tag&^loadgen.TagLarge)
 	case loadgen.StateWrongAnswer:
 		a.evidence.WrongAnswerCount++
 	case loadgen.StatePending, loadgen.StateError:
@@ -112,39 +111,40 @@ func (a *auditor) recordEnd(ctx context.Context) (err error) {
 	return err
 }
 
-// scanTotals adds up the rows of the players from first up to end. The pages need no common
+// scanTotals adds up the rows of this part of the run. The pages need no common
 // snapshot, because each must show that nothing was committed after recordEnd.
-func (a *auditor) scanTotals(ctx context.Context, first, end int, progress io.Writer) error {
+func (a *auditor) scanTotals(ctx context.Context, dataset *workload.Dataset, options *Options) error {
+	playerCount := options.Workload.PlayerCount
+	first, end := options.Part.getRange(playerCount)
 	a.evidence.Totals = &workload.Totals{}
 	chunks := ChunkOptions{
-		Description: "check", Progress: progress,
+		Description: "check", Progress: options.Progress,
 		First: first, End: end, ChunkSize: scanChunkPlayers, Concurrency: min(runtime.NumCPU(), maxScanConcurrency),
 	}
 	return ForEachChunk(ctx, chunks, func(ctx context.Context, first, end int) error {
-		keys := workload.GetKeyRange(first, end)
-		request := seqkv.ScanRequest{Start: keys.Start, End: keys.End}
-		for {
-			page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) { return a.db.Scan(ctx, request) })
-			if err != nil {
-				return err
+		for _, keys := range dataset.ListRanges(first, end, playerCount) {
+			request := seqkv.ScanRequest{Start: keys.Start, End: keys.End}
+			for hasMore := string(keys.Start) < string(keys.End); hasMore; {
+				page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) { return a.db.Scan(ctx, request) })
+				if err != nil {
+					return err
+				}
+				a.addPage(dataset, page)
+				request.Start, hasMore = page.ContinueKey, page.More
 			}
-			a.addPage(page)
-			if !page.More {
-				return nil
-			}
-			request.Start = page.ContinueKey
 		}
+		return nil
 	})
 }
 
-func (a *auditor) addPage(page *seqkv.ScanResponse) {
+func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {
 	var totals workload.Totals
 	var violation error
 	if page.ReadVersion != a.evidence.EndVersion {
 		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion, a.evidence.EndVersion)
 	}
 	for _, item := range page.Entries {
-		if err := totals.AddRow(item.Key, item.Value); err != nil {
+		if err := dataset.AddRow(&totals, item.Key, item.Value); err != nil {
 			violation = err
 		}
 	}

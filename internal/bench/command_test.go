@@ -74,12 +74,27 @@ func TestEachWorkloadPassesItsCheck(t *testing.T) {
 	t.Parallel()
 	_, storesFlag := startStores(t)
 	// The inventory workload renames keys, so it comes last.
-	for _, name := range []string{workload.Trade, workload.TradeAll, workload.HotKey, workload.Mixed, workload.Inventory} {
+	for _, name := range []string{
+		workload.Trade, workload.TradeAll, workload.HotKey, workload.Mixed, workload.Market, workload.Documents,
+		workload.Blobs, workload.Ranking, workload.Inventory,
+	} {
 		report := runBench(t, storesFlag, "--workload="+name)
 		require.Equal(t, name == workload.Mixed, report.StateCounts["read_only"] > 0)
+		if name == workload.Blobs {
+			require.Equal(t, report.TransactionCount, report.Small.TransactionCount+report.Large.TransactionCount)
+		}
 	}
 	_, err := runCommand(t, slices.Concat(smallRun, []string{storesFlag})...)
 	require.ErrorContains(t, err, "the inventory workload has renamed")
+}
+
+// The check counts every version, so it also covers the commits of the soak client.
+func TestSoakReportsTrend(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--workload=soak")
+	require.Len(t, report.Trend, 1)
+	require.Equal(t, report.TransactionCount, report.Trend[0].TransactionCount)
+	require.Positive(t, report.Trend[0].DirectoryMegabytes)
 }
 
 func TestShardedRunWithTLSHasRequiredFieldsAndProfiles(t *testing.T) {

@@ -49,15 +49,19 @@ func sumCounter(counters map[string]float64, name string) (sum float64) {
 	return sum
 }
 
+func fetchMetrics(ctx context.Context, process *devcluster.Process) (map[string]*dto.MetricFamily, error) {
+	text, err := process.Fetch(ctx, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	return parser.TextToMetricFamilies(bytes.NewReader(text))
+}
+
 // addStoreCounters is addCounters for the metrics of each store.
 func addStoreCounters(ctx context.Context, counters map[string]float64, stores []*devcluster.Process, factor float64) error {
 	for _, store := range stores {
-		text, err := store.Fetch(ctx, "/metrics")
-		if err != nil {
-			return err
-		}
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+		families, err := fetchMetrics(ctx, store)
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func (e *Evidence) merge(other *Evidence) error {
 }
 
 // check returns the first violation.
-func (e *Evidence) check(playerCount int) error {
+func (e *Evidence) check(dataset *workload.Dataset, playerCount int) error {
 	if e.WrongAnswerCount > 0 {
 		return fmt.Errorf("%d wrong answers, such as: %s", e.WrongAnswerCount, e.WrongAnswer)
 	}
@@ -92,5 +92,5 @@ func (e *Evidence) check(playerCount int) error {
 	if e.Totals == nil {
 		return nil
 	}
-	return e.Totals.Check(playerCount)
+	return e.Totals.Check(dataset, playerCount)
 }

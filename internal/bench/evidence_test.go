@@ -8,6 +8,8 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/workload"
 )
 
+var tradeDataset = workload.GetDataset(workload.Trade)
+
 func newTestEvidence(rowCount int64, versions ...uint64) *Evidence {
 	evidence := &Evidence{StartVersion: 10, EndVersion: 14, Totals: &workload.Totals{RowCount: rowCount}}
 	evidence.CounterGrowth[2] = 4
@@ -18,11 +20,11 @@ func newTestEvidence(rowCount int64, versions ...uint64) *Evidence {
 }
 
 func TestCheckFindsEachViolation(t *testing.T) {
-	require.NoError(t, newTestEvidence(20, 14, 11, 13, 12).check(2))
-	require.ErrorContains(t, newTestEvidence(20, 11, 12, 13).check(2), "clients counted 3 commits")
-	require.ErrorContains(t, newTestEvidence(20, 11, 12, 13, 14, 14).check(2), "clients counted 5 commits")
-	require.ErrorContains(t, newTestEvidence(20, 11, 11, 14, 14).check(2), "not 11 to 14 once each")
-	require.ErrorContains(t, newTestEvidence(19, 11, 12, 13, 14).check(2), "19 rows, expected 20")
+	require.NoError(t, newTestEvidence(20, 14, 11, 13, 12).check(tradeDataset, 2))
+	require.ErrorContains(t, newTestEvidence(20, 11, 12, 13).check(tradeDataset, 2), "clients counted 3 commits")
+	require.ErrorContains(t, newTestEvidence(20, 11, 12, 13, 14, 14).check(tradeDataset, 2), "clients counted 5 commits")
+	require.ErrorContains(t, newTestEvidence(20, 11, 11, 14, 14).check(tradeDataset, 2), "not 11 to 14 once each")
+	require.ErrorContains(t, newTestEvidence(19, 11, 12, 13, 14).check(tradeDataset, 2), "19 rows, expected 20")
 	for message, plantBug := range map[string]func(*Evidence){
 		"the counters sum to -1":       func(e *Evidence) { e.Totals.Sum-- },
 		"bench/counter/0002 grew by 5": func(e *Evidence) { e.CounterGrowth[2]++ },
@@ -30,18 +32,18 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	} {
 		evidence := newTestEvidence(20, 11, 12, 13, 14)
 		plantBug(evidence)
-		require.ErrorContains(t, evidence.check(2), message)
+		require.ErrorContains(t, evidence.check(tradeDataset, 2), message)
 	}
 }
 
 func TestMergedEvidenceFindsAVersionReportedByTwoParts(t *testing.T) {
 	merged := newTestEvidence(10, 11, 13)
 	require.NoError(t, merged.merge(newTestEvidence(10, 12, 14)))
-	require.NoError(t, merged.check(2))
+	require.NoError(t, merged.check(tradeDataset, 2))
 
 	merged = newTestEvidence(10, 11, 13)
 	require.NoError(t, merged.merge(newTestEvidence(10, 13, 14)))
-	require.ErrorContains(t, merged.check(2), "once each")
+	require.ErrorContains(t, merged.check(tradeDataset, 2), "once each")
 }
 
 func TestFaultNames(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv"
@@ -15,15 +16,15 @@ import (
 )
 
 const (
-	// datasetKey has the player count. It marks the players' keys as disposable.
-	datasetKey = "bench/players"
+	// playerCountMarker has the player count. It marks the keys of a data set as disposable.
+	playerCountMarker = "players"
 	// renamedKey exists once the inventory workload has run.
 	renamedKey = "bench/renamed"
-	// loadedPrefix is followed by the first player and the end of each range that is loaded.
-	loadedPrefix = "bench/loaded/"
-	loadedFormat = loadedPrefix + "%09d-%09d"
+	// loadedMarker is followed by the first player and the end of each range that is loaded.
+	loadedMarker = "loaded/"
+	loadedFormat = loadedMarker + "%09d-%09d"
 
-	// A chunk of 400 players is 4,000 puts and 0.5 MB.
+	// A chunk of 400 players is at most 4,000 puts and about 1 MB.
 	loadChunkPlayers = 400
 	// DefaultLoadConcurrency is the number of load transactions in flight.
 	DefaultLoadConcurrency = 16
@@ -37,6 +38,7 @@ const (
 // LoadOptions describes a bulk load.
 type LoadOptions struct {
 	Connection  Connection
+	Dataset     *workload.Dataset
 	PlayerCount int
 	Part        Part
 	Concurrency int
@@ -53,11 +55,12 @@ func Load(ctx context.Context, options LoadOptions) error {
 }
 
 func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
-	if err := claimDataset(ctx, db, options.PlayerCount); err != nil {
+	dataset := options.Dataset
+	if err := claimDataset(ctx, db, dataset, options.PlayerCount); err != nil {
 		return err
 	}
 	first, end := options.Part.getRange(options.PlayerCount)
-	first, err := findUnloadedPlayer(ctx, db, first)
+	first, err := findUnloadedPlayer(ctx, db, dataset, first)
 	if err != nil {
 		return err
 	}
@@ -70,8 +73,8 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		First: first, End: end, ChunkSize: loadChunkPlayers, Concurrency: options.Concurrency,
 	}
 	err = ForEachChunk(ctx, chunks, func(ctx context.Context, first, end int) error {
-		mutations := make([]seqkv.Mutation, 0, (end-first)*workload.ItemsPerPlayer)
-		workload.GenerateRows(first, end, func(key, value []byte) {
+		mutations := make([]seqkv.Mutation, 0, (end-first)*dataset.RowsPerPlayer)
+		dataset.GenerateRows(first, end, func(key, value []byte) {
 			mutations = append(mutations, seqkv.Mutation{Kind: seqkv.MutationPut, Key: key, Value: value})
 		})
 		return commitMutations(ctx, db, mutations)
@@ -79,12 +82,13 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 	if err != nil {
 		return err
 	}
-	return commitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: fmt.Appendf(nil, loadedFormat, first, end)}})
+	marker := fmt.Appendf(nil, dataset.MarkerPrefix+loadedFormat, first, end)
+	return commitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker}})
 }
 
-// claimDataset writes datasetKey, unless the cluster has player keys that a benchmark did not write.
-func claimDataset(ctx context.Context, db *seqkv.DB, playerCount int) error {
-	expected, keys := strconv.Itoa(playerCount), workload.GetKeyRange(0, playerCount)
+// claimDataset writes playerCountMarker, unless the cluster has keys of dataset that a benchmark did not write.
+func claimDataset(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, playerCount int) error {
+	expected, datasetKey := strconv.Itoa(playerCount), dataset.MarkerPrefix+playerCountMarker
 	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
 		return db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 			marker, err := tx.Get(ctx, []byte(datasetKey))
@@ -97,13 +101,15 @@ func claimDataset(ctx context.Context, db *seqkv.DB, playerCount int) error {
 				}
 				return nil
 			}
-			page, err := tx.Scan(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: 1})
-			if err != nil {
-				return err
-			}
-			if len(page.Entries) > 0 {
-				return fmt.Errorf("the cluster has key %q, which no benchmark wrote; the data set would overwrite keys from %q to %q",
-					page.Entries[0].Key, keys.Start, keys.End)
+			for _, keys := range dataset.ListRanges(0, playerCount, playerCount) {
+				page, err := tx.Scan(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: 1})
+				if err != nil {
+					return err
+				}
+				if len(page.Entries) > 0 {
+					return fmt.Errorf("the cluster has key %q, which no benchmark wrote; the data set would overwrite keys from %q to %q",
+						page.Entries[0].Key, keys.Start, keys.End)
+				}
 			}
 			tx.Put([]byte(datasetKey), []byte(expected))
 			return nil
@@ -115,6 +121,9 @@ func claimDataset(ctx context.Context, db *seqkv.DB, playerCount int) error {
 // checkKeyNames refuses a workload that needs the initial keys after the inventory workload has
 // renamed them.
 func checkKeyNames(ctx context.Context, db *seqkv.DB, workloadName string) error {
+	if !strings.HasPrefix(renamedKey, workload.GetDataset(workloadName).MarkerPrefix) {
+		return nil
+	}
 	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
 		return db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 			marker, err := tx.Get(ctx, []byte(renamedKey))
@@ -131,16 +140,16 @@ func checkKeyNames(ctx context.Context, db *seqkv.DB, workloadName string) error
 }
 
 // findUnloadedPlayer returns the first player from start on whom no finished load covers.
-func findUnloadedPlayer(ctx context.Context, db *seqkv.DB, start int) (int, error) {
+func findUnloadedPlayer(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, start int) (int, error) {
 	page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) {
-		return db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte(loadedPrefix)})
+		return db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte(dataset.MarkerPrefix + loadedMarker)})
 	})
 	if err != nil {
 		return 0, err
 	}
 	for _, item := range page.Entries {
 		var first, end int
-		if _, err := fmt.Sscanf(string(item.Key), loadedFormat, &first, &end); err != nil {
+		if _, err := fmt.Sscanf(string(item.Key), dataset.MarkerPrefix+loadedFormat, &first, &end); err != nil {
 			return 0, fmt.Errorf("key %q is not a loaded range: %w", item.Key, err)
 		}
 		if first <= start {

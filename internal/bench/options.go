@@ -66,6 +66,8 @@ type Options struct {
 	Part      Part
 	StartTime time.Time
 
+	// Soak adds a client whose IDs are dated in the past, and the trend to the report.
+	Soak bool
 	// SkipScan leaves the totals of the data set out of the check.
 	SkipScan         bool
 	ProfileDirectory string
@@ -84,7 +86,7 @@ func (o *Options) Normalize() error {
 			return fmt.Errorf("--rate is %g, expected 1 to %d", rate, maxRate)
 		}
 	}
-	o.Part = cmp.Or(o.Part, Whole)
+	o.Part, o.Soak = cmp.Or(o.Part, Whole), o.Soak || o.Workload.Name == workload.Soak
 	o.Workload.PlayerCount = cmp.Or(o.Workload.PlayerCount, workload.GetDefaultPlayerCount(slices.Max(o.Rates)))
 	if !o.StartTime.IsZero() {
 		// Every part needs the same seed.
@@ -128,13 +130,4 @@ func (o *Options) Normalize() error {
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
 	return cmp.Or(o.Workload.Validate(), o.validateEvents(), o.normalizeTransport())
-}
-
-// GetSplitKeys returns the keys that split playerCount players evenly into shardCount shards.
-func GetSplitKeys(playerCount, shardCount int) []string {
-	var keys []string
-	for index := 1; index < shardCount; index++ {
-		keys = append(keys, string(workload.AppendPlayerPrefix(nil, playerCount*index/shardCount)))
-	}
-	return keys
 }

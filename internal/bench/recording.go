@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/workload"
 )
 
 // recordingFormat is the version of the JSON form of a Recording.
@@ -27,6 +28,7 @@ type Settings struct {
 	Seed        uint64  `json:"seed"`
 	UsesTLS     bool    `json:"tls"`
 	IsSearch    bool    `json:"search"`
+	IsSoak      bool    `json:"soak,omitempty"`
 	Build       string  `json:"build"`
 }
 
@@ -128,5 +130,5 @@ func (r *Recording) check() error {
 	if r.mergeErr != nil {
 		return r.mergeErr
 	}
-	return r.Evidence.check(r.Settings.PlayerCount)
+	return r.Evidence.check(workload.GetDataset(r.Settings.Workload), r.Settings.PlayerCount)
 }

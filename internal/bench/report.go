@@ -25,6 +25,7 @@ type StepReport struct {
 	Usage           *Usage         `json:"usage,omitempty"`
 	Steady          *PhaseResult   `json:"steady,omitempty"`
 	Events          []*EventResult `json:"events,omitempty"`
+	Trend           []TrendPoint   `json:"trend,omitempty"`
 }
 
 // Report is the result of a run. The embedded step is the highest sustained one of a search, and
@@ -53,6 +54,9 @@ func (r *Recording) GetReport() *Report {
 		result := StepReport{
 			Result: step.Measurement.GetResult(), FallbackLookups: sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
 			Usage: step.Usage, Steady: step.Steady, Events: step.Events,
+		}
+		if r.Settings.IsSoak {
+			result.Trend = step.getTrend()
 		}
 		isBest := result.IsSustained && result.Rate > report.SustainedRate
 		if isBest {
@@ -97,6 +101,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	r.writeDetails(table)
+	r.writeTrend(table)
 	r.writeEvents(table)
 	if len(steps) > 1 {
 		fmt.Fprintf(table, "sustained rate: %.0f/s\n", r.SustainedRate)
@@ -119,6 +124,13 @@ func (s *StepReport) writeDetails(table io.Writer) {
 		fmt.Fprintf(table, "  example of %s\t%.300q\n", state, s.Errors[state])
 	}
 	fmt.Fprintf(table, "  longest stall\t%.1f ms\n", s.Longest)
+	for index, class := range []*loadgen.LatencySummary{s.Small, s.Large} {
+		if class != nil {
+			fmt.Fprintf(table, "  %s transactions\t%d, p50 %s, p99 %s, longest %.1f ms, failed %d, at most %d attempts\n",
+				[]string{"small", "large"}[index], class.TransactionCount, loadgen.FormatLatency(class.P50),
+				loadgen.FormatLatency(class.P99), class.Longest, class.FailedCount, class.MaxAttempts)
+		}
+	}
 	fmt.Fprintf(table, "  generator lateness\tp50 %.3f ms, p99 %.3f ms\n", s.GeneratorLatenessP50, s.GeneratorLatenessP99)
 	fmt.Fprintf(table, "  fallback lookups\t%.0f\n", s.FallbackLookups)
 	if usage := s.Usage; usage != nil && len(usage.Samples) > 0 {

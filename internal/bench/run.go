@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/vnet"
+	"github.com/seqkv/seqkv/internal/bench/workload"
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/devcluster"
 )
@@ -30,6 +31,7 @@ const (
 // runner is the state of one Run.
 type runner struct {
 	options   Options
+	dataset   *workload.Dataset
 	directory string
 	// timeline is the log of the progress lines and of the latency over time.
 	timeline *os.File
@@ -52,12 +54,13 @@ type runner struct {
 // Run runs the benchmark. options must be normalized. A failed answer check is not an error: see
 // Recording.GetReport.
 func Run(ctx context.Context, options Options) (recording *Recording, err error) {
-	r := &runner{options: options, sequencers: map[string]bool{}}
+	r := &runner{options: options, dataset: workload.GetDataset(options.Workload.Name), sequencers: map[string]bool{}}
 	r.recording = Recording{Format: recordingFormat, Part: options.Part, Settings: Settings{
 		Transport: options.Connection.Transport,
 		Workload:  options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
 		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
 		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(), IsSearch: options.Search,
+		IsSoak: options.Soak,
 	}}
 	if err := r.createDirectory(); err != nil {
 		return nil, err
@@ -132,6 +135,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
 			}
 			config.Connection.Endpoints = rotateEndpoints(options.Connection.Endpoints, first+workerCount)
+			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount
 			workerCount++
 			if host := r.network[worker.Name]; host != nil {
 				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
@@ -155,11 +159,14 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 	r.recording.Settings.Backend, r.recording.Settings.StoreCount = status.GetBackend(), len(status.GetStores())
 	playerCount := r.options.Workload.PlayerCount
 	if r.options.Part.Count > 1 {
-		if player, err := findUnloadedPlayer(ctx, r.db, 0); err != nil || player != playerCount {
+		if player, err := findUnloadedPlayer(ctx, r.db, r.dataset, 0); err != nil || player != playerCount {
 			return cmp.Or(err, fmt.Errorf("--players is %d, but %d are loaded; with --part, run 'seqkv load' first", playerCount, player))
 		}
 	} else {
-		options := LoadOptions{PlayerCount: playerCount, Part: Whole, Concurrency: DefaultLoadConcurrency, Progress: r.options.Progress}
+		options := LoadOptions{
+			Dataset: r.dataset, PlayerCount: playerCount, Part: Whole, Concurrency: DefaultLoadConcurrency,
+			Progress: r.options.Progress,
+		}
 		if err := loadPart(ctx, r.db, options); err != nil {
 			return fmt.Errorf("load: %w", err)
 		}
@@ -200,8 +207,7 @@ func (r *runner) gatherEvidence(ctx context.Context) error {
 	}
 	err := r.auditor.recordEnd(ctx)
 	if err == nil && !r.options.SkipScan {
-		first, end := r.options.Part.getRange(r.options.Workload.PlayerCount)
-		err = r.auditor.scanTotals(ctx, first, end, r.options.Progress)
+		err = r.auditor.scanTotals(ctx, r.dataset, &r.options)
 	}
 	r.recording.Evidence = r.auditor.evidence
 	return err

@@ -46,6 +46,9 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	defer stopMonitor()
 	group, groupContext := errgroup.WithContext(monitorContext)
 	group.Go(func() error { return r.monitor(groupContext, start) })
+	if options.Soak {
+		group.Go(func() error { r.runSoakClient(groupContext); return nil })
+	}
 	group.Go(func() (err error) {
 		if step.Usage, err = r.measureUsage(groupContext, rate, start, steadyEnd); err != nil {
 			return err

@@ -60,6 +60,8 @@ type Sample struct {
 	ResidentMegabytes map[string]float64 `json:"rss_mb"`
 	// DirectoryMegabytes is by entry of a store's data directory, summed over the stores.
 	DirectoryMegabytes map[string]float64 `json:"directory_mb"`
+	// CompactionDebtMegabytes is the highest of any store.
+	CompactionDebtMegabytes float64 `json:"compaction_debt_mb"`
 }
 
 // measureUsage observes the processes from start until end, and writes their profiles.
@@ -76,7 +78,7 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 		if err := loadgen.SleepUntil(ctx, moment); err != nil {
 			return nil, err
 		}
-		usage.Samples = append(usage.Samples, r.takeSample(moment.Sub(start), roles))
+		usage.Samples = append(usage.Samples, r.takeSample(ctx, moment.Sub(start), roles))
 	}
 	if err := loadgen.SleepUntil(ctx, end); err != nil {
 		return nil, err
@@ -85,7 +87,7 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	if cmp.Or(storeErr, addStoreCounters(ctx, usage.StoreCounters, r.getStores(), 1)) != nil {
 		usage.StoreCounters = nil
 	}
-	usage.Samples = append(usage.Samples, r.takeSample(end.Sub(start), roles))
+	usage.Samples = append(usage.Samples, r.takeSample(ctx, end.Sub(start), roles))
 	roles = r.getRoles(ctx)
 	usage.PeakResidentMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.VmHWM })
 	usage.PrivateMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.RssAnon })
@@ -221,7 +223,7 @@ func (r *runner) getResidentMegabytes(processes []process, field func(*procfs.Pr
 	return result
 }
 
-func (r *runner) takeSample(elapsed time.Duration, processes []process) Sample {
+func (r *runner) takeSample(ctx context.Context, elapsed time.Duration, processes []process) Sample {
 	sample := Sample{
 		Second:             int(elapsed.Seconds()),
 		ResidentMegabytes:  r.getResidentMegabytes(processes, func(status *procfs.ProcStatus) uint64 { return status.VmRSS }),
@@ -230,6 +232,12 @@ func (r *runner) takeSample(elapsed time.Duration, processes []process) Sample {
 	for _, store := range r.getStores() {
 		if store.DataDirectory == "" {
 			continue
+		}
+		if families, err := fetchMetrics(ctx, store); err == nil {
+			for _, metric := range families[compactionDebtMetric].GetMetric() {
+				debt := roundToTenths(metric.GetGauge().GetValue() / 1e6)
+				sample.CompactionDebtMegabytes = max(sample.CompactionDebtMegabytes, debt)
+			}
 		}
 		// The store deletes files meanwhile, so errors are expected.
 		_ = fs.WalkDir(os.DirFS(store.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {

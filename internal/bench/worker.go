@@ -83,6 +83,8 @@ func ServeWorker(ctx context.Context) error { return loadgen.ServeWorker(ctx, op
 type worker struct {
 	db       *seqkv.DB
 	workload *workload.Workload
+	// isDirect selects runDirectly.
+	isDirect bool
 }
 
 func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen.Target, error) {
@@ -112,7 +114,7 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	configureRuntime(false)
 	db, err := config.Connection.open(ctx, name, configureRuntime)
-	return &worker{db: db, workload: selected}, err
+	return &worker{db: db, workload: selected, isDirect: config.Workload.Name == workload.Market}, err
 }
 
 func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
@@ -132,7 +134,16 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		current = record
 		transaction.Draw(record.Start)
 		record.Tag = uint32(transaction.Counter + 1)
-		outcome, err := w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		if transaction.IsLarge {
+			record.Tag |= loadgen.TagLarge
+		}
+		var outcome *seqkv.Outcome
+		var err error
+		if w.isDirect {
+			outcome, err = runDirectly(ctx, w.db, transaction, record)
+		} else {
+			outcome, err = w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		}
 		switch {
 		case err != nil:
 			return classifyFailure(record, err), err

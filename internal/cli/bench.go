@@ -59,8 +59,10 @@ check fails.`,
 	flags.Lookup("rate").DefValue = "2000"
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time per rate")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured time before each rate")
+	flags.BoolVar(&options.Soak, "soak", false,
+		"add a client whose IDs are dated 0.5s in the past, and report the trend of latency, memory and disk")
 	flags.BoolVar(&options.Search, "search", false, "find the sustained rate, starting from --rate")
-	flags.IntVar(&options.Workload.PlayerCount, "players", 0, "players of 10 keys each (default 1000000, or 4000000 above 100000/s)")
+	flags.IntVar(&options.Workload.PlayerCount, "players", 0, "number of players (default 1000000, or 4000000 above 100000/s)")
 	flags.IntVar(&options.Workload.OnlineCount, "online-players", 0, "trade among only this many players at a time (default: all)")
 	flags.Float64Var(&options.Workload.LoginRate, "login-rate", 0, "online players that are replaced per second")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "seed of arrivals and keys (default: a new one)")

@@ -24,6 +24,9 @@ type Measurement struct {
 
 	Latencies Latencies `json:"latencies"`
 	Lateness  Histogram `json:"lateness"`
+	// Small and Large divide Latencies by TagLarge.
+	Small SizeClass `json:"small"`
+	Large SizeClass `json:"large"`
 	// StateCounts is indexed by State.
 	StateCounts [StateDropped + 1]int64 `json:"state_counts"`
 	// FinishedCount counts successes by their end.
@@ -42,6 +45,17 @@ type Measurement struct {
 
 	phases   []*Phase
 	timeline timeline
+}
+
+// SizeClass has the small or the large transactions of a Measurement.
+type SizeClass struct {
+	Latencies   Latencies `json:"latencies"`
+	MaxAttempts uint32    `json:"max_attempts"`
+}
+
+func (c *SizeClass) merge(other *SizeClass) {
+	c.Latencies.merge(&other.Latencies)
+	c.MaxAttempts = max(c.MaxAttempts, other.MaxAttempts)
 }
 
 // Interval is one second of a Measurement.
@@ -63,6 +77,8 @@ func newMeasurement(rate float64, start, end Time) *Measurement {
 	return &Measurement{
 		Rate: rate, Start: start, End: end,
 		Latencies: newLatencies(fineDigits),
+		Small:     SizeClass{Latencies: newLatencies(fineDigits)},
+		Large:     SizeClass{Latencies: newLatencies(fineDigits)},
 		Lateness:  newHistogram(coarseDigits),
 		Counters:  map[string]float64{},
 		Errors:    map[string]string{},
@@ -102,6 +118,12 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	}
 	m.StateCounts[min(record.State, StateDropped)]++
 	m.Latencies.add(record)
+	class := &m.Small
+	if record.Tag&TagLarge != 0 {
+		class = &m.Large
+	}
+	class.Latencies.add(record)
+	class.MaxAttempts = max(class.MaxAttempts, record.Attempts)
 	m.GetInterval(record.Start).Latencies.add(record)
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
@@ -132,6 +154,12 @@ func (m *Measurement) Validate() error {
 		slices.ContainsFunc(m.Intervals, func(i *Interval) bool { return i == nil || i.Latencies.Successes.values == nil }) {
 		return errors.New("measurement is incomplete")
 	}
+	// A recording of an earlier release has no size classes.
+	for _, class := range []*SizeClass{&m.Small, &m.Large} {
+		if class.Latencies.Successes.values == nil {
+			class.Latencies = newLatencies(fineDigits)
+		}
+	}
 	if m.End <= m.Start {
 		return fmt.Errorf("measurement ends at %d, expected after its start at %d", m.End, m.Start)
 	}
@@ -145,6 +173,8 @@ func (m *Measurement) Merge(other *Measurement) error {
 	}
 	m.Rate += other.Rate
 	m.Latencies.merge(&other.Latencies)
+	m.Small.merge(&other.Small)
+	m.Large.merge(&other.Large)
 	m.Lateness.values.Merge(other.Lateness.values)
 	for state, count := range other.StateCounts {
 		m.StateCounts[state] += count

@@ -35,6 +35,38 @@ type Result struct {
 	GeneratorLatenessP99 float64            `json:"generator_lateness_p99_ms"`
 	Counters             map[string]float64 `json:"counters,omitempty"`
 	Intervals            []IntervalResult   `json:"intervals"`
+	MaxAttempts          uint32             `json:"max_attempts"`
+	// Small and Large are set if the workload has large transactions.
+	Small *LatencySummary `json:"small,omitempty"`
+	Large *LatencySummary `json:"large,omitempty"`
+}
+
+// LatencySummary summarizes a part of a Measurement.
+type LatencySummary struct {
+	TransactionCount int64   `json:"transactions"`
+	FailedCount      int64   `json:"failed"`
+	P50              float64 `json:"p50_ms"`
+	P99              float64 `json:"p99_ms"`
+	Longest          float64 `json:"longest_stall_ms"`
+	MaxAttempts      uint32  `json:"max_attempts,omitempty"`
+}
+
+func (c *SizeClass) summarize() LatencySummary {
+	latencies := &c.Latencies
+	return LatencySummary{
+		TransactionCount: latencies.GetSuccessCount() + latencies.FailedCount, FailedCount: latencies.FailedCount,
+		P50: ToMilliseconds(latencies.GetQuantile(0.5)), P99: ToMilliseconds(latencies.GetQuantile(0.99)),
+		Longest: ToMilliseconds(latencies.Longest), MaxAttempts: c.MaxAttempts,
+	}
+}
+
+// SummarizeIntervals summarizes the intervals with indexes from first up to end.
+func (m *Measurement) SummarizeIntervals(first, end int) LatencySummary {
+	merged := SizeClass{Latencies: newLatencies(coarseDigits)}
+	for index := first; index < min(end, len(m.Intervals)); index++ {
+		merged.Latencies.merge(&m.Intervals[index].Latencies)
+	}
+	return merged.summarize()
 }
 
 // IntervalResult summarizes an Interval.
@@ -73,6 +105,10 @@ func (m *Measurement) GetResult() Result {
 		GeneratorLatenessP50: ToMilliseconds(m.Lateness.getQuantile(0.5)),
 		GeneratorLatenessP99: ToMilliseconds(m.Lateness.getQuantile(0.99)),
 		Counters:             m.Counters,
+		MaxAttempts:          max(m.Small.MaxAttempts, m.Large.MaxAttempts),
+	}
+	if large := m.Large.summarize(); large.TransactionCount > 0 {
+		result.Small, result.Large = new(m.Small.summarize()), &large
 	}
 	for state, stateCount := range m.StateCounts {
 		if stateCount > 0 {

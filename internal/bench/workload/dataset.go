@@ -35,6 +35,53 @@ const (
 	constantByte  = 'x'
 )
 
+// Dataset is the initial rows of some workloads. Data sets have disjoint keys.
+type Dataset struct {
+	// MarkerPrefix begins the keys that record what is loaded.
+	MarkerPrefix  string
+	RowsPerPlayer int
+	// GenerateRows passes the rows of the players from first up to end to emit, which may keep them.
+	// Their counters sum to zero.
+	GenerateRows func(first, end int, emit func(key, value []byte))
+	// ListRanges returns the share of the keys that corresponds to those of playerCount players.
+	ListRanges func(first, end, playerCount int) []seqkv.Range
+	// AddRow adds one row to totals, or fails with ErrWrongAnswer.
+	AddRow func(totals *Totals, key, value []byte) error
+}
+
+var playerDataset = Dataset{
+	MarkerPrefix: "bench/", RowsPerPlayer: ItemsPerPlayer, GenerateRows: GenerateRows, AddRow: (*Totals).AddRow,
+	ListRanges: func(first, end, _ int) []seqkv.Range { return []seqkv.Range{GetKeyRange(first, end)} },
+}
+
+// GetDataset returns the data set of the workload with the given name.
+func GetDataset(name string) *Dataset {
+	switch name {
+	case Market:
+		return &marketDataset
+	case Documents:
+		return &documentDataset
+	case Blobs:
+		return &blobDataset
+	default:
+		return &playerDataset
+	}
+}
+
+// GetSplitKeys returns the keys that split the rows of playerCount players into shardCount shards.
+func (d *Dataset) GetSplitKeys(playerCount, shardCount int) (keys []string) {
+	// The blobs are left in the first shard.
+	familyCount := len(d.ListRanges(0, playerCount, playerCount))
+	if d == &blobDataset {
+		familyCount = 1
+	}
+	for index := 1; index < shardCount; index++ {
+		position := familyCount * playerCount * index / shardCount
+		keys = append(keys, string(d.ListRanges(position%playerCount, playerCount, playerCount)[position/playerCount].Start))
+	}
+	return keys
+}
+
 // ErrWrongAnswer marks data that no serial execution of the workload produces.
 var ErrWrongAnswer = errors.New("wrong answer")
 
@@ -144,8 +191,8 @@ func (t *Totals) Add(other Totals) {
 }
 
 // Check returns an error unless t has the totals of a whole data set of playerCount players.
-func (t *Totals) Check(playerCount int) error {
-	if expected := int64(playerCount) * ItemsPerPlayer; t.RowCount != expected {
+func (t *Totals) Check(dataset *Dataset, playerCount int) error {
+	if expected := int64(playerCount) * int64(dataset.RowsPerPlayer); t.RowCount != expected {
 		return fmt.Errorf("the data set has %d rows, expected %d", t.RowCount, expected)
 	}
 	if t.Sum != 0 {

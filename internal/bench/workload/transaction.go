@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -15,7 +14,7 @@ const (
 	minReadCount = 5
 	maxReadCount = 2 * ItemsPerPlayer
 
-	// One in matchPeriod transactions of the mixed workload has matchPlayerCount players.
+	// One in matchPeriod transactions of the mixed and documents workloads has matchPlayerCount players.
 	matchPeriod      = 1000
 	matchPlayerCount = 100
 
@@ -31,6 +30,10 @@ type Txn interface {
 	Scan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error)
 	Put(key, value []byte)
 	Delete(key []byte)
+}
+
+// adder is the further method that the Txn of the hotkey workload needs.
+type adder interface {
 	Add(key []byte, delta int64, options ...seqkv.AddOption)
 }
 
@@ -42,14 +45,18 @@ type Transaction struct {
 	WriteCount int
 	// Counter is the index of the hot counter to increment, or -1.
 	Counter int
+	// IsLarge marks a transaction with 100 players or with a blob.
+	IsLarge bool
 
-	workload    *Workload
-	random      *rand.Rand
-	players     []int
-	items       [maxReadCount]uint8
-	keyBuffer   []byte
-	valueBuffer []byte
-	addOptions  []seqkv.AddOption
+	start                  loadgen.Time
+	isPeriodic, isPurchase bool
+	workload               *Workload
+	random                 *rand.Rand
+	players                []int
+	items                  [maxReadCount]uint8
+	keyBuffer              []byte
+	valueBuffer            []byte
+	addOptions             []seqkv.AddOption
 }
 
 // NewTransaction returns a Transaction that owns random.
@@ -68,18 +75,39 @@ func (w *Workload) NewTransaction(random *rand.Rand) *Transaction {
 func (t *Transaction) Draw(now loadgen.Time) {
 	name := t.workload.spec.Name
 	t.Keys, t.keyBuffer, t.WriteCount, t.Counter = t.Keys[:0], t.keyBuffer[:0], 0, -1
-	if name == Mixed && t.random.IntN(matchPeriod) == 0 {
-		t.drawPlayers(now, matchPlayerCount)
-		for _, player := range t.players {
-			t.addKey(player, t.random.IntN(ItemsPerPlayer))
+	t.start, t.IsLarge, t.isPeriodic = now, false, (name == Blobs || name == Ranking) && t.workload.claimPeriodic(now)
+	switch {
+	case name == Blobs && (t.isPeriodic || t.random.IntN(blobPeriod) == 0):
+		t.IsLarge = true
+	case name == Ranking && t.isPeriodic:
+		for t.players = t.players[:0]; len(t.players) < matchPlayerCount; {
+			t.players = append(t.players, t.workload.getPlayer(now, len(t.players)))
 		}
-		t.WriteCount = len(t.Keys)
-		return
+		t.drawMatchKeys()
+	case name == Mixed && t.random.IntN(matchPeriod) == 0:
+		t.drawPlayers(matchPlayerCount)
+		t.drawMatchKeys()
+	case name == Documents:
+		t.drawDocuments()
+	case name == Inventory:
+		t.drawPlayers(2)
+	case name == Market:
+		t.drawPlayers(2)
+		t.isPurchase = t.random.IntN(2) == 0
+	default:
+		t.drawTrade(name)
 	}
-	t.drawPlayers(now, 2)
-	if name == Inventory {
-		return
+}
+
+func (t *Transaction) drawMatchKeys() {
+	for _, player := range t.players {
+		t.addKey(player, t.random.IntN(ItemsPerPlayer))
 	}
+	t.WriteCount, t.IsLarge = len(t.Keys), true
+}
+
+func (t *Transaction) drawTrade(name string) {
+	t.drawPlayers(2)
 	readCount := minReadCount + t.random.IntN(maxReadCount-minReadCount+1)
 	for index := range readCount {
 		other := index + t.random.IntN(maxReadCount-index)
@@ -98,9 +126,9 @@ func (t *Transaction) Draw(now loadgen.Time) {
 	}
 }
 
-func (t *Transaction) drawPlayers(now loadgen.Time, count int) {
+func (t *Transaction) drawPlayers(count int) {
 	for t.players = t.players[:0]; len(t.players) < count; {
-		if player := t.workload.drawPlayer(now, t.random); !slices.Contains(t.players, player) {
+		if player := t.workload.drawPlayer(t.start, t.random); !slices.Contains(t.players, player) {
 			t.players = append(t.players, player)
 		}
 	}
@@ -114,8 +142,16 @@ func (t *Transaction) addKey(player, item int) {
 
 // Run is one attempt.
 func (t *Transaction) Run(ctx context.Context, tx Txn) error {
-	if t.workload.spec.Name == Inventory {
+	switch name := t.workload.spec.Name; {
+	case name == Inventory:
 		return t.moveItems(ctx, tx)
+	case name == Market:
+		return t.runMarket(ctx, tx)
+	case name == Documents:
+		return t.editDocuments(ctx, tx)
+	case name == Blobs && t.IsLarge:
+		t.writeBlob(tx)
+		return nil
 	}
 	items, err := tx.GetMany(ctx, t.Keys)
 	if err != nil {
@@ -126,7 +162,7 @@ func (t *Transaction) Run(ctx context.Context, tx Txn) error {
 	}
 	if t.Counter >= 0 {
 		t.valueBuffer = AppendCounterKey(t.valueBuffer[:0], t.Counter)
-		tx.Add(t.valueBuffer, 1, t.addOptions...)
+		tx.(adder).Add(t.valueBuffer, 1, t.addOptions...)
 	}
 	return nil
 }
@@ -137,12 +173,20 @@ type Writer interface{ Put(key, value []byte) }
 // Rewrite checks the values in items, which correspond to Keys, and changes the first WriteCount
 // counters by random amounts that sum to zero.
 func (t *Transaction) Rewrite(items []seqkv.Item, writer Writer) error {
+	return t.transferCounters(items, ParseValue, func(index int, counter uint64) {
+		t.putValue(writer, t.Keys[index], counter)
+	})
+}
+
+func (t *Transaction) transferCounters(
+	items []seqkv.Item, parse func(key, value []byte) (uint64, error), write func(index int, counter uint64),
+) error {
 	if len(items) != len(t.Keys) {
 		return fmt.Errorf("%w: a read returned %d items, expected %d", ErrWrongAnswer, len(items), len(t.Keys))
 	}
 	var total uint64
 	for index, key := range t.Keys {
-		counter, err := ParseValue(key, items[index].Value)
+		counter, err := parse(key, items[index].Value)
 		if err != nil {
 			return err
 		}
@@ -154,7 +198,7 @@ func (t *Transaction) Rewrite(items []seqkv.Item, writer Writer) error {
 			delta = -total
 		}
 		total += delta
-		t.putValue(writer, key, counter+delta)
+		write(index, counter+delta)
 	}
 	return nil
 }
@@ -179,7 +223,7 @@ func (t *Transaction) drawValueLength() int {
 	case class < 50:
 		low, high = 400, 8<<10
 	}
-	return int(math.Round(low * math.Pow(high/low, t.random.Float64())))
+	return drawLogUniform(low, high, t.random)
 }
 
 // moveItems scans the first player's items and moves up to a third of them to new keys of the

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
@@ -19,10 +20,16 @@ const (
 	HotKey    = "hotkey"
 	Inventory = "inventory"
 	Mixed     = "mixed"
+	Market    = "market"
+	Documents = "documents"
+	Blobs     = "blobs"
+	Ranking   = "ranking"
+	// Soak is Trade. The benchmark adds the client and the report of its --soak flag.
+	Soak = "soak"
 )
 
 // Names lists the workloads.
-var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed}
+var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Soak}
 
 const (
 	// RetryTimeout is how long conflicts are retried.
@@ -56,6 +63,9 @@ type Spec struct {
 	LoginRate   float64 `json:"login_rate"`
 	// Seed permutes the ranks of the players.
 	Seed uint64 `json:"seed"`
+	// NodeIndex is that of this node among NodeCount, which take turns with the transaction of each second.
+	NodeIndex int `json:"node_index"`
+	NodeCount int `json:"node_count"`
 }
 
 // Validate checks s. Errors name the flags that set its fields.
@@ -75,10 +85,14 @@ func (s *Spec) Validate() error {
 
 // GetBurst returns the bursts of the workload in a measurement that begins at start.
 func (s *Spec) GetBurst(start loadgen.Time) loadgen.Burst {
-	if s.Name != Mixed {
+	switch s.Name {
+	case Mixed:
+		return loadgen.Burst{Start: start.Add(4 * time.Second), Length: time.Second, Period: 10 * time.Second, Factor: 3}
+	case Documents:
+		return loadgen.Burst{Start: start.Add(2 * time.Second), Length: time.Second / 2, Period: 5 * time.Second, Factor: 1.5}
+	default:
 		return loadgen.Burst{}
 	}
-	return loadgen.Burst{Start: start.Add(4 * time.Second), Length: time.Second, Period: 10 * time.Second, Factor: 3}
 }
 
 // Workload is a validated Spec with its distributions. It is safe for concurrent use.
@@ -89,6 +103,8 @@ type Workload struct {
 	counters    zipf
 	// slots maps a rank to a slot of the online set, and players a login number to a player.
 	slots, players permutation
+	// lastPeriodicSecond is the Unix second of this node's last periodic transaction.
+	lastPeriodicSecond atomic.Int64
 }
 
 // New returns the workload that spec selects.
@@ -110,10 +126,22 @@ func New(spec Spec) (*Workload, error) {
 	}, nil
 }
 
-// drawPlayer returns a player who is online at now. Login number n occupies slot n mod onlineCount,
-// so each login replaces the player who has been online longest, and the others keep their ranks.
+// claimPeriodic reports whether the arrival at now is the one periodic transaction of its second.
+func (w *Workload) claimPeriodic(now loadgen.Time) bool {
+	second := int64(time.Duration(now) / time.Second)
+	last := w.lastPeriodicSecond.Load()
+	return second%int64(max(w.spec.NodeCount, 1)) == int64(w.spec.NodeIndex) && second > last &&
+		w.lastPeriodicSecond.CompareAndSwap(last, second)
+}
+
 func (w *Workload) drawPlayer(now loadgen.Time, random *rand.Rand) int {
-	slot := w.slots.apply(w.playerRanks.drawRank(random))
+	return w.getPlayer(now, w.playerRanks.drawRank(random))
+}
+
+// getPlayer returns the player who has rank at now. Login number n occupies slot n mod onlineCount,
+// so each login replaces the player who has been online longest, and the others keep their ranks.
+func (w *Workload) getPlayer(now loadgen.Time, rank int) int {
+	slot := w.slots.apply(rank)
 	if w.spec.OnlineCount == 0 {
 		return slot
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"context"
+	"encoding/json"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -26,9 +27,9 @@ type memoryStore struct {
 	skipsPut bool
 }
 
-func newMemoryStore(playerCount int) *memoryStore {
+func newMemoryStore(dataset *Dataset, playerCount int) *memoryStore {
 	store := &memoryStore{}
-	GenerateRows(0, playerCount, store.Put)
+	dataset.GenerateRows(0, playerCount, store.Put)
 	return store
 }
 
@@ -62,13 +63,15 @@ func (s *memoryStore) Put(key, value []byte) {
 func (s *memoryStore) Delete(key []byte)                     { s.rows.Delete(string(key)) }
 func (s *memoryStore) Add([]byte, int64, ...seqkv.AddOption) { s.addCount++ }
 
-func (s *memoryStore) checkTotals(t *testing.T, playerCount int) error {
+func (s *memoryStore) checkTotals(t *testing.T, dataset *Dataset, playerCount int) error {
 	var totals Totals
+	ranges := slices.Concat(dataset.ListRanges(0, 7, playerCount), dataset.ListRanges(7, playerCount, playerCount))
 	s.rows.Scan(func(key string, value []byte) bool {
-		require.NoError(t, totals.AddRow([]byte(key), value))
+		require.True(t, slices.ContainsFunc(ranges, func(r seqkv.Range) bool { return r.Contains([]byte(key)) }), key)
+		require.NoError(t, dataset.AddRow(&totals, []byte(key), value))
 		return true
 	})
-	return totals.Check(playerCount)
+	return totals.Check(dataset, playerCount)
 }
 
 func newTestTransaction(t testing.TB, spec Spec) *Transaction {
@@ -81,20 +84,65 @@ func TestEveryWorkloadConservesTotalsAndExposesALostWrite(t *testing.T) {
 	const playerCount, transactionCount = 300, 5000
 	for _, name := range Names {
 		t.Run(name, func(t *testing.T) {
-			store, transaction := newMemoryStore(playerCount), newTestTransaction(t, Spec{Name: name, PlayerCount: playerCount})
-			for range transactionCount {
-				transaction.Draw(0)
+			dataset, transaction := GetDataset(name), newTestTransaction(t, Spec{Name: name, PlayerCount: playerCount})
+			store := newMemoryStore(dataset, playerCount)
+			for index := range transactionCount {
+				transaction.Draw(loadgen.Time(0).Add(time.Duration(index) * time.Millisecond))
 				require.NoError(t, transaction.Run(t.Context(), store))
 			}
-			require.NoError(t, store.checkTotals(t, playerCount))
+			require.NoError(t, store.checkTotals(t, dataset, playerCount))
 			require.Equal(t, name == HotKey, store.addCount == transactionCount)
 
 			for store.skipsPut = true; store.skipsPut; {
 				transaction.Draw(0)
 				require.NoError(t, transaction.Run(t.Context(), store))
 			}
-			require.Error(t, store.checkTotals(t, playerCount))
+			require.Error(t, store.checkTotals(t, dataset, playerCount))
 		})
+	}
+}
+
+func TestLostBlobIsExposed(t *testing.T) {
+	store, transaction := newMemoryStore(&blobDataset, 200), newTestTransaction(t, Spec{Name: Blobs, PlayerCount: 200})
+	store.skipsPut = true
+	transaction.writeBlob(store)
+	require.ErrorContains(t, store.checkTotals(t, &blobDataset, 200), "the counters sum to")
+}
+
+func TestBlobsMatchTheirDefinition(t *testing.T) {
+	transaction := newTestTransaction(t, Spec{Name: Blobs, PlayerCount: 200, NodeIndex: 1, NodeCount: 2})
+	var largeCount, hugeCount int
+	for index := range 10_000 {
+		if transaction.Draw(loadgen.Time(0).Add(time.Duration(index) * time.Millisecond)); transaction.isPeriodic {
+			hugeCount++
+		} else if transaction.IsLarge {
+			largeCount++
+		}
+	}
+	require.Equal(t, 5, hugeCount)
+	require.InDelta(t, 200, largeCount, 50)
+}
+
+func TestDocumentsMatchTheirDefinition(t *testing.T) {
+	const playerCount, transactionCount = 20_000, 20_000
+	store := newMemoryStore(&documentDataset, playerCount)
+	transaction, size := newTestTransaction(t, Spec{Name: Documents, PlayerCount: playerCount}), 0
+	for range transactionCount {
+		transaction.Draw(0)
+		require.NoError(t, transaction.Run(t.Context(), store))
+		for _, key := range transaction.Keys {
+			document, _ := store.rows.Get(string(key))
+			require.True(t, json.Valid(document) && len(document) <= maxDocumentBytes, "%s", document)
+			size += len(document)
+		}
+	}
+	require.InDelta(t, 3<<10, size/transactionCount, 400)
+}
+
+func TestSplitKeysAscend(t *testing.T) {
+	for _, name := range Names {
+		keys := GetDataset(name).GetSplitKeys(1000, 12)
+		require.True(t, slices.IsSorted(keys) && len(slices.Compact(keys)) == 11, "%s: %q", name, keys)
 	}
 }
 
