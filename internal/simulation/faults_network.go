@@ -18,9 +18,15 @@ const (
 )
 
 var networkFaults = []Fault{
-	newPartition("partition", AnyMachine, func(link network.Link, name string) bool { return link.GetPeer(name) != "" }),
-	newPartition("partition-inbound", AnyMachine, func(link network.Link, name string) bool { return link.To == name }),
-	newPartition("partition-outbound", AnyMachine, func(link network.Link, name string) bool { return link.From == name }),
+	newPartition("partition", AnyMachine, func(link network.Link, name string) bool {
+		return link.GetPeer(name) != ""
+	}),
+	newPartition("partition-inbound", AnyMachine, func(link network.Link, name string) bool {
+		return link.To == name
+	}),
+	newPartition("partition-outbound", AnyMachine, func(link network.Link, name string) bool {
+		return link.From == name
+	}),
 	// A deposed leader stays reachable by the nodes.
 	newPartition("partition-from-stores", AnyStore, isLinkToStore),
 	newPartition("partition-from-nodes", AnyMachine, func(link network.Link, name string) bool {
@@ -46,7 +52,9 @@ var networkFaults = []Fault{
 	// Two connections between the same machines then deliver in any order.
 	{Name: "stall-connections", MayBlock: true, Inject: func(c *Cluster, target *Machine) func() {
 		bit := uint64(1) << rand.N(64)
-		return c.holdLinks(func(link network.Link) bool { return link.From == target.name && link.ConnectionID&bit != 0 })
+		return c.holdLinks(func(link network.Link) bool {
+			return link.From == target.name && link.ConnectionID&bit != 0
+		})
 	}},
 	{Name: "depose-unnoticed", Target: Sequencer, MayBlock: true, Inject: deposeUnnoticed},
 	{Name: "delay", Inject: func(c *Cluster, target *Machine) func() {

@@ -1,9 +1,17 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+const (
+	// burstWorkerCount is above the transactions that an overloaded node keeps in progress.
+	burstWorkerCount = 100
+	maxBurstDuration = 400 * time.Millisecond
 )
 
 var processFaults = []Fault{
@@ -35,6 +43,15 @@ var processFaults = []Fault{
 			paused.SetPaused(false)
 			c.pauses[target.name] = append(c.pauses[target.name], history.Interval{Start: start, End: c.recorder.Now()})
 		}
+	}},
+	{Name: "load-burst", Target: WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
+		stop := workload.Start(c.clients, workload.Options{
+			Seed: rand.Uint64(), WorkersPerClient: burstWorkerCount, MeanPause: maxBurstDuration / 4,
+		})
+		// The last calls of the burst continue during the next faults.
+		time.AfterFunc(rand.N(maxBurstDuration), stop)
+		c.afterRecovery = append(c.afterRecovery, stop)
+		return nil
 	}},
 	// The offset lasts until the next jump on the same machine.
 	{Name: "clock-jump", Inject: func(c *Cluster, target *Machine) func() {

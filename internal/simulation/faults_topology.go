@@ -33,7 +33,8 @@ var (
 		}}
 
 	splitAndMove = newTopologyChange("split-and-move", func(c *Cluster) {
-		c.runOperatorCommand("cluster", "split", "--no-wait", workload.PickSplitKey(rand.New(rand.NewPCG(rand.Uint64(), 0))))
+		key := workload.PickSplitKey(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		c.runOperatorCommand("cluster", "split", "--no-wait", key)
 		c.runOperatorCommand("cluster", "rebalance", "--no-wait")
 	})
 

@@ -66,13 +66,28 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "verdict-before-sync", directory: "internal/store",
-		original: "if err := f.handle.SyncData();", replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",
-		layout: "three", faults: "power-loss-all", expected: lostCommit,
+		original:    "if err := f.handle.SyncData();",
+		replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",
+		layout:      "three", faults: "power-loss-all", expected: lostCommit,
 	},
 	{
 		name: "verdict-before-commit", directory: "internal/sequencer",
-		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
-		layout: "node-sequencer", expected: lostCommit,
+		original:    "m.environment.Commit(write)",
+		replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
+		layout:      "node-sequencer", expected: lostCommit,
+	},
+	{
+		name: "recovery-without-retry", directory: "internal/store",
+		original:    "if r.now >= state.probeTick {",
+		replacement: "if r.now >= state.probeTick && r.log.getLastIndex() == 0 {",
+		layout:      "three", faults: "crash-all,partition", expected: `^progress: expected that all stores are ready`,
+	},
+	{
+		name: "growing-latency", directory: "internal/store/client",
+		original: "func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {",
+		replacement: "func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {\n" +
+			"time.Sleep(time.Since(c.start) / 200)",
+		layout: "three", faults: "clock-jump", expected: `^progress: expected that the former latency returns`,
 	},
 }
 
@@ -94,7 +109,8 @@ func (b plantedBug) findFailure(t *testing.T, binary string) (run, string) {
 			}
 		}
 	}
-	require.FailNow(t, "the planted bug was not found", "no failure matches %q in %d seeds", b.expected, maxDetectionSeeds)
+	require.FailNow(t, "the planted bug was not found",
+		"no failure matches %q in %d seeds", b.expected, maxDetectionSeeds)
 	return run{}, ""
 }
 

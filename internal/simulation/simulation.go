@@ -90,7 +90,9 @@ func (c *Cluster) runScenario(faults []Fault) {
 	idleLatency := c.measureLatency()
 	process.SetPreemption(pickOne[uint32](0, 1000, 100, 20), pickOne(100*time.Microsecond, maxPreemption))
 	stopWorkload := workload.Start(c.clients, workload.Options{
-		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4), MeanPause: pickOne[time.Duration](5, 10, 20) * time.Millisecond,
+		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4),
+		// In a cluster that is almost idle, no later request completes what an earlier one left undone.
+		MeanPause:   pickOne[time.Duration](5, 10, 10, 20, 500) * time.Millisecond,
 		HasOnlyPuts: rand.N(putsOnlyInterval) == 0,
 	})
 	for range roundCount {

@@ -89,8 +89,8 @@ func (r run) execute(ctx context.Context) (result Result, log string) {
 }
 
 func (r run) formatReplayCommand(testPattern string) string {
-	return fmt.Sprintf("go test ./internal/simulation -run '%s' -first-seed %d -seed-count 1 -layout '%s' -faults '%s' "+
-		"-log \"$PWD/simulation.log\"", testPattern, r.seed, r.layout, r.faults)
+	return fmt.Sprintf("go test ./internal/simulation -run '%s' -first-seed %d -seed-count 1 "+
+		"-layout '%s' -faults '%s' -log \"$PWD/simulation.log\"", testPattern, r.seed, r.layout, r.faults)
 }
 
 func getTail(log string) string {
@@ -146,7 +146,8 @@ func TestSeedDeterminesTrace(t *testing.T) {
 	}
 	runs.Wait()
 	for index, pair := range hashes {
-		assert.Equal(t, pair[0], pair[1], "trace hashes of seed %d; compare two logs with -events", *firstSeed+uint64(index))
+		seed := *firstSeed + uint64(index)
+		assert.Equal(t, pair[0], pair[1], "trace hashes of seed %d; compare two logs with -events", seed)
 		assert.False(t, slices.Contains(hashes[:index], pair), "two seeds have the trace hash %s", pair[0])
 	}
 }

@@ -52,7 +52,9 @@ type conn struct {
 }
 
 func (n *Network) newConn(owner *process.Process, link Link, address netip.AddrPort) *conn {
-	c := &conn{network: n, link: link, address: address, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+	c := &conn{
+		network: n, link: link, address: address, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+	}
 	n.conns = append(n.conns, c)
 	owner.AddCleanup(func() { _ = c.Close() })
 	return c

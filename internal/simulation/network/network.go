@@ -177,7 +177,8 @@ func (n *Network) Dial(ctx context.Context, _, address string) (net.Conn, error)
 		len(target.backlog) == maxAcceptBacklog {
 		return nil, newError("connect", syscall.ECONNREFUSED)
 	}
-	client, server := n.newConn(owner, outbound, n.allocateAddress(remote.Addr())), n.newConn(target.owner, inbound, remote)
+	client := n.newConn(owner, outbound, n.allocateAddress(remote.Addr()))
+	server := n.newConn(target.owner, inbound, remote)
 	client.peer, server.peer, client.isDialed = server, client, true
 	target.backlog <- server
 	return client, nil

@@ -42,7 +42,8 @@ var libraryPatches = []Patch{
 	// Time passes while a goroutine waits for a mutex whose holder waits for the disk.
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		`waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,
-		waitReasonSyncWaitGroupWait: true, waitReasonChanReceive: true, waitReasonChanSend: true, waitReasonSelect: true,`),
+		waitReasonSyncWaitGroupWait: true, waitReasonChanReceive: true, waitReasonChanSend: true,
+		waitReasonSelect: true,`),
 	returnInBubble("runtime/sema.go", "func internal_sync_nanotime() int64", "getg().bubble.now"),
 
 	// Preemption before and after critical sections.
@@ -55,7 +56,8 @@ var libraryPatches = []Patch{
 
 	// Goroutines and timers belong to the process that created them.
 	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "process, lockCount int32"),
-	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "newg.process, newg.lockCount = callergp.process, 0"),
+	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble",
+		"newg.process, newg.lockCount = callergp.process, 0"),
 	insertAfter("runtime/time.go", "type timer struct {", "process int32"),
 	insertBefore("runtime/time.go", "t.modify(when, period, f, arg, 0)\n\tt.init = true", "t.process = getg().process"),
 	insertAfter("runtime/time.go", "gp.bubble = bubble", "gp.process = t.process"),
@@ -84,7 +86,8 @@ var libraryPatches = []Patch{
 	returnInBubble("runtime/mgcpacer.go", "func setMemoryLimit(in int64) (out int64)", "1<<63 - 1"),
 	returnInBubble("runtime/debug.go", "func GOMAXPROCS(n int) int", "1"),
 
-	insertAfter("net/dial.go", "func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {",
+	insertAfter("net/dial.go",
+		"func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {",
 		`if SimulatedNetwork != nil {
 			ctx, cancel := d.dialCtx(ctx)
 			defer cancel()

@@ -118,7 +118,8 @@ func (o *Overlay) Build(ctx context.Context, directory string) (string, error) {
 	if err := os.WriteFile(manifestPath, manifest, 0o600); err != nil {
 		return "", err
 	}
-	command := exec.CommandContext(ctx, "go", "build", "-race=false", "-overlay", manifestPath, "-o", binaryPath, mainPackage)
+	command := exec.CommandContext(ctx, "go", "build",
+		"-race=false", "-overlay", manifestPath, "-o", binaryPath, mainPackage)
 	command.Dir, command.Env = o.moduleRoot, append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)
