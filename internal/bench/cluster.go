@@ -79,7 +79,6 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options := r.options.Cluster
 	options.Binary, options.Directory = cmp.Or(r.options.OldBinary, r.options.Binary), r.directory
 	options.StoreMemoryBytes = cmp.Or(options.StoreMemoryBytes, devcluster.GetStoreMemoryShare(options.StoreCount))
-	options.Environment = slices.Concat(options.Environment, r.placement.getStoreEnvironment(cmp.Or(options.StoreCount, devcluster.DefaultStoreCount)))
 	options.SplitKeys = r.dataset.GetSplitKeys(r.options.Workload.PlayerCount, r.options.ShardCount)
 	options.StoreFlags = slices.Concat([]string{"--pprof"}, options.StoreFlags)
 	options.NodeCount, options.NodeFlags = r.options.APINodeCount, slices.Concat([]string{"--pprof"}, options.NodeFlags)

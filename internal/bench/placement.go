@@ -1,10 +1,5 @@
 package bench
 
-import (
-	"os"
-	"strconv"
-)
-
 // AutomaticNodeCores is the Options.NodeCores that lets the node and CPU counts decide.
 const AutomaticNodeCores = -1
 
@@ -14,8 +9,6 @@ const minPartitionedCPUs = 16
 // denseNodesPerCPU is the density from which the nodes need more than half of the CPUs: each then
 // runs so rarely that its caches are cold.
 const denseNodesPerCPU = 24
-
-const minStoreProcs = 2
 
 // placement divides the CPUs of the machine. The nodes run on nodeCPUs. The stores, the
 // sequencer and its standby share serviceCPUs, so that they do not queue behind hundreds of load
@@ -42,15 +35,6 @@ func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
 		return placement{}
 	}
 	return placement{nodeCPUs: cpus[:nodeCores], serviceCPUs: cpus[nodeCores:], hasManyNodes: hasManyNodes}
-}
-
-// getStoreEnvironment gives each of storeCount stores its share of serviceCPUs, and one more for the
-// time that a peer is down. Further threads would only preempt the threads of the other stores.
-func (p placement) getStoreEnvironment(storeCount int) []string {
-	if len(p.serviceCPUs) == 0 || os.Getenv("GOMAXPROCS") != "" {
-		return nil
-	}
-	return []string{"GOMAXPROCS=" + strconv.Itoa(max(len(p.serviceCPUs)/storeCount+1, minStoreProcs))}
 }
 
 // getAPINodeProcs divides half of serviceCPUs among nodeCount "seqkv node" processes, and adds one for

@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
+	"github.com/seqkv/seqkv/internal/platform"
 )
 
 const (
@@ -50,7 +51,7 @@ func newNodeCommand(app *application) *cobra.Command {
 		"address where other nodes connect while this node is the sequencer, below cluster version 4")
 	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
-	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 leaves it unchanged")
+	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -92,6 +93,9 @@ func (app *application) runNode(
 	}
 	defer stopAdmin()
 
+	if app.ownsProcess && config.MaxProcs == 0 {
+		go platform.GovernProcs(ctx)
+	}
 	db, err := openWithRetry(ctx, config)
 	if db == nil {
 		return err

@@ -25,6 +25,8 @@ type Environment struct {
 	FS vfs.FS
 	// WallClock is the only source of wall-clock time of a store.
 	WallClock func() time.Time
+	// ownsProcess says that the command may change the threads of the whole process.
+	ownsProcess bool
 }
 
 // application is the Environment and the flags that every command accepts.
@@ -55,6 +57,7 @@ func registerCommand(constructor func(*application) *cobra.Command) {
 func Main(environment Environment) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	environment.ownsProcess = true
 	os.Exit(RunCommand(ctx, environment, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 

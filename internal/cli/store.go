@@ -27,6 +27,9 @@ import (
 const (
 	defaultStoreAddress = "127.0.0.1:7500"
 
+	// defaultStoreNice lets a store run before the nodes on its machine, which all wait for it.
+	defaultStoreNice = -10
+
 	minLeaseDuration    = 100 * time.Millisecond
 	minOutcomeRetention = 10 * time.Second
 
@@ -105,6 +108,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")
 	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
 		"priority of this store for the sequencer lease, which it wins over a node of equal --priority; 0 excludes it")
+	nice := flags.Int("nice", defaultStoreNice, "nice value that the store takes if it may and was started without one")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
@@ -135,6 +139,11 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		defer listener.Close()
 		if settings.address, err = selectAdvertisedAddress(settings.address, *listenAddress, listener.Addr()); err != nil {
 			return err
+		}
+		if app.ownsProcess {
+			platform.SetDefaultNice(*nice)
+			// The threads are governed during the shutdown too.
+			go platform.GovernProcs(context.WithoutCancel(command.Context()))
 		}
 		backend, err := openers[*backendName](command.Context(), settings)
 		if err != nil {

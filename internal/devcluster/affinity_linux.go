@@ -1,11 +1,11 @@
 package devcluster
 
 import (
-	"os"
-	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/seqkv/seqkv/internal/platform"
 )
 
 // ListCPUs returns the CPUs that this process may use.
@@ -24,15 +24,7 @@ func ListCPUs() (cpus []int) {
 
 // SetAffinity restricts this process and its future children to cpus, unless cpus is empty.
 func SetAffinity(cpus []int) {
-	// The second pass covers threads that were created during the first.
-	for range 2 {
-		threads, _ := os.ReadDir("/proc/self/task")
-		for _, thread := range threads {
-			if threadID, err := strconv.Atoi(thread.Name()); err == nil {
-				setThreadAffinity(threadID, cpus)
-			}
-		}
-	}
+	platform.VisitThreads(func(threadID int) { setThreadAffinity(threadID, cpus) })
 }
 
 // setThreadAffinity restricts one thread, or the calling one for 0, unless cpus is empty.

@@ -1,4 +1,5 @@
-// Package platform reads the limits that the operating system sets for this process.
+// Package platform reads the limits that the operating system sets for this process, and adapts
+// the process to them.
 package platform
 
 import (

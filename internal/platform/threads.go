@@ -1,0 +1,53 @@
+package platform
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	// CPU usage is sampled every usageInterval, and the highest of usageSampleCount samples counts.
+	usageInterval    = 100 * time.Millisecond
+	usageSampleCount = 50
+	// procsPerBusyCore leaves room for bursts. A process at its limit grows by this factor per sample.
+	procsPerBusyCore = 1.25
+	minProcs         = 3
+)
+
+// procsGovernor chooses GOMAXPROCS from recent CPU usage.
+type procsGovernor struct {
+	maxProcs int
+	// usage has the latest samples, in cores.
+	usage []float64
+}
+
+// observe records a sample and returns GOMAXPROCS. It stays at maxProcs until there are enough
+// samples, because a process that starts has work for every core.
+func (g *procsGovernor) observe(busyCores float64) int {
+	if g.usage = append(g.usage, busyCores); len(g.usage) <= usageSampleCount {
+		return g.maxProcs
+	}
+	g.usage = slices.Delete(g.usage, 0, 1)
+	return min(max(int(math.Ceil(slices.Max(g.usage)*procsPerBusyCore))+1, minProcs), g.maxProcs)
+}
+
+// GovernProcs keeps GOMAXPROCS near the number of cores that this process uses, until ctx ends.
+// Further threads only spin, and on a shared machine they are preempted while they hold work that the
+// others wait for. It does nothing if the environment sets GOMAXPROCS. See journal/shared-machine.md.
+func GovernProcs(ctx context.Context) {
+	governor := procsGovernor{maxProcs: runtime.GOMAXPROCS(0)}
+	lastTime := time.Now()
+	lastCPUTime, isSupported := getCPUTime()
+	for isSupported && os.Getenv("GOMAXPROCS") == "" && wakeup.Sleep(ctx, usageInterval) {
+		now := time.Now()
+		cpuTime, _ := getCPUTime()
+		runtime.GOMAXPROCS(governor.observe(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))))
+		lastTime, lastCPUTime = now, cpuTime
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package platform
+
+import "time"
+
+func getCPUTime() (_ time.Duration, isSupported bool) { return 0, false }
+
+// SetDefaultNice has no effect on this system.
+func SetDefaultNice(int) {}
