@@ -123,10 +123,6 @@ groups:
         expr: increase(seqkv_storage_read_errors_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Reads from the disk of {{ $labels.instance }} fail. Replace the disk."}
-      - alert: SeqkvMismatchedTransaction
-        expr: increase(seqkv_store_mismatched_transactions_total[1h]) > 0
-        labels: {severity: page}
-        annotations: {summary: "A committed transaction wrote nothing. The log of {{ $labels.instance }} has its ID. Report this bug."}
       - alert: SeqkvClockOffset
         expr: abs(seqkv_store_clock_offset_seconds) > 30
         for: 5m

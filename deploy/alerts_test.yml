@@ -254,15 +254,6 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SeqkvDiskReadErrors"}', value: 1}]
-  - name: MismatchedTransaction
-    interval: 1m
-    input_series:
-      - *storeUp
-      - {series: 'seqkv_store_mismatched_transactions_total{job="seqkv-store"}', values: 0x5 1x55}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 10m
-        exp_samples: [{labels: '{alertname="SeqkvMismatchedTransaction"}', value: 1}]
   - name: ClockOffset
     interval: 1m
     input_series:

@@ -30,7 +30,9 @@ batch, and a refusal at replay would drop the acknowledged batches after it. Two
 there at an acceptable cost:
 
 - Whether the results of adds match the entry, which would need every entry decoded on the commit path.
-  Every copy sees the same mismatch, so the transaction writes nothing, and an alert fires.
+  For a while the transaction then wrote nothing and an alert fired. That was reverted: the client had been
+  told COMMITTED, and a stopped cluster is better than a lost trade. Only a sequencer that resolved other
+  entries than the log has can cause it.
 - Whether a span of another partition exists. The leader of partition 0 checks only its own queue and the
   partition count. Storage would wait for the missing entries.
 

@@ -1,12 +1,8 @@
 package store
 
 import (
-	"log/slog"
 	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -16,11 +12,6 @@ import (
 const StatusSkipped txn.Status = 0
 
 const resultHasDetail = 0x80
-
-var mismatchedWinners = metrics.Factory.NewCounter(prometheus.CounterOpts{
-	Name: "seqkv_store_mismatched_transactions_total",
-	Help: "Committed transactions that wrote nothing because their batch did not match them. This is a bug.",
-})
 
 // AppendResult appends the result of one entry to Batch.Results. detail is from txn.AppendDetail.
 func AppendResult(results []byte, status txn.Status, detail []byte) []byte {
@@ -114,7 +105,7 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 	if err := c.decoder.Decode(entry, t); err != nil {
 		return err
 	}
-	addResults, writeCount := txn.NewReader(detail), len(c.Writes)
+	addResults := txn.NewReader(detail)
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
 		write := Write{Kind: mutation.Kind, Key: mutation.Key, Value: mutation.Value, Version: version}
@@ -128,13 +119,8 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 		c.Writes = append(c.Writes, write)
 	}
 	if addResults.Failed() || addResults.Len() > 0 {
-		// ValidateBatch cannot see the entries. Every copy finds the same mismatch, and an error would
-		// stop them all for good, so the transaction is left out as a whole.
-		mismatchedWinners.Inc()
-		slog.Error("a committed transaction writes nothing, because its add results do not match its mutations",
-			"id", t.ID, "version", version)
-		c.Writes = c.Writes[:writeCount]
-		return nil
+		// ValidateBatch cannot see the entries. Leaving the writes out would lose a reported commit.
+		return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", t.ID)
 	}
 	if len(t.IdempotencyKey) > 0 {
 		value := c.extendBuffer(append(c.buffer, t.ID.String()...))

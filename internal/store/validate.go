@@ -12,7 +12,8 @@ import (
 const maxVersion = math.MaxInt64
 
 // ValidateBatch returns a definite error unless Changes.Expand and storage accept batch with any
-// valid entries. A backend calls it before the append: a batch in the log is final, and one that
+// valid entries whose adds match its results.
+// A backend calls it before the append: a batch in the log is final, and one that
 // cannot be applied would stop every copy, again at each replay. It is not part of ApplyBatch, whose
 // answer for a stored batch must be the same in every release.
 func ValidateBatch(batch *pb.Batch) error {

@@ -51,16 +51,14 @@ func TestValidateBatchNamesTheCause(t *testing.T) {
 	require.ErrorIs(t, ValidateBatch(restore), txn.ErrBatchGap)
 }
 
-func TestWinnerWithMismatchedAddResultsWritesNothing(t *testing.T) {
+func TestWinnerWithMismatchedAddResultsIsNotApplied(t *testing.T) {
 	batch, entries := newSampleBatch()
 	put := txn.Mutation{Kind: txn.MutationPut, Key: []byte("a"), Value: []byte("1")}
 	add := txn.Mutation{Kind: txn.MutationAdd, Key: []byte("b"), Delta: 2}
 	for _, mutations := range [][]txn.Mutation{{put}, {put, add, add}} {
 		entries[1] = txn.EncodeEntry(&txn.Transaction{ID: txn.ID{1}, IdempotencyKey: []byte("k"), Mutations: mutations}, 1)
 		var changes Changes
-		require.NoError(t, changes.Expand(batch, entries))
-		require.Empty(t, changes.Writes)
-		require.Len(t, changes.Outcomes, 2)
+		require.ErrorIs(t, changes.Expand(batch, entries), txn.ErrMalformed)
 	}
 }
 
@@ -82,7 +80,9 @@ func FuzzValidBatchExpands(f *testing.F) {
 			}
 		}
 		var changes Changes
-		require.NoError(t, changes.Expand(batch, spanEntries))
+		if err := changes.Expand(batch, spanEntries); err != nil {
+			require.ErrorContains(t, err, "add results of transaction", "only the entries can reveal this mismatch")
+		}
 		for _, record := range changes.Outcomes {
 			_, err := record.Decode()
 			require.NoError(t, err)
