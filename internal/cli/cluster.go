@@ -82,6 +82,7 @@ continue if the command is interrupted.`,
 			request.PartitionCount, err = parseCount(arguments[0])
 			return err
 		}),
+		c.newCanStopCommand(),
 		c.newRecoverCommand(),
 	)
 	return command

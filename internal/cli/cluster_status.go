@@ -73,6 +73,9 @@ func formatCluster(description *clusterpb.Description) string {
 	if pending := bundled.ComputeProgress(description).Pending; len(pending) > 0 {
 		fmt.Fprintf(table, "\nPENDING\n%s\n", strings.Join(pending, "\n"))
 	}
+	if remedy := bundled.DescribeRemedy(description); remedy != "" {
+		fmt.Fprintf(table, "\nACTION\n%s\n", remedy)
+	}
 	_ = table.Flush()
 	return text.String()
 }

@@ -457,8 +457,10 @@ type State struct {
 	Restoring bool `protobuf:"varint,11,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Gates stored formats, and is the lowest protocol version accepted.
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Per queue partition, the last Span.committed. A missing element is empty.
+	CommittedRecords []*Guard `protobuf:"bytes,20,rep,name=committed_records,json=committedRecords,proto3" json:"committed_records,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -573,6 +575,13 @@ func (x *State) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *State) GetCommittedRecords() []*Guard {
+	if x != nil {
+		return x.CommittedRecords
+	}
+	return nil
 }
 
 // Update is a conditional change to State. See store.ApplyUpdate.
@@ -791,10 +800,12 @@ func (x *View) GetStorePenalties() []uint32 {
 
 // Span is the queue entries at positions [start, start+count) of one partition.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Start     uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Count     uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// The last Chunk.committed of the partition, which is at or after these entries.
+	Committed     *Guard `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +859,13 @@ func (x *Span) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *Span) GetCommitted() *Guard {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
 }
 
 // Batch is the fenced write. It refers to the mutations in the queue instead of repeating them.
@@ -1292,7 +1310,10 @@ type Chunk struct {
 	Times []int64 `protobuf:"varint,4,rep,packed,name=times,proto3" json:"times,omitempty"`
 	// Set if the entries are not durable yet. Every later batch of the receiver must carry this guard
 	// or a later one, until one such batch has committed.
-	Guard         *Guard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard *Guard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
+	// A committed record at or after the entries, by which a replica without a leader can tell that it
+	// has them. Set for summaries of the partitions above 0, from cluster version 4.
+	Committed     *Guard `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,6 +1379,13 @@ func (x *Chunk) GetTimes() []int64 {
 func (x *Chunk) GetGuard() *Guard {
 	if x != nil {
 		return x.Guard
+	}
+	return nil
+}
+
+func (x *Chunk) GetCommitted() *Guard {
+	if x != nil {
+		return x.Committed
 	}
 	return nil
 }
@@ -2330,7 +2358,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x04Slot\x126\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x90\x03\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xd3\x03\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -2344,7 +2372,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\frestore_time\x18\n" +
 	" \x01(\x03R\vrestoreTime\x12\x1c\n" +
 	"\trestoring\x18\v \x01(\bR\trestoring\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xf4\x02\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12A\n" +
+	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\"\xf4\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -2374,11 +2403,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"is_sharded\x18\b \x01(\bR\tisSharded\x12#\n" +
 	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\x12'\n" +
 	"\x0fstore_penalties\x18\n" +
-	" \x03(\rR\x0estorePenalties\"P\n" +
+	" \x03(\rR\x0estorePenalties\"\x84\x01\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x92\x03\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x92\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2413,13 +2443,15 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
 	"\bis_early\x18\x03 \x01(\bR\aisEarly\x12*\n" +
-	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\x97\x01\n" +
+	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xcb\x01\n" +
 	"\x05Chunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x14\n" +
 	"\x05times\x18\x04 \x03(\x03R\x05times\x12*\n" +
-	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"6\n" +
+	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x122\n" +
+	"\tcommitted\x18\n" +
+	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xf2\x01\n" +
 	"\vReadRequest\x12\x12\n" +
@@ -2548,32 +2580,35 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
 	5,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
 	5,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	1,  // 4: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	4,  // 5: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	6,  // 6: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	9,  // 7: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	13, // 8: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	11, // 9: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	12, // 10: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	11, // 11: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	11, // 12: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	18, // 13: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	3,  // 14: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	12, // 15: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	6,  // 16: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	20, // 17: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	22, // 18: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	28, // 19: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	29, // 20: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	22, // 21: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	28, // 22: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	6,  // 23: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	3,  // 24: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	1,  // 5: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	4,  // 6: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	6,  // 7: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	11, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	9,  // 9: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	13, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	11, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	12, // 12: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	11, // 13: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	11, // 14: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	11, // 15: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	18, // 16: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	3,  // 17: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	12, // 18: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	6,  // 19: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	20, // 20: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	22, // 21: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	28, // 22: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	29, // 23: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	22, // 24: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	28, // 25: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	6,  // 26: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	3,  // 27: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }

@@ -50,7 +50,7 @@ var layouts = map[string]layout{
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
 		initFlags:   []string{"--split-keys", splitKeys},
-		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, losePowerAndQueueStore},
 	},
 }
 

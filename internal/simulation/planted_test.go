@@ -65,6 +65,22 @@ var plantedBugs = []plantedBug{
 		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|committed entry \d+ is missing`,
 	},
 	{
+		name: "recovery-without-pending-voters", directory: "internal/store",
+		original:    "if membership.Index > merged[0].Index && !slices",
+		replacement: "if false && !slices",
+		layout:      "three", faults: "rollback-after-promotion", expected: lostCommit + `|committed entry \d+ is missing`,
+	},
+	{
+		name: "no-demotion", directory: "internal/store",
+		original: "if !r.isDemotionEnabled || member.Id", replacement: "if true || member.Id",
+		layout: "three", faults: "restart-while-store-is-gone", expected: `progress: expected that \S+ commits`,
+	},
+	{
+		name: "no-committed-records", directory: "internal/store",
+		original: "if span.Committed != nil {", replacement: "if false {",
+		layout: "sharded", faults: "lose-power-and-queue-store", expected: `progress: expected that \S+ commits`,
+	},
+	{
 		name: "verdict-before-sync", directory: "internal/store",
 		original:    "if err := f.handle.SyncData();",
 		replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",

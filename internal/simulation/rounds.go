@@ -52,7 +52,8 @@ type Fault struct {
 }
 
 // commonFaults apply to every layout.
-var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, []Fault{replaceStore, replaceLostStore})
+var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, demotionFaults,
+	[]Fault{replaceStore, replaceLostStore})
 
 func sleepBetweenSteps() { sleepUpTo(pickOne(shortGap, mediumGap, mediumGap, longGap)) }
 

@@ -35,6 +35,12 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 			state.Cursors = append(state.Cursors, 0)
 		}
 		state.Cursors[span.Partition] += uint64(span.Count)
+		if span.Committed != nil {
+			for len(state.CommittedRecords) <= int(span.Partition) {
+				state.CommittedRecords = append(state.CommittedRecords, &pb.Guard{})
+			}
+			state.CommittedRecords[span.Partition] = span.Committed
+		}
 	}
 	if batch.Restore != nil {
 		state.RestoreTime, state.Restoring = batch.Restore.RestoreTime, !batch.Restore.Last

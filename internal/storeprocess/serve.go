@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// handoffTimeout limits the wait of a shutdown for recovering peers and for a new leader.
-	handoffTimeout = time.Minute
+	// handoffTimeout limits the wait of a shutdown for new leaders. It includes safeStopTimeout, the wait
+	// until the cluster stays available without this process.
+	handoffTimeout  = time.Minute
+	safeStopTimeout = 55 * time.Second
 	// checkpointTimeout limits the checkpoint that shortens the next start.
 	checkpointTimeout = 20 * time.Second
 )
@@ -61,9 +63,14 @@ func Serve(ctx context.Context, config Config) error {
 	}
 
 	slog.Info("store is shutting down")
-	embedded.Close(backendContext)
 	handoffContext, cancel := context.WithTimeout(backendContext, handoffTimeout)
 	defer cancel()
+	if replicated, ok := backend.(interface{ AwaitSafeStop(context.Context) }); ok {
+		safeStopContext, cancel := context.WithTimeout(handoffContext, safeStopTimeout)
+		defer cancel()
+		replicated.AwaitSafeStop(safeStopContext)
+	}
+	embedded.Close(backendContext)
 	if err := backend.PrepareShutdown(handoffContext); err != nil {
 		slog.Warn("shutting down without a complete handoff", "error", err)
 	}

@@ -58,7 +58,10 @@ func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size
 	}
 	for index := 0; index < len(chunk.Entries); {
 		segment := resolver.DecodeSegment(chunk.Entries[index:], chunk.Times[index:])
-		event := segmentEvent{stream: stream, start: chunk.Start + uint64(index), segment: segment, guard: chunk.Guard}
+		event := segmentEvent{
+			stream: stream, start: chunk.Start + uint64(index), segment: segment,
+			guard: chunk.Guard, committed: chunk.Committed,
+		}
 		index += segment.Len()
 		if err := deliver(event, getMessageBytes(segment.GetSize())); err != nil {
 			return err
@@ -98,6 +101,8 @@ type segmentEvent struct {
 	segment *resolver.Segment
 	// guard is set if the entries are not durable yet.
 	guard *pb.Guard
+	// committed is pb.Chunk.Committed.
+	committed *pb.Guard
 }
 
 // batchEvent has the next batch of a Follow.

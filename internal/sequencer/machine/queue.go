@@ -11,6 +11,8 @@ type partition struct {
 	stream      Stream
 	segments    []segmentEvent
 	cursor, end uint64
+	// committed is that of the last segment.
+	committed *pb.Guard
 }
 
 // queue buffers the drained entries of all partitions.
@@ -72,7 +74,7 @@ func (q *queue) push(p *partition, event segmentEvent) error {
 	if event.guard != nil {
 		q.guard = event.guard
 	}
-	p.segments = append(p.segments, event)
+	p.segments, p.committed = append(p.segments, event), event.committed
 	p.end += uint64(event.segment.Len())
 	q.entryCount += event.segment.Len()
 	return nil
@@ -131,7 +133,9 @@ func (q *queue) fill(b *resolver.Batch, maxEntries int, clusterTime int64) (span
 			oldestTime = min(oldestTime, q.moveEntry(p, b))
 		}
 		if p.cursor > start {
-			spans = append(spans, &pb.Span{Partition: uint32(index), Start: start, Count: uint32(p.cursor - start)})
+			spans = append(spans, &pb.Span{
+				Partition: uint32(index), Start: start, Count: uint32(p.cursor - start), Committed: p.committed,
+			})
 		}
 	}
 	q.nextPartition = (q.nextPartition + 1) % len(q.partitions)

@@ -365,7 +365,7 @@ func TestFailedPartitionDelaysOnlyItsOwnEntries(t *testing.T) {
 	// A replay needs the entries of the failed partition, which its last replica still has.
 	c.stop(c.processes[0])
 	c.start(c.processes[0])
-	c.waitUntil(c.processes[0].CheckReady)
+	c.waitUntil(c.processes[0].checkServing)
 	w.checkAll()
 }
 
@@ -389,7 +389,7 @@ func TestRecoveryOverride(t *testing.T) {
 	require.NotNil(t, c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{}})[0].Error)
 	require.NoError(t, admin.NewOperator(&wire.Endpoint{}, c.addresses[:2]).ForceRecovery(c.newContext()))
 	w.applyBatches(2)
-	c.waitUntil(c.processes[0].CheckReady)
-	c.waitUntil(c.processes[1].CheckReady)
+	c.waitUntil(c.processes[0].checkServing)
+	c.waitUntil(c.processes[1].checkServing)
 	w.checkAll()
 }

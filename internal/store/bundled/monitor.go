@@ -45,7 +45,7 @@ func (b *Backend) runMonitor() {
 func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *clusterpb.Report {
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
-		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(),
+		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)

@@ -3,6 +3,7 @@ package bundled
 import (
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -21,4 +22,10 @@ func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
 // ComputeProgress requires that description has a topology.
 func ComputeProgress(description *clusterpb.Description) Progress {
 	return topology.ComputeProgress(description)
+}
+
+// DescribeRemedy returns what an operator must do for partitions that await lost stores, or "". It requires
+// that description has a topology.
+func DescribeRemedy(description *clusterpb.Description) string {
+	return membership.NewAvailability(description).DescribeRemedy()
 }

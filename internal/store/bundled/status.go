@@ -2,21 +2,16 @@ package bundled
 
 import (
 	"context"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/router"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	// maxWarnings limits the warnings of a status.
-	maxWarnings          = 16
-	shutdownPollInterval = 10 * time.Millisecond
-)
+// maxWarnings limits the warnings of a status.
+const maxWarnings = 16
 
 // GetStatus implements store.Backend. It answers from the latest reports.
 func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
@@ -37,6 +32,9 @@ func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
 	for _, process := range view.Topology.Processes {
 		status.Members = append(status.Members, view.DescribeMember(process.Name, process.Address))
 	}
+	if remedy := view.GetAvailability().DescribeRemedy(); remedy != "" {
+		status.Warnings = append(status.Warnings, remedy)
+	}
 	if decision.TransactionRefusal != nil {
 		status.Warnings = append(status.Warnings, "refusing transactions: "+decision.TransactionRefusal.Error())
 	}
@@ -47,7 +45,7 @@ func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
 }
 
 // IsAvoided reports whether nodes should prefer another process. Unlike CheckReady, it does not
-// depend on the recovery of peers, during which this process is the one to use.
+// depend on peers, during whose absence this process is the one to use.
 func (b *Backend) IsAvoided() bool {
 	local := b.cluster.GetView().Local
 	return membership.GetHealth(local) != membership.HealthReady || local.Lag > router.MaxReadLag.Microseconds()
@@ -55,19 +53,19 @@ func (b *Backend) IsAvoided() bool {
 
 // CheckReady implements store.Backend.
 func (b *Backend) CheckReady() error {
+	if err := b.checkServing(); err != nil {
+		return err
+	}
+	return b.cluster.GetView().GetAvailability().CheckAnyStop()
+}
+
+// checkServing returns nil if this process is current and has loaded its cache.
+func (b *Backend) checkServing() error {
 	if b.ctx.Err() != nil {
 		return txn.AsError(context.Cause(b.ctx))
 	}
 	if local := b.cluster.GetView().Local; membership.GetHealth(local) != membership.HealthReady {
 		return txn.ErrUnavailable.Withf("%s", local.Health)
 	}
-	return b.replicas.CheckPeers()
-}
-
-// PrepareShutdown implements store.Backend.
-func (b *Backend) PrepareShutdown(ctx context.Context) error {
-	for b.cluster.GetView().IsNeededForRebuild() && wakeup.Sleep(ctx, shutdownPollInterval) {
-	}
-	b.cluster.MarkStopping()
-	return b.replicas.PrepareShutdown(ctx)
+	return nil
 }

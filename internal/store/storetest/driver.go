@@ -244,7 +244,9 @@ func (d *Driver) Decide(decisions ...*Decision) *pb.Batch {
 	}
 	for _, chunk := range chunks {
 		if len(chunk.Entries) > 0 {
-			batch.Spans = append(batch.Spans, &pb.Span{Partition: chunk.Partition, Start: chunk.Start, Count: uint32(len(chunk.Entries))})
+			batch.Spans = append(batch.Spans, &pb.Span{
+				Partition: chunk.Partition, Start: chunk.Start, Count: uint32(len(chunk.Entries)), Committed: chunk.Committed,
+			})
 		}
 		for _, entry := range chunk.Entries {
 			d.decideEntry(batch, model, entry, byID[txn.Entry(entry).ID()])

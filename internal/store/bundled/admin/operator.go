@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -93,6 +94,18 @@ func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error)
 		return nil, txn.ErrMalformed.Withf("description of the cluster has no report or an invalid topology")
 	}
 	return description, nil
+}
+
+// CheckStop returns nil if the cluster stays available without the process with name.
+func (o *Operator) CheckStop(ctx context.Context, name string) error {
+	description, err := o.Describe(ctx)
+	if err != nil {
+		return err
+	}
+	if description.Topology == nil {
+		return membership.ErrNotInitialized
+	}
+	return membership.NewAvailability(description).CheckStop(name)
 }
 
 // ForceRecovery makes the recovering replicas of every process at the operator's addresses stop

@@ -1025,8 +1025,10 @@ type Report struct {
 	NeedsCheckpoint bool `protobuf:"varint,41,opt,name=needs_checkpoint,json=needsCheckpoint,proto3" json:"needs_checkpoint,omitempty"`
 	// The index of the sender's log has all the memory that it may use.
 	IsLogIndexFull bool `protobuf:"varint,42,opt,name=is_log_index_full,json=isLogIndexFull,proto3" json:"is_log_index_full,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender will stop once the cluster stays available without it.
+	IsStopRequested bool `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1209,6 +1211,13 @@ func (x *Report) GetNeedsCheckpoint() bool {
 func (x *Report) GetIsLogIndexFull() bool {
 	if x != nil {
 		return x.IsLogIndexFull
+	}
+	return false
+}
+
+func (x *Report) GetIsStopRequested() bool {
+	if x != nil {
+		return x.IsStopRequested
 	}
 	return false
 }
@@ -2024,7 +2033,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb2\x06\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xde\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2051,7 +2060,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
-	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\"F\n" +
+	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
+	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\"F\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"g\n" +

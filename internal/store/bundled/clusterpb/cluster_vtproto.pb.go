@@ -370,6 +370,7 @@ func (m *Report) CloneVT() *Report {
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
+	r.IsStopRequested = m.IsStopRequested
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -1283,6 +1284,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.IsLogIndexFull != that.IsLogIndexFull {
+		return false
+	}
+	if this.IsStopRequested != that.IsStopRequested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2552,6 +2556,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStopRequested {
+		i--
+		if m.IsStopRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsLogIndexFull {
 		i--
@@ -3888,6 +3904,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsLogIndexFull {
+		n += 3
+	}
+	if m.IsStopRequested {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6719,6 +6738,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLogIndexFull = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10919,6 +10958,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLogIndexFull = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,11 +10,13 @@ import (
 )
 
 const (
-	// maxFetchBytes limits one fetch, and the next waits while maxUnsyncedCopyBytes are unsynced.
-	// Larger bursts hold the source's mutex and fill its network link while it commits.
-	maxFetchBytes        = 512 << 10
-	maxUnsyncedCopyBytes = 3 * maxFetchBytes
-	// fetchTimeoutTicks is the silence of the source after which recovery starts over. What has
+	// defaultFetchBytes is the size of a fetch, and so of the bursts in front of the source's commits.
+	defaultFetchBytes = 128 << 10
+	// maxFetchBytes limits a reply. A replica that has one fetch in flight at a time gets that much.
+	maxFetchBytes = 512 << 10
+	// unsyncedWindows is the number of fetch windows that may wait for the disk.
+	unsyncedWindows = 3
+	// fetchTimeoutTicks is the silence of the source after which recovery looks for another. What has
 	// been copied is kept.
 	fetchTimeoutTicks = 200
 )
@@ -24,10 +27,14 @@ type copyState struct {
 	// target is the position of source when it answered the probe. The copy is complete when the
 	// local log is at least as up to date.
 	target position
-	// previousIndex is the entry after which the next fetch starts.
+	// previousIndex is the entry after which the next reply must start.
 	previousIndex uint64
-	isFetching    bool
-	fetchTick     int64
+	// requested has the starts of the fetches in flight, and planned those that the source has announced
+	// for the following ones. fetchTick is when the source last made progress.
+	requested []position
+	planned   []*logpb.Position
+	fetchTick int64
+	window    fetchWindow
 	// fetchCount counts the fetches for target, and previousFetchCount those for the one before.
 	fetchCount, previousFetchCount int
 }
@@ -36,14 +43,21 @@ func getReportedPosition(reply *logpb.Message) position {
 	return position{term: reply.LastTerm, index: reply.LastIndex}
 }
 
-func (r *replica) startCopy() {
-	state := r.recovery
-	state.stage, state.copyState = stageCopy, copyState{previousIndex: r.log.getLastIndex()}
+// findBestLog returns the most up-to-date log among the probe replies.
+func (r *replica) findBestLog() (source string, best position) {
 	for _, address := range r.getGroupReplies() {
-		if reported := getReportedPosition(state.replies[address]); reported.compare(state.target) > 0 {
-			state.source, state.target = address, reported
+		if reported := getReportedPosition(r.recovery.replies[address]); reported.compare(best) > 0 {
+			source, best = address, reported
 		}
 	}
+	return source, best
+}
+
+func (r *replica) startCopy() {
+	state := r.recovery
+	state.stage = stageCopy
+	state.copyState = copyState{previousIndex: r.log.getLastIndex(), window: fetchWindow{epochTick: r.now}}
+	state.source, state.target = r.findBestLog()
 	r.advanceCopy()
 }
 
@@ -58,16 +72,38 @@ func (r *replica) advanceCopy() {
 		// The replicas that listed this one have lost their logs since.
 		r.startStage(stageDiscover, 0)
 	case r.log.getLastPosition().compare(state.target) >= 0:
+		if state.isForced {
+			r.forcePromotion()
+		}
 		state.stage, r.open.isDirty = stageSync, true
-	case state.isFetching && r.now-state.fetchTick >= fetchTimeoutTicks:
+	case len(state.requested) > 0 && r.now-state.fetchTick >= fetchTimeoutTicks:
 		r.abandonSource(state.source)
-	case !state.isFetching && r.getUnsyncedBytes() < maxUnsyncedCopyBytes:
-		state.previousIndex = max(state.previousIndex, r.commit)
-		state.isFetching, state.fetchTick, state.sequence = true, r.now, r.random.Uint64()
-		r.send(state.source, &logpb.Message{
-			Kind: logpb.Kind_KIND_FETCH, Sequence: state.sequence, Index: state.previousIndex, LogTerm: r.log.getTerm(state.previousIndex),
-		})
+	case r.getUnsyncedBytes() < int64(unsyncedWindows*state.window.getSize())*r.fetchBytes:
+		r.fillFetchWindow()
 	}
+}
+
+func (r *replica) fillFetchWindow() {
+	state := r.recovery
+	if len(state.requested) == 0 {
+		state.previousIndex = max(state.previousIndex, r.commit)
+		state.fetchTick, state.sequence = r.now, r.random.Uint64()
+		r.sendFetch(position{term: r.log.getTerm(state.previousIndex), index: state.previousIndex})
+	}
+	for _, next := range state.planned {
+		if len(state.requested) < state.window.getSize() && next.Index > state.requested[len(state.requested)-1].index {
+			r.sendFetch(position{term: next.Term, index: next.Index})
+		}
+	}
+}
+
+func (r *replica) sendFetch(previous position) {
+	state := r.recovery
+	state.requested = append(state.requested, previous)
+	r.send(state.source, &logpb.Message{
+		Kind: logpb.Kind_KIND_FETCH, Sequence: state.sequence, Index: previous.index, LogTerm: previous.term,
+		FetchBytes: uint32(r.fetchBytes),
+	})
 }
 
 func (r *replica) finishRecovery() {
@@ -84,7 +120,7 @@ func (r *replica) finishRecovery() {
 	}
 }
 
-// abandonSource starts recovery over if it is copying from address.
+// abandonSource asks the peers again if it is copying from address.
 func (r *replica) abandonSource(address string) {
 	if state := r.recovery; state.stage == stageCopy && state.source == address {
 		r.startStage(stageDiscover, 0)
@@ -103,17 +139,30 @@ func (r *replica) handleFetch(address string, fetch *logpb.Message) {
 	case fetch.Index > last.index || r.log.getTerm(fetch.Index) != fetch.LogTerm:
 		reply.Reject = true
 	default:
+		maxBytes := int64(min(cmp.Or(fetch.FetchBytes, maxFetchBytes), maxFetchBytes))
 		// The cases above exclude both errors.
-		entries, _ := r.log.Entries(fetch.Index+1, last.index+1, maxFetchBytes)
+		entries, _ := r.log.Entries(fetch.Index+1, last.index+1, uint64(maxBytes))
 		reply.Entries = encodeEntries(entries)
+		for end := r.log.findChunkEnd(fetch.Index, maxBytes); end < last.index &&
+			len(reply.NextFetches) < maxFetchWindow; end = r.log.findChunkEnd(end, maxBytes) {
+			reply.NextFetches = append(reply.NextFetches, &logpb.Position{Index: end, Term: r.log.getTerm(end)})
+		}
 	}
 	r.send(address, reply)
 }
 
 func (r *replica) handleFetchReply(reply *logpb.Message) {
 	state := r.recovery
-	state.isFetching = false
 	r.raiseTerm(reply.Term)
+	// After a lost reply, or a change of the source's log, the fetches start again from the local log.
+	if len(state.requested) == 0 || reply.Index != state.previousIndex ||
+		state.requested[0] != (position{term: r.log.getTerm(reply.Index), index: reply.Index}) {
+		state.requested, state.planned = nil, nil
+		r.advanceCopy()
+		return
+	}
+	state.requested, state.planned, state.fetchTick = state.requested[1:], reply.NextFetches, r.now
+	state.window.observeReply(r.now)
 	switch {
 	case getReportedPosition(reply).compare(state.target) < 0:
 		// The source has lost entries, or a new leader has replaced them.

@@ -106,7 +106,8 @@ func (l *Log) runTicker() {
 	for await(l, ticker.C) {
 		l.update(func(r *replica) {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
-			r.isPairCommitEnabled = l.config.HasPairCommit && l.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
+			r.isDemotionEnabled = l.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
+			r.isPairCommitEnabled = l.config.HasPairCommit && r.isDemotionEnabled
 			r.tick()
 			if r.now%housekeepingTicks == 0 {
 				l.closeIdleLinks()

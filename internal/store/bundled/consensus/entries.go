@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -104,6 +105,15 @@ func (l *entryLog) getWeightAfter(index uint64) int64 {
 	}
 	first := l.getSlot(index + 1)
 	return l.slots[len(l.slots)-1].endOffset - first.endOffset + getWeight(first.size)
+}
+
+// findChunkEnd returns the last index that Entries returns from the entry after previous with maxBytes.
+func (l *entryLog) findChunkEnd(previous uint64, maxBytes int64) uint64 {
+	slots := l.slots[previous-l.snapshot.Index:]
+	count := sort.Search(len(slots), func(offset int) bool {
+		return offset > 0 && slots[offset].endOffset-slots[0].endOffset+getWeight(slots[0].size) > maxBytes
+	})
+	return previous + uint64(count)
 }
 
 // countMemberships returns the number of memberships that are established at or below index.

@@ -33,6 +33,8 @@ const (
 	healthDiskFull
 	healthDiskStalled
 	healthStopping
+	// healthCopying accompanies healthRecovering once enough peers have answered.
+	healthCopying
 )
 
 // peer is what a replica has observed of another member.
@@ -41,6 +43,11 @@ type peer struct {
 	isConnected bool
 	// messageTick is the time of its last message, responseTick of its last response to this leader.
 	messageTick, responseTick int64
+	// progressTick is when it last responded to this leader or reported that it copies the log. Unlike
+	// responseTick, an election does not reset it.
+	progressTick int64
+	// claimedTerm is the term of its last vote request or heartbeat, or zero if a probe has followed.
+	claimedTerm uint64
 }
 
 type healthState struct {
@@ -71,6 +78,9 @@ func (r *replica) trackMembers(membership *logpb.Membership) {
 func (r *replica) observeHealth(address string, reported health) {
 	if known := r.peers[address]; known != nil {
 		known.health, known.isConnected, known.messageTick = reported, true, r.now
+		if reported&healthCopying != 0 {
+			known.progressTick = r.now
+		}
 	}
 }
 
@@ -85,6 +95,9 @@ func (r *replica) getWriteTicks() int64 {
 func (r *replica) getLocalHealth() (conditions health) {
 	if r.recovery != nil {
 		conditions |= healthRecovering
+	}
+	if r.recovery != nil && r.recovery.stage >= stageCopy {
+		conditions |= healthCopying
 	}
 	if !r.isCaughtUp {
 		conditions |= healthCatchingUp

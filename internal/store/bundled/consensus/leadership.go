@@ -91,12 +91,16 @@ func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
 	if message.Term != r.term {
 		return
 	}
-	switch getRaftType(message) {
+	raftType, known := getRaftType(message), r.peers[address]
+	if known != nil && (raftType == raftpb.MsgVote || raftType == raftpb.MsgHeartbeat) {
+		known.claimedTerm = r.term
+	}
+	switch raftType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		r.leaderTick = r.now
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if known := r.peers[address]; known != nil {
-			known.responseTick = r.now
+		if known != nil {
+			known.responseTick, known.progressTick = r.now, r.now
 		}
 	case raftpb.MsgVote:
 		if r.vote == message.From {
@@ -184,6 +188,7 @@ func (r *replica) tickLeader() {
 		r.isTransferring = false
 		r.leaderVersion++
 	}
+	r.advanceVoters()
 	// If the other disks are no better, a new leader would not help.
 	trailsFollowers := r.getUnsyncedBytes()-r.log.getWeightAfter(r.commit) > maxPendingBytes*3/4
 	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks || trailsFollowers

@@ -204,10 +204,6 @@ func (l *Log) GetOccupiedBytes() int64 { return l.disk.GetOccupiedBytes() }
 // CheckReady returns nil if the replica has recovered, has a leader and has caught up with it.
 func (l *Log) CheckReady() error { return l.call((*replica).checkReady) }
 
-// CheckPeers returns an error while another voter recovers or catches up. Stopping this replica
-// would then stall the group.
-func (l *Log) CheckPeers() error { return l.call((*replica).checkPeers) }
-
 // Context ends when the replica stops. Its cause is the error that stopped it, such as a failed
 // fsync, after which the process must exit.
 func (l *Log) Context() context.Context { return l.ctx }

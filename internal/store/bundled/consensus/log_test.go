@@ -349,7 +349,7 @@ func TestShutdownWaitsForRecoveringPeer(t *testing.T) {
 	recovering.faults.syncGate.Lock()
 	c.startReplica(recovering)
 	c.waitUntil(func() error {
-		if leader.CheckPeers() == nil {
+		if leader.call((*replica).checkPeers) == nil {
 			return errors.New("the leader has not seen the recovering replica")
 		}
 		return nil

@@ -13,6 +13,8 @@ import (
 const (
 	// maxMembers limits the voters and learners of a group.
 	maxMembers = 9
+	// minVoters keeps every committed entry on two disks.
+	minVoters = 2
 	// maxPromotionLagBytes is how far a learner may trail the leader when it becomes a voter.
 	maxPromotionLagBytes = 8 << 20
 )
@@ -48,13 +50,20 @@ func countVoters(membership *logpb.Membership, isMatch func(*logpb.Member) bool)
 	return count
 }
 
+func getVoters(membership *logpb.Membership) []*logpb.Member {
+	return slices.DeleteFunc(slices.Clone(membership.Members), (*logpb.Member).GetIsLearner)
+}
+
 // hasQuorum reports whether the voters that match are a majority.
 func hasQuorum(membership *logpb.Membership, isMatch func(*logpb.Member) bool) bool {
 	return 2*countVoters(membership, isMatch) > countVoters(membership, func(*logpb.Member) bool { return true })
 }
 
 func exportMember(member *logpb.Member) Member {
-	return Member{ID: member.GetId(), Name: member.GetName(), Address: member.GetAddress(), IsLearner: member.GetIsLearner()}
+	return Member{
+		ID: member.GetId(), Name: member.GetName(), Address: member.GetAddress(),
+		IsLearner: member.GetIsLearner(), IsDemoted: member.GetIsDemoted(),
+	}
 }
 
 func newConfState(membership *logpb.Membership) *raftpb.ConfState {
@@ -67,6 +76,12 @@ func newConfState(membership *logpb.Membership) *raftpb.ConfState {
 		}
 	}
 	return state
+}
+
+func newMembershipChange(changeType raftpb.ConfChangeType, id uint64, next *logpb.Membership) *raftpb.ConfChange {
+	// Marshalling fails only for proto2 required fields, which no message has.
+	context, _ := next.MarshalVT()
+	return &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: context}
 }
 
 func decodeMembershipChange(data []byte) (*raftpb.ConfChange, *logpb.Membership, error) {
@@ -94,8 +109,17 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	}
 }
 
-// checkMembershipChange returns nil if this replica may propose a membership change now.
+// checkMembershipChange returns nil if this replica may change the members now.
 func (r *replica) checkMembershipChange() error {
+	err := r.checkMembershipEntry()
+	if err == nil && len(r.getMembership().PreviousVoters) > 0 {
+		return errMembershipBusy
+	}
+	return err
+}
+
+// checkMembershipEntry returns nil if Raft would accept a membership entry.
+func (r *replica) checkMembershipEntry() error {
 	if !r.isAcceptingProposals() {
 		return ErrNotLeader
 	}
@@ -106,9 +130,12 @@ func (r *replica) checkMembershipChange() error {
 }
 
 func (r *replica) proposeMembership(changeType raftpb.ConfChangeType, id uint64, next *logpb.Membership) {
-	context, _ := next.MarshalVT()
-	// checkMembershipChange has excluded every reason for Raft to drop the proposal.
-	_ = r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: context})
+	next.PreviousVoters = nil
+	if voters := getVoters(r.getMembership()); r.isDemotionEnabled && len(voters) != len(getVoters(next)) {
+		next.PreviousVoters = voters
+	}
+	// checkMembershipEntry has excluded every reason for Raft to drop the proposal.
+	_ = r.raft.ProposeConfChange(newMembershipChange(changeType, id, next))
 	r.advance()
 }
 
@@ -131,7 +158,7 @@ func (r *replica) stepAddMember(name, address string) error {
 	case member.Name != name || member.Address != address:
 		return txn.ErrInvalidArgument.Withf("cannot add %q at %q: member %q has address %q; remove it first",
 			name, address, member.Name, member.Address)
-	case !member.IsLearner:
+	case !member.IsLearner || member.IsDemoted:
 		return nil
 	case !r.isActive(member) || r.getHealth(member)&healthCatchingUp != 0 ||
 		r.log.getWeightAfter(r.getMatchIndex(member.Id)) > maxPromotionLagBytes:
@@ -158,6 +185,9 @@ func (r *replica) stepRemoveMember(name string) error {
 		return txn.ErrInvalidArgument.Withf("member %q is the leader; transfer leadership first", name)
 	}
 	next.Members = slices.DeleteFunc(next.Members, func(member *logpb.Member) bool { return member == removed })
+	if len(getVoters(next)) < minVoters {
+		return txn.ErrInvalidArgument.Withf("cannot remove %q: a group needs %d voters", name, minVoters)
+	}
 	if !hasQuorum(next, r.isActive) {
 		return txn.ErrInvalidArgument.Withf("cannot remove %q: the %d active voters that would remain are no quorum",
 			name, countVoters(next, r.isActive))

@@ -49,6 +49,14 @@ func (r *replica) observeAcknowledgement(message *raftpb.Message) {
 	}
 }
 
+// isLeaderProcessCurrent reports whether no probe has followed the leader's last vote request or heartbeat of
+// this term. Those share the control link. A leader that probes may have lost what it announced, and
+// entries and announcements of its earlier process can still arrive on the bulk link.
+func (r *replica) isLeaderProcessCurrent() bool {
+	leader := r.peers[r.addresses[r.leaderID]]
+	return leader != nil && leader.claimedTerm == r.term
+}
+
 // isCommitAnnounced reports whether the follower with id can derive commit without another message.
 func (r *replica) isCommitAnnounced(id, commit uint64) bool {
 	return r.leaderSynced.term == r.term && r.leaderSynced.index >= commit && r.isPairedWith(id)
@@ -58,7 +66,7 @@ func (r *replica) isCommitAnnounced(id, commit uint64) bool {
 func (r *replica) advancePairCommit() {
 	index := min(r.leaderSynced.index, r.acknowledged.index)
 	if index <= r.commit || r.leaderSynced.term != r.term || r.acknowledged.term != r.term ||
-		r.leaderID == 0 || r.isLeader() || r.log.getTerm(index) != r.term {
+		r.isLeader() || !r.isLeaderProcessCurrent() || r.log.getTerm(index) != r.term {
 		return
 	}
 	notice := &logpb.Message{

@@ -2,9 +2,9 @@ package consensus
 
 import (
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,15 +27,37 @@ func TestSimulationWithPairCommit(t *testing.T) {
 	require.Positive(t, pairCommitCount.Load())
 }
 
-func TestSimulationDetectsAnnouncementOfUnsyncedEntries(t *testing.T) {
-	t.Parallel()
-	const maxSeedCount = 2000
-	for seed := range uint64(maxSeedCount) {
-		// The bug may also stop progress, but the expected result is a wrong answer.
-		if _, err := runScenario(seed, bugUnsyncedAnnounced, true); err != nil && !strings.Contains(err.Error(), "timeout") {
-			t.Logf("seed %d: %v", seed, err)
-			return
-		}
+func TestSimulationDetectsPlantedBugsInQueuePartitions(t *testing.T) {
+	requireDetection(t, true, bugUnsyncedAnnounced, bugCommittedTermIgnored)
+}
+
+// The leader announces an entry and loses its disk. The entry reaches the follower only after that has
+// told the recovering leader that its log ends before it.
+func TestRestartedLeaderWithdrawsItsAnnouncement(t *testing.T) {
+	runScenario := func(bug plantedBug) error {
+		return catchViolation(func() {
+			s, leader, followers := startGroup(1, 3, bug)
+			s.hasPairCommit = true
+			s.runFor(2 * tickInterval)
+			late := followers[0]
+			s.dropLinks(leader, followers[1])
+			s.proposeEntry(leader)
+			s.holdLinks(leader, late)
+			s.runFor(3 * time.Millisecond)
+			bulk := &s.links[leader.number][late.number].queues[1]
+			delayed := *bulk
+			*bulk = nil
+			s.releaseLinks(leader, followers...)
+			s.rollBackNode(leader, 0)
+			s.requireProgress("recovery", func() bool { return leader.recovery == nil })
+			s.isolateNode(late)
+			for _, message := range delayed {
+				message.run()
+			}
+			s.commitEntry()
+			s.healAndVerify()
+		})
 	}
-	t.Fatalf("no violation in %d seeds", maxSeedCount)
+	require.NoError(t, runScenario(""))
+	require.ErrorContains(t, runScenario(bugAnnouncementKept), "was committed")
 }

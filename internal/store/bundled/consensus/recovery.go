@@ -80,6 +80,10 @@ type recovery struct {
 	forceTick int64
 	isForced  bool
 
+	// required is the position that the first complete set of answers has called for, or zero. Any log that
+	// has reached it can replace a lost source, whoever else answers by then.
+	required position
+
 	bootstrap bootstrapRequest
 	copyState
 }
@@ -108,7 +112,7 @@ func (r *replica) startStage(stage recoveryStage, floorTerm uint64) {
 func (r *replica) sendProbes() {
 	state := r.recovery
 	addresses := slices.Concat(r.seeds, state.bootstrap.addresses, []string{state.contact})
-	for _, membership := range state.memberships {
+	for _, membership := range state.getCoveredMemberships() {
 		for _, member := range membership.Members {
 			addresses = append(addresses, member.Address)
 		}
@@ -136,6 +140,9 @@ func (r *replica) sendProbe(address string) {
 // handleProbe answers in every state, so that recovering replicas can recover from each other.
 func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	r.pauseAppends(address)
+	if known := r.peers[address]; known != nil {
+		known.claimedTerm = 0
+	}
 	r.raiseTerm(probe.Term)
 	last := r.log.getLastPosition()
 	r.send(address, &logpb.Message{
@@ -249,7 +256,7 @@ type coverage int
 
 const (
 	coverageNone coverage = iota
-	// coverageQuorum: a quorum has answered, which is enough only for a forced recovery.
+	// coverageQuorum: a quorum, counting demoted members, has answered, which is enough only for a forced recovery.
 	coverageQuorum
 	// coverageWitnesses: every quorum has a witness.
 	coverageWitnesses
@@ -261,14 +268,14 @@ const (
 
 func (s *recovery) getCoverage() coverage {
 	result := coverageAllWitnesses
-	for _, membership := range s.memberships {
+	for _, membership := range s.getCoveredMemberships() {
 		switch {
 		case countVoters(membership, func(member *logpb.Member) bool { return !s.isLocal(member) && !s.isWitness(member) }) == 0:
 		case countVoters(membership, func(member *logpb.Member) bool { return !s.hasAnswered(member) }) == 0:
 			result = min(result, coverageAll)
 		case !hasQuorum(membership, func(member *logpb.Member) bool { return !s.isWitness(member) }):
 			result = min(result, coverageWitnesses)
-		case hasQuorum(membership, s.hasAnswered):
+		case hasQuorum(restoreVotes(membership), s.hasAnswered):
 			result = min(result, coverageQuorum)
 		default:
 			result = coverageNone
@@ -300,6 +307,10 @@ func (r *replica) evaluateReplies() {
 		r.evaluateBootstrap()
 		return
 	}
+	if _, best := r.findBestLog(); state.required.index != 0 && best.compare(state.required) >= 0 {
+		r.startCopy()
+		return
+	}
 	covered := state.getCoverage()
 	if r.hasEmptyQuorum() {
 		covered = min(covered, coverageQuorum)
@@ -326,6 +337,9 @@ func (r *replica) evaluateReplies() {
 		r.startStage(stageAlign, highestTerm)
 	case state.stage == stageFence || (state.stage == stageDiscover && covered == coverageAllWitnesses):
 		r.raiseTerm(highestTerm)
+		if !state.isForced {
+			_, state.required = r.findBestLog()
+		}
 		r.startCopy()
 	case state.stage == stageDiscover:
 		r.startStage(stageAlign, highestTerm)
@@ -340,7 +354,7 @@ func (s *recovery) getAwaitedMembers() (awaited []Member) {
 	if s.local == nil || s.stage >= stageCopy {
 		return nil
 	}
-	for _, membership := range s.memberships {
+	for _, membership := range s.getCoveredMemberships() {
 		for _, member := range membership.Members {
 			if !member.IsLearner && !s.hasAnswered(member) && !slices.Contains(awaited, exportMember(member)) {
 				awaited = append(awaited, exportMember(member))

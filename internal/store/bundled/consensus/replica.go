@@ -43,8 +43,10 @@ type replica struct {
 	name, address string
 	seeds         []string
 	cacheBytes    int64
-	logger        *slog.Logger
-	random        *rand.Rand
+	// fetchBytes is defaultFetchBytes, except in the simulation.
+	fetchBytes int64
+	logger     *slog.Logger
+	random     *rand.Rand
 
 	now int64 // In ticks.
 	log *entryLog
@@ -68,6 +70,7 @@ type replica struct {
 	reads readState
 	writeState
 	pairCommit
+	demotion
 
 	outbox        []outgoingMessage
 	finishedReads []finishedRead
@@ -84,7 +87,7 @@ func newReplica(config *Config, log *entryLog, state hardState, logger *slog.Log
 		r.cacheBytes = defaultCacheBytes
 	}
 	r.peers = map[string]*peer{}
-	r.open = &batch{}
+	r.open, r.demotionTicks, r.fetchBytes = &batch{}, defaultDemotionTicks, defaultFetchBytes
 	r.reads.sequence = random.Uint64()
 	r.startRecovery()
 	return r

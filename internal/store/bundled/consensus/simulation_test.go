@@ -51,11 +51,19 @@ func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator,
 	return s, catchViolation(func() {
 		s.bootstrapGroup(voterCount)
 		s.maxLatency, s.maxSyncTime = s.drawDuration(20*time.Millisecond), s.drawDuration(20*time.Millisecond)
+		if seed%7 < 3 {
+			s.fetchBytes = 1 + s.random.Int64N(2000)
+		}
+		if seed%5 != 0 {
+			// The faults are shorter than defaultDemotionTicks.
+			s.demotionTicks = 2*heartbeatTicks + s.random.Int64N(80)
+		}
 		for _, fault := range faults {
 			if s.random.IntN(4) > 0 {
 				scenario.repeat(500*time.Millisecond+s.drawDuration(8*time.Second), fault)
 			}
 		}
+		scenario.repeat(100*time.Millisecond, scenario.revealCommit)
 		if hasMembershipChanges {
 			scenario.repeat(300*time.Millisecond, scenario.changeMembership)
 		}
@@ -194,6 +202,20 @@ func (s *randomScenario) compactOne() {
 	}
 }
 
+// revealCommit tells a node of a recent committed entry, as the commit log does for a queue partition.
+func (s *randomScenario) revealCommit() {
+	node, index := s.drawNode(), s.getCommittedIndex()-s.random.Uint64N(min(s.getCommittedIndex(), 3))
+	if !s.isRunning(node) || !s.hasPairCommit {
+		return
+	}
+	entry := position{term: s.history[index].term, index: index}
+	if s.bug == bugCommittedTermIgnored && index <= node.log.getLastIndex() {
+		entry.term = node.log.getTerm(index)
+	}
+	node.observeCommitted(entry)
+	s.processOutput(node)
+}
+
 func (s *randomScenario) changeMembership() {
 	leader, node := s.findLeader(), s.drawNode()
 	if leader == nil {
@@ -208,7 +230,7 @@ func (s *randomScenario) changeMembership() {
 }
 
 func TestSimulation(t *testing.T) {
-	var entryCount, readCount, crashCount, termCount atomic.Int64
+	var entryCount, readCount, crashCount, termCount, demotionCount atomic.Int64
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
@@ -221,12 +243,15 @@ func TestSimulation(t *testing.T) {
 			readCount.Add(int64(s.readCount))
 			crashCount.Add(int64(s.crashCount))
 			termCount.Add(int64(len(s.leaders)))
+			if s.hasDemoted {
+				demotionCount.Add(1)
+			}
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds: %d committed entries, %d reads, %d crashes, %d leaders",
-		*seedCount, entryCount.Load(), readCount.Load(), crashCount.Load(), termCount.Load())
+	t.Logf("%d seeds: %d committed entries, %d reads, %d crashes, %d leaders, %d seeds with a demotion",
+		*seedCount, entryCount.Load(), readCount.Load(), crashCount.Load(), termCount.Load(), demotionCount.Load())
 }
 
 func TestSimulationReplaysFromItsSeed(t *testing.T) {
@@ -242,13 +267,17 @@ func TestSimulationReplaysFromItsSeed(t *testing.T) {
 }
 
 func TestSimulationDetectsPlantedBugs(t *testing.T) {
+	requireDetection(t, false, bugRecoverySkipped, bugAcknowledgeBeforeSync, bugUnconfirmedRead, bugCopySkipped)
+}
+
+func requireDetection(t *testing.T, hasPairCommit bool, bugs ...plantedBug) {
 	const maxSeedCount = 2000
-	for _, bug := range []plantedBug{bugRecoverySkipped, bugAcknowledgeBeforeSync, bugUnconfirmedRead, bugCopySkipped} {
+	for _, bug := range bugs {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSeedCount) {
 				// A bug may also stop progress, but the expected result is a wrong answer.
-				if _, err := runRandomScenario(seed, bug); err != nil && !strings.Contains(err.Error(), "timeout") {
+				if _, err := runScenario(seed, bug, hasPairCommit); err != nil && !strings.Contains(err.Error(), "timeout") {
 					t.Logf("seed %d: %v", seed, err)
 					return
 				}

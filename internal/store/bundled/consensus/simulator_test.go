@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
@@ -24,6 +26,11 @@ const (
 	bugUnconfirmedRead       plantedBug = "read without confirmation"
 	bugReadTermIgnored       plantedBug = "term of a read request ignored"
 	bugUnsyncedAnnounced     plantedBug = "unsynced entries announced"
+	bugPendingVotersIgnored  plantedBug = "uncommitted membership ignored"
+	bugPreviousVotersIgnored plantedBug = "previous voters ignored"
+	bugAnnouncementKept      plantedBug = "announcement of a restarted leader kept"
+	bugAnySourceAccepted     plantedBug = "copy resumed from any log"
+	bugCommittedTermIgnored  plantedBug = "term of a committed entry ignored"
 	bugCopySkipped           plantedBug = "log not copied"
 )
 
@@ -74,6 +81,8 @@ type simulatedNode struct {
 	disk         wal.Image
 	syncedLength int
 	stalledUntil time.Duration
+	// sendingUntil is when the node's network link has sent what it was given.
+	sendingUntil time.Duration
 	// isDamaged is set from a loss of synced data until the end of the next recovery.
 	isDamaged bool
 	checksum  uint32
@@ -93,6 +102,13 @@ type simulator struct {
 	eventCount int
 	nodes      []*simulatedNode
 	links      [][]simulatedLink
+	// demotionTicks is zero for a cluster version without demotion.
+	demotionTicks int64
+	// fetchBytes replaces defaultFetchBytes unless it is zero.
+	fetchBytes int64
+	// bytesPerSecond limits what each node sends, unless it is zero. minLatency is added to each message.
+	bytesPerSecond int64
+	minLatency     time.Duration
 	// Each message takes up to maxLatency, and each sync up to maxSyncTime.
 	maxLatency, maxSyncTime time.Duration
 
@@ -100,6 +116,7 @@ type simulator struct {
 	history                              []historyEntry
 	leaders                              map[uint64]int
 	proposalCount, readCount, crashCount int
+	hasDemoted                           bool
 	// trace is a checksum of all messages.
 	trace uint32
 }
@@ -191,12 +208,14 @@ func (s *simulator) startNode(node *simulatedNode) {
 	node.incarnation++
 	node.pausedUntil = 0
 	node.replica = newReplica(&node.config, log, state, slog.New(slog.DiscardHandler), rand.New(rand.NewPCG(s.random.Uint64(), 0)))
+	node.fetchBytes = cmp.Or(s.fetchBytes, defaultFetchBytes)
 	if s.bug == bugRecoverySkipped && node.recovery.local != nil {
 		node.startRaft(node.recovery.local.Id)
 	}
 	var tick func()
 	tick = func() {
 		node.isPairCommitEnabled = s.hasPairCommit
+		node.demotion = demotion{isDemotionEnabled: s.demotionTicks > 0, demotionTicks: s.demotionTicks}
 		node.tick()
 		s.scheduleOnNode(node, tickInterval, tick)
 	}
@@ -236,6 +255,7 @@ func (s *simulator) transmit(from, to *simulatedNode, isBulk bool, input func())
 		return
 	}
 	queue, incarnation, latency := &link.queues[0], to.incarnation, s.drawDuration(s.maxLatency)
+	latency += s.minLatency + max(from.sendingUntil-s.now, 0)
 	if isBulk {
 		queue = &link.queues[1]
 	}
@@ -289,6 +309,7 @@ func (s *simulator) processOutput(node *simulatedNode) {
 		}
 		s.leaders[node.term] = node.number
 	}
+	s.hasDemoted = s.hasDemoted || slices.ContainsFunc(node.getMembership().Members, (*logpb.Member).GetIsDemoted)
 	node.isDamaged = node.isDamaged && node.recovery != nil
 	s.applyEntries(node)
 	s.startWrite(node)
@@ -342,6 +363,9 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 	if err != nil || outgoing.address == "" {
 		s.failf("node %d sent an invalid message to %q: %v", from.number, outgoing.address, err)
 	}
+	if s.bytesPerSecond > 0 {
+		from.sendingUntil = max(from.sendingUntil, s.now) + time.Duration(len(body))*time.Second/time.Duration(s.bytesPerSecond)
+	}
 	to := s.nodes[outgoing.address[0]-'0']
 	s.transmit(from, to, isBulkMessage(message), func() {
 		switch {
@@ -349,6 +373,14 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 			message.Term = 0
 		case s.bug == bugCopySkipped && message.Kind == logpb.Kind_KIND_PROBE_REPLY && to.log.snapshot.Index != 0:
 			message.LastTerm = 0
+		case s.bug == bugPendingVotersIgnored && message.Kind == logpb.Kind_KIND_PROBE_REPLY:
+			message.Memberships = message.Memberships[:1]
+		case s.bug == bugPreviousVotersIgnored && message.Kind == logpb.Kind_KIND_PROBE_REPLY:
+			message.Memberships[0].PreviousVoters = nil
+		case s.bug == bugAnnouncementKept && message.Kind == logpb.Kind_KIND_SYNCED:
+			to.peers[from.config.Address].claimedTerm = message.Term
+		case s.bug == bugAnySourceAccepted && message.Kind == logpb.Kind_KIND_PROBE_REPLY && to.recovery != nil:
+			to.recovery.required.term = 0
 		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
 			message.Term = to.term
 		case s.bug == bugUnsyncedAnnounced && message.Kind == logpb.Kind_KIND_SYNCED:

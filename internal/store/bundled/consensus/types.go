@@ -77,6 +77,8 @@ type Member struct {
 	ID            uint64
 	Name, Address string
 	IsLearner     bool
+	// IsDemoted marks a learner that was a voter, and becomes one again once it responds.
+	IsDemoted bool
 }
 
 // Leader is a replica's view of the leadership. Member is zero while no leader is known.

@@ -76,7 +76,7 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 		case chunk != nil:
 			position += uint64(len(chunk.Entries))
 			if request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
-				chunk.Times = nil
+				chunk.Times, chunk.Committed = nil, nil
 			}
 		case local.WasCurrentWithin(maxSourceStaleness):
 			chunk = &pb.Chunk{Partition: request.Partition, Start: position}

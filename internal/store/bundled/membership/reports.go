@@ -45,7 +45,8 @@ func (t *Tracker) Unsubscribe(conn *wire.Conn) { t.subscribers.remove(conn) }
 
 // affectsRouting reports whether next differs from previous in a way that cannot wait for a tick.
 func affectsRouting(previous, next *clusterpb.Report) bool {
-	if previous.IsStopping != next.IsStopping || len(previous.Replicas) != len(next.Replicas) {
+	if previous.IsStopping != next.IsStopping || previous.IsStopRequested != next.IsStopRequested ||
+		len(previous.Replicas) != len(next.Replicas) {
 		return true
 	}
 	for index, replica := range next.Replicas {

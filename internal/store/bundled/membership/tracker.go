@@ -42,6 +42,7 @@ type Tracker struct {
 	view                      atomic.Pointer[View]
 	states                    statePublisher
 	subscribers               subscriberSet
+	isStopRequested           atomic.Bool
 	isShutdownStarted         atomic.Bool
 
 	peers          map[string]*Peer // By address.
@@ -111,6 +112,15 @@ func (t *Tracker) AdoptTopology(layout *clusterpb.Topology) {
 	t.topology.Store(layout)
 	t.config.OnChange()
 }
+
+// RequestStop makes the reports announce that this process waits for its turn to shut down.
+func (t *Tracker) RequestStop() {
+	t.isStopRequested.Store(true)
+	t.config.OnChange()
+}
+
+// IsStopRequested reports whether RequestStop was called.
+func (t *Tracker) IsStopRequested() bool { return t.isStopRequested.Load() }
 
 // MarkStopping makes the reports announce a shutdown.
 func (t *Tracker) MarkStopping() {

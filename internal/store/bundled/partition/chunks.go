@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -86,6 +87,10 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 			return nil, err
 		}
 		builder.addRecord(data, ref.start, ref.time)
+	}
+	if r.partition != 0 && r.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
+		lastRead := entries[len(entries)-1]
+		builder.chunk.Committed = &pb.Guard{Index: lastRead.Index, Term: lastRead.Term}
 	}
 	return builder.chunk, nil
 }

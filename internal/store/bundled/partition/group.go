@@ -39,6 +39,10 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		if int(r.partition) >= len(view.Topology.GetPartitions()) || r.config.Cluster.IsStopping() {
 			continue
 		}
+		// Storage needs the entries that batches have consumed, even if this partition has no leader.
+		if records := r.config.Cluster.GetState().GetCommittedRecords(); int(r.partition) < len(records) {
+			r.Log.ObserveCommitted(records[r.partition].Index, records[r.partition].Term)
+		}
 		group := view.Topology.Partitions[r.partition]
 		firstMember := group.Placement.Members[0]
 		if report := view.Reports[firstMember]; membership.GetHealth(report) != membership.HealthReady ||
@@ -70,11 +74,11 @@ func (r *Replica) manageGroup(ctx context.Context) {
 	}
 }
 
+// isVoter also accepts a demoted member, which the log promotes by itself.
 func isVoter(status consensus.Status, name string) bool {
-	return slices.ContainsFunc(
-		status.Members,
-		func(member consensus.MemberStatus) bool { return member.Name == name && !member.IsLearner },
-	)
+	return slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name == name && (!member.IsLearner || member.IsDemoted)
+	})
 }
 
 // isSettled reports whether the group consists of exactly the members of placement, as voters.

@@ -190,23 +190,13 @@ func (s *Set) ExpireWaits(now time.Time) {
 	}
 }
 
-// CheckPeers returns an error while a peer of any replica is recovering.
-func (s *Set) CheckPeers() error {
-	for _, local := range s.GetReplicas() {
-		if err := local.Log.CheckPeers(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ForceRecovery ends the wait of every local replica for peers that do not answer.
 func (s *Set) ForceRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
 	var err error
 	for _, local := range s.GetReplicas() {
-		if local.Log.GetStatus().Role == consensus.RoleRecovering {
+		if role := local.Log.GetStatus().Role; role != consensus.RoleUninitialized && role != consensus.RoleRemoved {
 			err = errors.Join(err, local.Log.ForceRecovery(ctx))
 		}
 	}

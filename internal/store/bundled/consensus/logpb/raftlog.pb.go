@@ -170,11 +170,13 @@ func (x *LinkHello) GetIsBulk() bool {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	IsLearner     bool                   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address   string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	IsLearner bool                   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	// The learner was a voter that stopped responding. Set from cluster version 4.
+	IsDemoted     bool `protobuf:"varint,5,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,15 +239,25 @@ func (x *Member) GetIsLearner() bool {
 	return false
 }
 
+func (x *Member) GetIsDemoted() bool {
+	if x != nil {
+		return x.IsDemoted
+	}
+	return false
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index of the entry that established this membership.
 	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Highest member ID ever assigned.
-	LastId        uint64 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastId uint64 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// The voters before this change, if they differ. The next membership entry clears them. Set from
+	// cluster version 4.
+	PreviousVoters []*Member `protobuf:"bytes,4,rep,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -297,6 +309,13 @@ func (x *Membership) GetLastId() uint64 {
 		return x.LastId
 	}
 	return 0
+}
+
+func (x *Membership) GetPreviousVoters() []*Member {
+	if x != nil {
+		return x.PreviousVoters
+	}
+	return nil
 }
 
 type Snapshot struct {
@@ -438,13 +457,65 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Position) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=seqkv.raftlog.v1.Kind" json:"kind,omitempty"`
 	// Zero if the sender belongs to no group yet.
 	GroupId uint64 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// Bit set of the sender's conditions: 1 recovering, 2 catching up, 4 disk full, 8 disk stalled,
-	// 16 stopping.
+	// 16 stopping, 32 copying the log in a recovery.
 	Health uint32 `protobuf:"varint,3,opt,name=health,proto3" json:"health,omitempty"`
 	// Matches a reply with its request.
 	Sequence uint64 `protobuf:"fixed64,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -470,15 +541,19 @@ type Message struct {
 	Name        string        `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	Memberships []*Membership `protobuf:"bytes,21,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	// In a probe: an operator has forced the recovery.
-	IsForced      bool     `protobuf:"varint,22,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	Addresses     []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	IsForced  bool     `protobuf:"varint,22,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	Addresses []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
+	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
+	// In a fetch: the size of the reply, or zero for the highest.
+	FetchBytes    uint32 `protobuf:"varint,31,opt,name=fetch_bytes,json=fetchBytes,proto3" json:"fetch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +565,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +578,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetKind() Kind {
@@ -667,6 +742,20 @@ func (x *Message) GetAddresses() []string {
 	return nil
 }
 
+func (x *Message) GetNextFetches() []*Position {
+	if x != nil {
+		return x.NextFetches
+	}
+	return nil
+}
+
+func (x *Message) GetFetchBytes() uint32 {
+	if x != nil {
+		return x.FetchBytes
+	}
+	return 0
+}
+
 var File_seqkv_raftlog_v1_raftlog_proto protoreflect.FileDescriptor
 
 const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
@@ -674,18 +763,21 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x1eseqkv/raftlog/v1/raftlog.proto\x12\x10seqkv.raftlog.v1\">\n" +
 	"\tLinkHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"e\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\x84\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"o\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\x12\x1d\n" +
+	"\n" +
+	"is_demoted\x18\x05 \x01(\bR\tisDemoted\"\xb2\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\amembers\x18\x02 \x03(\v2\x18.seqkv.raftlog.v1.MemberR\amembers\x12\x17\n" +
-	"\alast_id\x18\x03 \x01(\x04R\x06lastId\"\xa1\x01\n" +
+	"\alast_id\x18\x03 \x01(\x04R\x06lastId\x12A\n" +
+	"\x0fprevious_voters\x18\x04 \x03(\v2\x18.seqkv.raftlog.v1.MemberR\x0epreviousVoters\"\xa1\x01\n" +
 	"\bSnapshot\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -697,7 +789,10 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
 	"\ris_membership\x18\x02 \x01(\bR\fisMembership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd1\x05\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
+	"\bPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb1\x06\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -724,7 +819,10 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12>\n" +
 	"\vmemberships\x18\x15 \x03(\v2\x1c.seqkv.raftlog.v1.MembershipR\vmemberships\x12\x1b\n" +
 	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12\x1c\n" +
-	"\taddresses\x18\x17 \x03(\tR\taddresses*\x8c\x02\n" +
+	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
+	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
+	"\vfetch_bytes\x18\x1f \x01(\rR\n" +
+	"fetchBytes*\x8c\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x0f\n" +
@@ -757,7 +855,7 @@ func file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_raftlog_v1_raftlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_seqkv_raftlog_v1_raftlog_proto_goTypes = []any{
 	(Kind)(0),          // 0: seqkv.raftlog.v1.Kind
 	(*LinkHello)(nil),  // 1: seqkv.raftlog.v1.LinkHello
@@ -765,20 +863,23 @@ var file_seqkv_raftlog_v1_raftlog_proto_goTypes = []any{
 	(*Membership)(nil), // 3: seqkv.raftlog.v1.Membership
 	(*Snapshot)(nil),   // 4: seqkv.raftlog.v1.Snapshot
 	(*Entry)(nil),      // 5: seqkv.raftlog.v1.Entry
-	(*Message)(nil),    // 6: seqkv.raftlog.v1.Message
+	(*Position)(nil),   // 6: seqkv.raftlog.v1.Position
+	(*Message)(nil),    // 7: seqkv.raftlog.v1.Message
 }
 var file_seqkv_raftlog_v1_raftlog_proto_depIdxs = []int32{
 	2, // 0: seqkv.raftlog.v1.Membership.members:type_name -> seqkv.raftlog.v1.Member
-	3, // 1: seqkv.raftlog.v1.Snapshot.membership:type_name -> seqkv.raftlog.v1.Membership
-	0, // 2: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
-	5, // 3: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
-	4, // 4: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
-	3, // 5: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 1: seqkv.raftlog.v1.Membership.previous_voters:type_name -> seqkv.raftlog.v1.Member
+	3, // 2: seqkv.raftlog.v1.Snapshot.membership:type_name -> seqkv.raftlog.v1.Membership
+	0, // 3: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
+	5, // 4: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
+	4, // 5: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
+	3, // 6: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
+	6, // 7: seqkv.raftlog.v1.Message.next_fetches:type_name -> seqkv.raftlog.v1.Position
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_raftlog_v1_raftlog_proto_init() }
@@ -792,7 +893,7 @@ func file_seqkv_raftlog_v1_raftlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_raftlog_v1_raftlog_proto_rawDesc), len(file_seqkv_raftlog_v1_raftlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/simulation/network"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// demotionDelay is enough for an election and the demotion of a voter that does not respond.
+	demotionDelay = 5 * time.Second
+	// promotionLinkDelay is how much later than the promoted voter another learns of the promotion's commit.
+	promotionLinkDelay = 150 * time.Millisecond
+	rolePollInterval   = 5 * time.Millisecond
+)
+
+var demotionFaults = []Fault{
+	{
+		Name: "restart-while-store-is-gone", Target: AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Inject: restartWhileStoreIsGone,
+	},
+	{
+		Name: "rollback-after-promotion", Target: StoreLeader, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Inject: rollBackAfterPromotion,
+	},
+}
+
+// losePowerAndQueueStore requires commits after a power loss from which a store outside partition 0 does
+// not return. Its queue partitions cannot recover, but storage needs their last entries.
+var losePowerAndQueueStore = Fault{
+	Name: "lose-power-and-queue-store", Target: WholeCluster, IsExclusive: true, MayBlock: true,
+	Inject: func(c *Cluster, _ *Machine) func() {
+		outside := selectElements(c.stores, func(m *Machine) bool { return c.getRole(m) == "storage" })
+		if len(outside) == 0 {
+			return nil
+		}
+		lost := pickOne(outside...)
+		c.trace.Logf("%s stays down", lost.name)
+		c.cutPower(c.stores...)
+		for _, store := range c.stores {
+			if store != lost {
+				c.start(store)
+			}
+		}
+		c.waitForCommits()
+		return nil
+	},
+}
+
+// getRole returns the role of store in partition 0, as the store of some node knows it.
+func (c *Cluster) getRole(store *Machine) string {
+	stores := c.getStatus().Stores
+	index := slices.IndexFunc(stores, func(listed *seqkvv1.ClusterStatus_Store) bool { return listed.Name == store.name })
+	if index < 0 {
+		return ""
+	}
+	return stores[index].Role
+}
+
+// restartWhileStoreIsGone requires that a second store comes back by itself, also from an old disk.
+func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
+	hasDemotion := c.getStatus().ClusterVersion >= wire.ClusterVersion4
+	restarted := pickOne(selectElements(c.stores, func(m *Machine) bool { return m != gone })...)
+	image := restarted.disk.SaveImage()
+	c.cutPower(gone)
+	time.Sleep(demotionDelay)
+	c.trace.Logf("%s restarts", restarted.name)
+	c.cutPower(restarted)
+	if rand.N(2) == 0 {
+		restarted.disk.RestoreImage(image)
+	}
+	c.start(restarted)
+	if hasDemotion {
+		c.waitForCommits()
+	}
+	return nil
+}
+
+// rollBackAfterPromotion lets leader commit with only a voter that it has just promoted, and then forget
+// that. The other stores have the promotion in their logs, but do not know that it is committed.
+func rollBackAfterPromotion(c *Cluster, leader *Machine) func() {
+	promoted := pickOne(selectElements(c.stores, func(m *Machine) bool {
+		return m != leader && c.getRole(m) != "storage"
+	})...)
+	c.trace.Logf("%s is demoted and promoted", promoted.name)
+	isFromOthers := func(m *Machine) func(network.Link) bool {
+		return func(link network.Link) bool {
+			peer := link.GetPeer(m.name)
+			return isLinkToStore(link, m.name) && peer != leader.name && peer != promoted.name
+		}
+	}
+	isPairLink := func(link network.Link) bool { return link.GetPeer(leader.name) == promoted.name }
+	healPromoted, healPair := c.holdLinks(isFromOthers(promoted)), c.holdLinks(isPairLink)
+	time.Sleep(demotionDelay)
+	image := leader.disk.SaveImage()
+	removeDelay := c.network.AddRule(network.Rule{Delay: promotionLinkDelay, Matches: func(link network.Link) bool {
+		return link.From == leader.name && isFromOthers(leader)(link)
+	}})
+	healPair()
+	deadline := time.Now().Add(longGap)
+	for _, role := range []string{"learner", "follower"} {
+		for time.Now().Before(deadline) && c.getRole(promoted) != role {
+			time.Sleep(rolePollInterval)
+		}
+	}
+	healLeader := c.holdLinks(isFromOthers(leader))
+	c.network.Reset(isFromOthers(leader))
+	removeDelay()
+	sleepUpTo(mediumGap)
+	healPair = c.holdLinks(isPairLink)
+	leader.process.Kill()
+	leader.disk.RestoreImage(image)
+	healLeader()
+	c.start(leader)
+	time.Sleep(longGap)
+	return func() {
+		healPair()
+		healPromoted()
+	}
+}

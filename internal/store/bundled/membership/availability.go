@@ -1,0 +1,159 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Availability answers what a cluster can lose now, from the reports of its live processes.
+type Availability struct {
+	Topology *clusterpb.Topology
+	Reports  map[string]*clusterpb.Report
+}
+
+// NewAvailability requires that description has a topology.
+func NewAvailability(description *clusterpb.Description) Availability {
+	a := Availability{Topology: description.Topology, Reports: make(map[string]*clusterpb.Report)}
+	for _, report := range description.Reports {
+		a.Reports[report.Name] = report
+	}
+	return a
+}
+
+// GetAvailability requires a topology.
+func (v *View) GetAvailability() Availability {
+	return Availability{Topology: v.Topology, Reports: v.Reports}
+}
+
+// CheckStop returns nil if, without the process with name, each of its partitions keeps a quorum of current
+// voters and each of its shards a current copy. Those voters also let it recover after a restart.
+func (a Availability) CheckStop(name string) error {
+	if topology.FindProcess(a.Topology, name) == nil {
+		return txn.ErrInvalidArgument.Withf("the cluster has no store named %q", name)
+	}
+	return a.checkStops(func(stopped string) bool { return stopped == name })
+}
+
+// CheckAnyStop returns nil if CheckStop does for every live process, or if the cluster has no redundancy to
+// wait for.
+func (a Availability) CheckAnyStop() error {
+	if a.Topology.GetReplicaCount() <= 1 {
+		return nil
+	}
+	return a.checkStops(func(name string) bool { return a.Reports[name] != nil })
+}
+
+// checkStops checks the stop of each process that satisfies isCandidate, one at a time.
+func (a Availability) checkStops(isCandidate func(name string) bool) error {
+	for index, partition := range a.Topology.Partitions {
+		voters := slices.DeleteFunc(topology.GetHolders(partition.Placement), func(name string) bool {
+			role := a.getRole(name, index)
+			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized
+		})
+		quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
+		name, obstacles := a.findNeededHolder(partition.Placement, quorum, isCandidate, func(name string) bool {
+			return slices.Contains(voters, name) && topology.FindReplicaReport(a.Reports[name], uint32(index)).GetIsCurrent()
+		})
+		if name != "" && partition.IsCreated {
+			return txn.ErrUnavailable.Withf("stopping store %q would leave partition %d without a quorum: %s",
+				name, index, obstacles)
+		}
+	}
+	for _, shard := range a.Topology.Shards {
+		name, obstacles := a.findNeededHolder(shard.Placement, 1, isCandidate, func(name string) bool {
+			report := a.Reports[name]
+			return topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying &&
+				len(report.Loss.GetRows())+len(report.Loss.GetOutcomes()) == 0
+		})
+		if name != "" {
+			return txn.ErrUnavailable.Withf("stopping store %q would leave shard %.64q without a current copy: %s",
+				name, shard.Extent.Start, obstacles)
+		}
+	}
+	return nil
+}
+
+// findNeededHolder returns a candidate without which fewer than minCount holders of placement are usable, and
+// what keeps the others from being so. isUsable is called only for live processes.
+func (a Availability) findNeededHolder(
+	placement *clusterpb.Placement, minCount int, isCandidate, isUsable func(name string) bool,
+) (needed, obstacles string) {
+	holders := topology.GetHolders(placement)
+	unusable := slices.DeleteFunc(slices.Clone(holders), func(name string) bool {
+		return a.Reports[name] != nil && !a.Reports[name].IsStopping && isUsable(name)
+	})
+	if len(holders)-len(unusable) > minCount {
+		return "", ""
+	}
+	index := slices.IndexFunc(holders, func(name string) bool {
+		return isCandidate(name) && !slices.Contains(unusable, name)
+	})
+	if index < 0 && len(holders)-len(unusable) < minCount {
+		// The placement is unavailable already, and its recovery needs every holder.
+		index = slices.IndexFunc(holders, isCandidate)
+	}
+	if index < 0 {
+		return "", ""
+	}
+	var reasons []string
+	for _, name := range unusable {
+		reasons = append(reasons, fmt.Sprintf("%q is %s", name, a.describeObstacle(name)))
+	}
+	return holders[index], cmp.Or(strings.Join(reasons, ", "), "there is no other copy")
+}
+
+func (a Availability) describeObstacle(name string) string {
+	switch report := a.Reports[name]; {
+	case report == nil:
+		return healthUnready.String()
+	case report.IsStopping:
+		return "shutting down"
+	default:
+		return "catching up"
+	}
+}
+
+// getRole returns "" for a process that is not live or has no replica of partition.
+func (a Availability) getRole(name string, partition int) consensus.Role {
+	return consensus.Role(topology.FindReplicaReport(a.Reports[name], uint32(partition)).GetRole())
+}
+
+// DescribeRemedy names the stores without which partitions cannot elect a leader, and the command that
+// overrides the wait. It returns "" if there are none.
+func (a Availability) DescribeRemedy() string {
+	var partitions []int
+	var missing, addresses []string
+	hasQuorum := true
+	for index, partition := range a.Topology.Partitions {
+		holders := topology.GetHolders(partition.Placement)
+		live := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return a.Reports[name] == nil })
+		hasRole := func(roles ...consensus.Role) bool {
+			return slices.ContainsFunc(live, func(name string) bool { return slices.Contains(roles, a.getRole(name, index)) })
+		}
+		if len(live) == len(holders) || hasRole(consensus.RoleLeader) ||
+			!hasRole(consensus.RoleRecovering, consensus.RoleLearner) {
+			continue
+		}
+		partitions, hasQuorum = append(partitions, index), hasQuorum && len(live) >= topology.GetQuorum(a.Topology)
+		missing = append(missing, slices.DeleteFunc(holders, func(name string) bool { return a.Reports[name] != nil })...)
+		addresses = append(addresses, topology.GetAddresses(a.Topology, live)...)
+	}
+	if len(partitions) == 0 {
+		return ""
+	}
+	slices.Sort(missing)
+	slices.Sort(addresses)
+	remedy := "start it under its old name and address with an empty --data-dir"
+	if hasQuorum {
+		remedy = "keep it stopped and run: seqkv cluster recover --stores " + strings.Join(slices.Compact(addresses), ",")
+	}
+	return fmt.Sprintf("partitions %d await stores %q. Start them. If one is lost, %s",
+		partitions, slices.Compact(missing), remedy)
+}

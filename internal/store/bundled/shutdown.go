@@ -1,0 +1,73 @@
+package bundled
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	shutdownPollInterval = 10 * time.Millisecond
+	// absentPeerTimeout limits the wait of a shutdown for an unreachable peer. It covers the restart of
+	// that peer, or else its demotion, after which this process can recover without it.
+	absentPeerTimeout = 10 * time.Second
+)
+
+// AwaitSafeStop keeps serving until the cluster stays available without this process, or until ctx ends. It
+// does not wait if the whole cluster is stopping, and only briefly for peers that are unreachable.
+func (b *Backend) AwaitSafeStop(ctx context.Context) {
+	b.cluster.RequestStop()
+	if layout := b.cluster.GetView().Topology; topology.FindProcess(layout, b.name) == nil || layout.ReplicaCount == 1 {
+		return
+	}
+	for start, isLogged := time.Now(), false; ; isLogged = true {
+		view := b.cluster.GetView()
+		err := checkStopInTurn(view)
+		if !errors.Is(err, txn.ErrUnavailable) || !isAnyPeerStaying(view) {
+			return
+		}
+		if !isLogged {
+			slog.Info("waiting until this store can stop", "reason", err)
+		}
+		isPeerAbsent := len(view.Reports) < len(view.Topology.Processes)
+		if (isPeerAbsent && time.Since(start) > absentPeerTimeout && !view.IsNeededForRebuild()) ||
+			!wakeup.Sleep(ctx, shutdownPollInterval) {
+			slog.Warn("stopping although the cluster needs this store", "reason", err)
+			return
+		}
+	}
+}
+
+// checkStopInTurn lets the processes that wait for a safe stop go in the order of the topology.
+func checkStopInTurn(view *membership.View) error {
+	availability := membership.Availability{Topology: view.Topology, Reports: maps.Clone(view.Reports)}
+	for _, earlier := range view.Topology.Processes[:view.Rank] {
+		if view.Reports[earlier.Name].GetIsStopRequested() {
+			availability.Reports[earlier.Name] = &clusterpb.Report{IsStopping: true}
+		}
+	}
+	return availability.CheckStop(view.Local.Name)
+}
+
+func isAnyPeerStaying(view *membership.View) bool {
+	for _, report := range view.Reports {
+		if report != view.Local && !report.IsStopRequested && !report.IsStopping {
+			return true
+		}
+	}
+	return false
+}
+
+// PrepareShutdown implements store.Backend.
+func (b *Backend) PrepareShutdown(ctx context.Context) error {
+	b.cluster.MarkStopping()
+	return b.replicas.PrepareShutdown(ctx)
+}

@@ -1,0 +1,152 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+func runClusterCommand(ctx context.Context, cluster *harness.Cluster, arguments ...string) (string, error) {
+	output, err := cluster.RunCommand(ctx,
+		slices.Concat([]string{"cluster"}, arguments, []string{"--stores", strings.Join(cluster.StoreAddresses, ",")})...)
+	return string(output), err
+}
+
+// waitForError waits until call fails with an error that contains expected.
+func waitForError(t *testing.T, expected string, call func(context.Context) error) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		if err := call(ctx); err == nil || !strings.Contains(err.Error(), expected) {
+			return errors.Join(fmt.Errorf("expected an error with %q", expected), err)
+		}
+		return nil
+	}))
+}
+
+// TestRestartWhileStoreIsGone sends SIGTERM at once, so the store must wait for the demotion of the lost one.
+func TestRestartWhileStoreIsGone(t *testing.T) {
+	t.Parallel()
+	for _, options := range []devcluster.Options{{StoreCount: 3}, {StoreCount: 6, QueuePartitions: 2}} {
+		t.Run(fmt.Sprint(options.StoreCount, " stores"), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.Options{Options: options})
+			stop := startWorkload(t, cluster.Clients, 1)
+			gone, restarted := cluster.Stores[0], cluster.Stores[1]
+			output, err := runClusterCommand(t.Context(), cluster, "can-stop", restarted.Name, "--wait", "30s")
+			require.NoError(t, err)
+			require.Contains(t, output, "can stop")
+			_, err = runClusterCommand(t.Context(), cluster, "can-stop", "unknown")
+			require.ErrorContains(t, err, `no store named "unknown"`)
+
+			gone.Kill()
+			reason := fmt.Sprintf("without a quorum: %q is unreachable", gone.Name)
+			waitForError(t, reason, func(ctx context.Context) error {
+				_, err := runClusterCommand(ctx, cluster, "can-stop", restarted.Name)
+				return err
+			})
+			waitForError(t, reason, func(ctx context.Context) error {
+				_, err := restarted.Fetch(ctx, "/readyz")
+				return err
+			})
+			require.NoError(t, errors.Join(restarted.Stop(), restarted.Start()))
+			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			cluster.Stores[2].Kill()
+			require.NoError(t, cluster.Stores[2].Start())
+			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			stop()
+			checkHistory(t, cluster, withFaults)
+		})
+	}
+}
+
+// TestStoresStopInTurn sends SIGTERM to two of three stores together. One must serve until the other is back.
+func TestStoresStopInTurn(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	first, second := cluster.Stores[0], cluster.Stores[1]
+	require.NoError(t, errors.Join(first.Signal(syscall.SIGTERM), harness.WaitUntil(t.Context(), func(context.Context) error {
+		if strings.Contains(readLog(t, first), "store is shutting down") {
+			return nil
+		}
+		return errors.New("the first store has not begun its shutdown")
+	}), second.Signal(syscall.SIGTERM)))
+	waitForExit(t, first)
+	require.Contains(t, readLog(t, second), "store is shutting down")
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	require.NoError(t, first.Start())
+	waitForExit(t, second)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+}
+
+func readLog(t *testing.T, process *devcluster.Process) string {
+	log, err := os.ReadFile(process.LogPath)
+	require.NoError(t, err)
+	return string(log)
+}
+
+func waitForExit(t *testing.T, process *devcluster.Process) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if process.IsRunning() {
+			return fmt.Errorf("%s is running", process.Name)
+		}
+		return nil
+	}))
+}
+
+// TestQueueStoreDoesNotReturnFromCrashOfAll requires commits without an operator, and that the command which
+// status prints brings the queue partition back.
+func TestQueueStoreDoesNotReturnFromCrashOfAll(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreCount: 6, QueuePartitions: 2}})
+	stop := startWorkload(t, cluster.Clients, 1)
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	killAll(cluster.Stores)
+	lost := cluster.Stores[3]
+	for _, store := range cluster.Stores {
+		if store != lost {
+			require.NoError(t, store.Start())
+		}
+	}
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+
+	remedy := regexp.MustCompile(`partitions \[1\] await stores \["` + lost.Name + `"\].* run: seqkv (cluster recover \S+ \S+)`)
+	var match []string
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := cluster.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if match = remedy.FindStringSubmatch(strings.Join(status.Warnings, "\n")); match == nil {
+			return fmt.Errorf("warnings are %q", status.Warnings)
+		}
+		return nil
+	}))
+	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), strings.Fields(match[1])...)
+	require.NoError(t, err)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := runClusterCommand(ctx, cluster, "status")
+		if !regexp.MustCompile(`(?m)^1 +store-[56] `).MatchString(output) {
+			return errors.Join(err, fmt.Errorf("partition 1 has no leader: %s", output))
+		}
+		return nil
+	}))
+	require.NoError(t, errors.Join(os.RemoveAll(lost.DataDirectory), cluster.WaitForRecovery(t.Context())))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
