@@ -10,7 +10,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -57,11 +60,7 @@ func Create(ctx context.Context, source Source, path string, bytesPerSecond int6
 	if err := os.Rename(file.Name(), path); err != nil {
 		return Summary{}, err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return Summary{}, err
-	}
-	return summary, errors.Join(directory.Sync(), directory.Close())
+	return summary, dirsync.Sync(vfs.Default, filepath.Dir(path))
 }
 
 type syncingWriter struct {

@@ -3,6 +3,8 @@ package resolver
 import (
 	"encoding/binary"
 	"hash/maphash"
+
+	"github.com/seqkv/seqkv/internal/platform/offheap"
 )
 
 var keySeed = maphash.MakeSeed()
@@ -51,9 +53,9 @@ type recordLog struct {
 	start, end uint64
 	pageBits   uint
 	// pages[0] is page number firstPage.
-	pages      []block
+	pages      []offheap.Block
 	firstPage  uint64
-	sparePages []block
+	sparePages []offheap.Block
 }
 
 func newRecordLog(bucketBits, pageBits int) recordLog {
@@ -61,7 +63,7 @@ func newRecordLog(bucketBits, pageBits int) recordLog {
 }
 
 func (l *recordLog) getRecord(position uint64) record {
-	return l.pages[position>>l.pageBits-l.firstPage].bytes[position&(1<<l.pageBits-1):]
+	return l.pages[position>>l.pageBits-l.firstPage].Bytes[position&(1<<l.pageBits-1):]
 }
 
 // widen returns the position whose low 32 bits are given. It must be within 4 GiB of the end.
@@ -130,7 +132,7 @@ func (l *recordLog) addPage() {
 		l.pages, l.sparePages = append(l.pages, l.sparePages[last]), l.sparePages[:last]
 		return
 	}
-	l.pages = append(l.pages, allocateBlock(1<<l.pageBits))
+	l.pages = append(l.pages, offheap.Allocate(1<<l.pageBits))
 }
 
 // truncate discards the records before position.
@@ -140,16 +142,16 @@ func (l *recordLog) truncate(position uint64) {
 		if len(l.sparePages) < maxSparePages {
 			l.sparePages = append(l.sparePages, l.pages[0])
 		} else {
-			l.pages[0].free()
+			l.pages[0].Free()
 		}
-		l.pages[0] = block{}
+		l.pages[0] = offheap.Block{}
 		l.pages = l.pages[1:]
 	}
 }
 
 func (l *recordLog) free() {
 	for _, page := range append(l.pages, l.sparePages...) {
-		page.free()
+		page.Free()
 	}
 	l.pages, l.sparePages = nil, nil
 	l.heads.free()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/platform/offheap"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -39,7 +40,7 @@ const memoryPollInterval = time.Millisecond
 // GetOffHeapBytes returns the part of Options.MemoryBytes that the Go runtime may not count: the
 // page pool and, in a build with cgo, the block cache.
 func GetOffHeapBytes(memoryBytes int64) int64 {
-	if !isPoolOffHeap {
+	if !offheap.IsSupported {
 		return 0
 	}
 	return memoryBytes * (poolPercent + blockCachePercent) / 100

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/platform/offheap"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -46,6 +47,9 @@ func getUsedBytes(e *Engine) int64 {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
+	if !offheap.IsSupported {
+		stats.HeapAlloc -= uint64(len(*e.pool.chunks.Load())) * chunkPages * pageBytes
+	}
 	return int64(stats.HeapAlloc) + e.pool.usedPages.Load()*pageBytes
 }
 

@@ -5,11 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/seqkv/seqkv/internal/platform/offheap"
 )
 
 const (
 	pageBytes  = 4096
-	chunkBytes = chunkPages * pageBytes
+	chunkPages = 4096
 	// chainHeaderBytes is the length of the ID of the next page at the start of an overflow page.
 	chainHeaderBytes = 4
 )
@@ -27,6 +29,7 @@ type pagePool struct {
 	usedPages atomic.Int64
 
 	mutex      sync.Mutex
+	blocks     []offheap.Block
 	freePages  []pageID
 	nextID     pageID
 	prefaulter sync.WaitGroup
@@ -34,8 +37,16 @@ type pagePool struct {
 
 func newPagePool() *pagePool {
 	pool := &pagePool{nextID: 1}
-	pool.chunks.Store(&[]*[chunkPages]page{mapChunk()})
+	pool.chunks.Store(new([]*[chunkPages]page))
+	pool.addChunk()
 	return pool
+}
+
+func (p *pagePool) addChunk() offheap.Block {
+	block := offheap.Allocate(chunkPages * pageBytes)
+	p.blocks = append(p.blocks, block)
+	p.chunks.Store(new(append(*p.chunks.Load(), (*[chunkPages]page)(unsafe.Pointer(&block.Bytes[0])))))
+	return block
 }
 
 // getPage avoids indexing the chunk, whose nil check would be a cache miss.
@@ -57,10 +68,7 @@ func (p *pagePool) allocate() pageID {
 	}
 	// The next chunk is mapped half a chunk early, so that its page faults happen in the background.
 	if p.nextID%chunkPages == chunkPages/2 {
-		chunk := mapChunk()
-		chunks := append(*p.chunks.Load(), chunk)
-		p.chunks.Store(&chunks)
-		p.prefaulter.Go(func() { prefaultChunk(chunk) })
+		p.prefaulter.Go(p.addChunk().Prefault)
 	}
 	p.nextID++
 	return p.nextID - 1
@@ -116,7 +124,9 @@ func (p *pagePool) appendChain(ids []pageID, r *row) []pageID {
 // close releases all memory. No page may be used afterwards.
 func (p *pagePool) close() {
 	p.prefaulter.Wait()
-	for _, chunk := range *p.chunks.Swap(nil) {
-		unmapChunk(chunk)
+	p.chunks.Store(nil)
+	for index := range p.blocks {
+		p.blocks[index].Free()
 	}
+	p.blocks = nil
 }

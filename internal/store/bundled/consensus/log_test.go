@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -135,7 +135,7 @@ func corruptFiles(t *testing.T, fs *vfs.MemFS, directory string, corrupt func([]
 		_, err = file.Write(corrupt(data))
 		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 	}
-	require.NoError(t, datadir.Sync(fs, directory))
+	require.NoError(t, dirsync.Sync(fs, directory))
 }
 
 // The damaged replica and the leader are the only ones with the last entries. If the damaged one

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -40,7 +41,7 @@ type Directory struct {
 // Open creates and locks the directory at path for the store with storeName. It returns the
 // topology in the identity file, or nil if that file is absent or damaged.
 func Open(fileSystem vfs.FS, path, storeName string) (*Directory, *clusterpb.Topology, error) {
-	if err := Create(fileSystem, filepath.Clean(path)); err != nil {
+	if err := dirsync.Create(fileSystem, filepath.Clean(path)); err != nil {
 		return nil, nil, fmt.Errorf("cannot create data directory %q: %w", path, err)
 	}
 	d := &Directory{FS: fileSystem, path: path, storeName: storeName}
@@ -100,32 +101,8 @@ func (d *Directory) Remove(path string) error {
 	} else if err != nil {
 		return err
 	}
-	if err := Sync(d.FS, d.path); err != nil {
+	if err := dirsync.Sync(d.FS, d.path); err != nil {
 		return err
 	}
 	return d.FS.RemoveAll(removed)
-}
-
-// Create creates path and its missing parents so that they survive a power loss.
-func Create(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := Create(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return Sync(fileSystem, parent)
-}
-
-// Sync makes the entries of the directory at path durable.
-func Sync(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

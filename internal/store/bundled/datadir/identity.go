@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -59,5 +60,5 @@ func (d *Directory) WriteIdentity(layout *clusterpb.Topology) error {
 	if err := d.FS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return Sync(d.FS, d.path)
+	return dirsync.Sync(d.FS, d.path)
 }

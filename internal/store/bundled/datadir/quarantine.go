@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 )
 
 // QuarantinePrefix starts the name of a storage directory that was set aside. A number follows.
@@ -33,7 +35,7 @@ func (d *Directory) QuarantineStorage() error {
 	if err != nil {
 		return err
 	}
-	return Sync(d.FS, d.path)
+	return dirsync.Sync(d.FS, d.path)
 }
 
 // QuarantineStorageCopy copies the files of the closed storage engine to a directory with an unused name.
@@ -52,7 +54,7 @@ func (d *Directory) QuarantineStorageCopy() error {
 func (d *Directory) copyStorage(target string) error {
 	names, err := d.FS.List(d.GetStoragePath())
 	if err == nil {
-		err = Create(d.FS, target)
+		err = dirsync.Create(d.FS, target)
 	}
 	if err != nil {
 		return err
@@ -70,7 +72,7 @@ func (d *Directory) copyStorage(target string) error {
 			return err
 		}
 	}
-	return Sync(d.FS, target)
+	return dirsync.Sync(d.FS, target)
 }
 
 // RemoveQuarantinedStorage deletes every storage directory that was set aside.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/platform/dirsync"
 )
 
 const (
@@ -55,7 +55,7 @@ type filePool struct {
 
 // openFilePool locks the directory and opens its files as spares.
 func openFilePool(fs vfs.FS, path string) (*filePool, error) {
-	if err := datadir.Create(fs, path); err != nil {
+	if err := dirsync.Create(fs, path); err != nil {
 		return nil, err
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
@@ -96,7 +96,7 @@ func (p *filePool) openExistingFiles() error {
 		file.size = info.Size()
 	}
 	// An earlier process may have ended between creating a file and syncing the directory.
-	return datadir.Sync(p.fs, p.path)
+	return dirsync.Sync(p.fs, p.path)
 }
 
 func formatFileName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentFileSuffix) }
@@ -112,7 +112,7 @@ func (p *filePool) createFile() (*segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := datadir.Sync(p.fs, p.path); err != nil {
+	if err := dirsync.Sync(p.fs, p.path); err != nil {
 		return nil, errors.Join(err, p.deleteFile(file))
 	}
 	return file, nil
