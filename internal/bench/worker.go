@@ -26,7 +26,7 @@ const connectTimeout = 20 * time.Second
 // Runtime settings of a worker. See journal/load-generator.md.
 const (
 	// A node with one thread is one of many and allocates little, so it keeps Go's default, which
-	// saves 4 MB.
+	// saves 4 MB. A client of the network API allocates several times as much.
 	singleThreadGCPercent = 100
 	busyGCPercent         = 400
 	sequencerGCPercent    = 200
@@ -98,7 +98,7 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	// The coordinator sets GOMAXPROCS in the environment, so that no extra thread is ever created.
 	nodeProcs, nodeGCPercent := runtime.GOMAXPROCS(0), busyGCPercent
-	if nodeProcs == 1 {
+	if nodeProcs == 1 && !config.Connection.isRemote() {
 		nodeGCPercent = singleThreadGCPercent
 	}
 	configureRuntime := func(isSequencing bool) {
