@@ -27,12 +27,12 @@ type DialConfig struct {
 	Insecure bool
 }
 
-// Dial connects to one or several nodes over gRPC, without TLS or a token.
+// Dial connects to the API port of one or several nodes, without TLS or a token.
 func Dial(ctx context.Context, endpoints ...string) (*DB, error) {
 	return DialWithConfig(ctx, DialConfig{Endpoints: endpoints})
 }
 
-// DialWithConfig connects to nodes over gRPC. It returns once one has answered and accepted the
+// DialWithConfig connects to nodes. It returns once one has answered and accepted the
 // token. ctx limits only the dialing.
 func DialWithConfig(ctx context.Context, config DialConfig) (*DB, error) {
 	clientConfig := client.Config{Endpoints: config.Endpoints, Token: config.Token, Insecure: config.Insecure}

@@ -1,6 +1,6 @@
 // Package seqkv is the Go client of seqkv, a transactional key-value store.
 //
-// [Open] makes the calling process a node of a cluster, and [Dial] uses other nodes over gRPC.
+// [Open] makes the calling process a node of a cluster, and [Dial] uses other nodes over the network.
 // Both return a [DB], whose [DB.RunTransaction] runs a function as a serializable transaction:
 //
 //	outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {

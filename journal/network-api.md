@@ -1,6 +1,7 @@
 # The network API and Dial
 
-One port serves gRPC and HTTP/JSON with connect on `net/http`. Figures are from
+One port serves gRPC and HTTP/JSON, at first with connect on `net/http`; the last section replaces
+much of that. The figures before it are from
 `BenchmarkOperations` and variants of it: 64 callers read 12 keys and rewrite 6, with the client,
 the node and three stores in one process on a 32-core VM, in three alternating runs of 0.4 s.
 
@@ -48,3 +49,85 @@ Peak resident memory of a node that started at 44 MB: 85 MB after 10,000 silent 
 with 3,000 stalled small uploads, and 445 MB with 100 stalled uploads of 14 MiB. That is 3.5 times
 the 128 MiB that is counted, presumably from buffer doubling and garbage. `seqkv put` took 40 ms or
 less throughout.
+
+## 400 clients: frames for Dial, and an HTTP/2 server for gRPC
+
+Through the API, `trade` sustained 12,800 tx/s where embedded nodes sustained 113,200, and the nodes
+spent about 1 ms of CPU per transaction. The targets are 60,000 tx/s through `Dial` and 40,000
+through gRPC, with 400 client processes on one 32-core VM.
+
+### Roofline
+
+The machine has 530 µs per transaction at 60,000 tx/s and 800 µs at 40,000, and p99 holds only up to
+about 70% of that: 370 and 560 µs. Stores and the sequencer take 100 to 140 µs, which leaves 250 and
+420 µs for both ends of two calls. Two 1 kB round trips cost, at saturation, 150 µs on raw TCP, 290 µs
+on a grpc-go stream and 510 µs as grpc-go unary calls, before any work on the transaction and with
+processes that never sleep. So `Dial` needs the cost of raw TCP, and unary gRPC cannot reach its target
+with grpc-go on both ends.
+
+### Libraries and call styles
+
+`seqkv bench --nodes 400 --players 300000 --duration 5s`, four API nodes, three runs on a 32-core VM.
+Commit `eefa9d8` has the variants. The nodes' column includes the sequencer and its standby. At these
+rates every process sleeps between requests, which inflates each figure.
+
+| Client | Server | tx/s | Clients, µs | Nodes, µs | p99 ms |
+|---|---|---|---|---|---|
+| `Dial` on Connect (`65218d0`) | Connect on `net/http` | 10,000 | 707 to 853 | 840 to 847 | 23 to 33 |
+| grpc-go, unary | Connect on `net/http` | 15,000 | 697 to 714 | 666 to 695 | 89 to 116 |
+| grpc-go, unary | grpc-go | 15,000 | 592 to 655 | 537 to 561 | 27 to 39 |
+| The same with a fixed window, so without pings | grpc-go | 15,000 | 479 to 516 | 503 to 525 | 20 to 26 |
+| grpc-go, one multiplexed stream | Connect on `net/http` | 15,000 | 527 to 572 | 525 to 549 | 22 to 37 |
+| grpc-go, one multiplexed stream | grpc-go | 15,000 | 493 to 507 | 505 to 512 | 17 to 20 |
+
+- grpc-go saves the node a fifth, and a stream about a quarter on either library. None comes near
+  420 µs for both ends.
+- A stream is a second public API, in which every client must match answers, time out and resend by
+  itself. It does nothing for existing clients, and gains little over unary calls with a fixed window.
+- grpc-go's server cannot share a connection with HTTP/JSON, so the port would have to route by a guess
+  from the first request. It answers an oversized message itself, without a reason, and has no hook that
+  charges the bytes of a stalled upload.
+
+In a profile of the Connect node, the write system calls were 18%, the connection's goroutines in
+`net/http` 22% and garbage collection 13%; Connect itself was the smaller part. `net/http` flushes the
+headers, the message and the trailers of a response separately, which also wakes the client each time.
+
+### What was built
+
+- **`internal/h2`** serves an `http.Handler` on the frame and HPACK code of `x/net/http2`. Handlers append
+  their frames under one mutex, and a small response is one write. Binary gRPC skips Connect, which
+  still serves JSON, gRPC-Web, health and reflection on the same connections. The price is about 700
+  lines of protocol state to maintain. h2spec passes 138 of its 145 cases and skips one. Of the rest, three
+  expect an error for frames on a stream that has closed or been answered, which are ignored; two concern
+  priorities, which RFC 9113 deprecates; and one gets an HTTP/1.1 error for a bad preface.
+- **Frames for `Dial`**: an HTTP/1.1 upgrade on the same port, so TLS, tokens, the connection limit and
+  the refusal of web pages are shared, and any other answer selects gRPC. Bodies are the public
+  protobuf messages. Requests over 64 KiB use gRPC, so they delay no small one and frames need no
+  accounting for partial uploads. A connection with four or more calls yields before it writes.
+- **A 32 MiB ballast** in `seqkv node`. Its live heap is a few megabytes, so it collected constantly. A
+  higher GOGC would multiply the 128 MiB of buffers too.
+
+`seqkv bench --nodes 400 --duration 5s`, three runs each. The host withheld 114, 37 and 23 CPU-seconds
+from the three rounds of 140 s, and p99 is listed in that order.
+
+| Transport | API nodes x GOMAXPROCS | Offered | Clients, µs | Nodes, µs | Stores, µs | p99 ms |
+|---|---|---|---|---|---|---|
+| `embedded` | | 60,000 | | 171 to 197 | 157 to 184 | 79, 27, 16 |
+| `dial` | 4 x 3 | 60,000 | 165 to 185 | 110 to 117 | 101 to 104 | failed, 62, 45 |
+| `dial`, clients on 14 cores | 8 x 1 | 60,000 | 154 to 178 | 89 to 104 | 114 to 129 | 107, 58, 32 |
+| `dial`, 16 clients | 4 x 3 | 90,000 | 87 to 91 | 78 to 81 | 94 to 98 | failed, 44, 61 |
+| `grpc` | 4 x 3 | 40,000 | 290 to 303 | 163 to 175 | 139 to 147 | 105, 95, 88 |
+| `grpc`, clients on 18 cores | 6 x 2 | 40,000 | 293 to 317 | 155 to 165 | 125 to 133 | 211, 135, 185 |
+
+These changes were not timed one by one. Frames alone, before the ballast and with the sequencer still
+in the nodes and GOMAXPROCS 6, committed 37,000 to 52,000 of 60,000 tx/s, with 177 to 238 µs in the nodes.
+The `grpc` rows also have the fixed window and raw socket calls in the client, so only their nodes'
+column compares with the first table, and at a higher rate.
+
+What remains in a node is flat: system calls 27%, allocation 14%, of which most is protobuf messages,
+the scheduler 10% and stack growth 3%. A hand-written codec and a pool of goroutines were estimated at
+10% and 3%, and not built.
+
+Two mistakes: Connect does not call a codec for an empty message, so `NewTransactionID` panicked once
+`Dial` no longer covered it in the tests; and I expected more cores for gRPC's clients to help, but the
+nodes and stores were the scarcer side.

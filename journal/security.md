@@ -26,3 +26,24 @@ stays plain HTTP on loopback even with TLS on, so that restart scripts need no a
 A walk through the operations page found that `seqkv status --ask-stores` opened an ordinary store
 client, which waits for a store that can serve. It failed exactly when it was needed, before `init`
 and while replicas await their peers. It now asks without that wait.
+
+## Least privilege
+
+A game token could empty the database without a log line, and a game server's certificate could remove
+stores or take a backup.
+
+Every front end calls one `frontend.Session`, which looks the token up on each call. Checking at
+connection time would be cheaper by a map lookup, but a revoked token would keep its open RESP and `Dial`
+connections. Read sets and conditions are checked like writes, because a conflict or a failed condition
+reveals a key's state. A scan outside the prefixes is refused instead of clipped: its `covered` range
+would otherwise claim keys that it did not read.
+
+| Mark of a node certificate | Consequence |
+|---|---|
+| An organizational unit or an extension beside the cluster's DNS name | An older store ignores it and grants everything, and the holder can pose as a store. |
+| Another DNS name (chosen) | An older store refuses the certificate. Dialers still require the cluster's name, so a node cannot accept links, which it needs to only before cluster version 4. |
+
+Services refuse node certificates unless they are registered with `HandleNodes`, so a new one is closed
+by default. A node can still scan every key and, as sequencer, write any: the certificate protects
+membership and operations, not data. The first refusal of `finalize` was an error frame, which the store
+client retried for ever; it is now a result.

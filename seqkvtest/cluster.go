@@ -83,7 +83,7 @@ func (c *Cluster) Open(t testing.TB) *seqkv.DB {
 	return db
 }
 
-// Dial returns a gRPC client of c.Endpoint. It is closed when t ends.
+// Dial returns a client of c.Endpoint. It is closed when t ends.
 func (c *Cluster) Dial(t testing.TB) *seqkv.DB {
 	t.Helper()
 	db, err := seqkv.Dial(t.Context(), c.Endpoint)

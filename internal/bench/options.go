@@ -42,7 +42,7 @@ type Options struct {
 	NodeCores int
 
 	// APINodeCount is the number of "seqkv node" processes to start for a Connection.Transport other
-	// than TransportEmbedded. Zero selects defaultAPINodeCount.
+	// than TransportEmbedded. Zero selects a count that suits NodeCount.
 	APINodeCount int
 	// APINodeProcs is their --max-procs. Zero selects their share of the cores.
 	APINodeProcs int

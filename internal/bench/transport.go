@@ -19,8 +19,10 @@ import (
 const TransportEmbedded = "embedded"
 
 const (
-	defaultAPINodeCount = 4
-	maxAPINodeCount     = 1000
+	// By default there is one "seqkv node" per clientsPerAPINode clients, and at least minAPINodeCount.
+	clientsPerAPINode = 50
+	minAPINodeCount   = 4
+	maxAPINodeCount   = 1000
 	// clientProcessName is the name of the workers of the other transports, before their number.
 	clientProcessName devcluster.Role = "client"
 )
@@ -101,7 +103,7 @@ func (o *Options) normalizeTransport() error {
 	case o.HasPartition():
 		return errors.New("a partition event requires --transport embedded")
 	case !hasEndpoints:
-		o.APINodeCount = cmp.Or(o.APINodeCount, defaultAPINodeCount)
+		o.APINodeCount = cmp.Or(o.APINodeCount, max(o.NodeCount/clientsPerAPINode, minAPINodeCount))
 	}
 	if o.APINodeCount == 1 && slices.ContainsFunc(o.Events, func(name string) bool { return name != eventOverload }) {
 		return errors.New("--api-nodes is 1, expected at least 2 with an --event other than overload")

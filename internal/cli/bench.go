@@ -52,7 +52,7 @@ check fails.`,
 	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes, or of client processes with --transport")
 	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded, strings.Join(bench.Transports, ", "))
 	apiNodes := flags.StringSlice("api-nodes", nil,
-		"number of 'seqkv node' processes that serve --transport (default 4), or their addresses in a running cluster")
+		"number of 'seqkv node' processes for --transport (default: one per 50 clients, at least 4), or their addresses")
 	flags.IntVar(&options.APINodeProcs, "api-node-procs", 0, "GOMAXPROCS of each of --api-nodes (default: its share of the cores)")
 	flags.StringVar(&options.Connection.Token, "token", "", "bearer token for the addresses of --api-nodes; prefer SEQKV_TOKEN")
 	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000}, "offered transactions per second; several rates run in turn")
