@@ -47,12 +47,13 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 			return newUsageError("--validity is %s, expected a positive duration", *validity)
 		}
 		requestedExpiry := time.Now().Add(*validity).Truncate(time.Second)
-		if request.OutputDirectory == "" {
+		switch request.OutputDirectory {
+		case "":
 			if err := os.MkdirAll(app.tlsDirectory, 0o700); err != nil {
 				return err
 			}
 			request.OutputDirectory = app.tlsDirectory
-		} else if request.OutputDirectory == app.tlsDirectory {
+		case app.tlsDirectory:
 			return newUsageError("--output-dir is %q, expected a directory other than --tls-dir", request.OutputDirectory)
 		}
 		request.AuthorityDirectory, request.Hosts, request.Validity = app.tlsDirectory, *hosts, *validity
