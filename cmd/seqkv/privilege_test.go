@@ -30,19 +30,45 @@ func TestNodeCertificateAndScopedTokenHaveLeastPrivilege(t *testing.T) {
 	tokenPath, backupPath := filepath.Join(t.TempDir(), "tokens"), filepath.Join(t.TempDir(), "backup")
 	cli.requireExit(0, "certs", "--tls-dir", clusterTLS, "--holder", "operators")
 	cli.requireExit(0, "certs", "--tls-dir", clusterTLS, "--output-dir", nodeTLS, "--role", "node", "--holder", "game")
-	token := cli.requireExit(0, "token", "read-write", "--tokens", tokenPath, "--comment", "shop", "--prefix", "a/", "b/")
+	token := cli.requireExit(
+		0,
+		"token",
+		"read-write",
+		"--tokens",
+		tokenPath,
+		"--comment",
+		"shop",
+		"--prefix",
+		"a/",
+		"b/",
+	)
 	cli.requireExit(2, "token", "read-write", "--tokens", tokenPath, "--prefix", "")
 	cli.requireExit(2, "token", "read-write", "--tokens", tokenPath, "a/")
 	// The stores do not sequence, so the node's certificate must allow that.
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: os.Args[0], Directory: t.TempDir(), NodeCount: 1, TLSDirectory: clusterTLS, StoreMemoryBytes: 256 << 20,
-		NodeFlags: []string{"--tokens", tokenPath, "--tls-dir", nodeTLS}, StoreFlags: []string{"--sequencer-priority", "0"},
+		Binary:           os.Args[0],
+		Directory:        t.TempDir(),
+		NodeCount:        1,
+		TLSDirectory:     clusterTLS,
+		StoreMemoryBytes: 256 << 20,
+		NodeFlags: []string{
+			"--tokens",
+			tokenPath,
+			"--tls-dir",
+			nodeTLS,
+		},
+		StoreFlags:  []string{"--sequencer-priority", "0"},
 		Environment: []string{runMainVariable + "=1"},
 	})
 	require.NoError(t, err)
 	defer cluster.Close()
 
-	shop := newRunner(t, "SEQKV_ENDPOINT="+cluster.Nodes[0].Address, "SEQKV_TLS_DIR="+nodeTLS, "SEQKV_TOKEN="+strings.TrimSpace(token))
+	shop := newRunner(
+		t,
+		"SEQKV_ENDPOINT="+cluster.Nodes[0].Address,
+		"SEQKV_TLS_DIR="+nodeTLS,
+		"SEQKV_TOKEN="+strings.TrimSpace(token),
+	)
 	shop.requireExit(0, "put", "a/1", "1")
 	shop.requireExit(0, "put", "b/1", "1")
 	shop.requireExit(9, "put", "c/1", "1")
@@ -52,7 +78,11 @@ func TestNodeCertificateAndScopedTokenHaveLeastPrivilege(t *testing.T) {
 	shop.requireExit(9, "txn", scriptPath)
 	require.NoError(t, os.WriteFile(scriptPath, []byte("delete-range a/ a0"), 0o600))
 	shop.requireExit(0, "txn", scriptPath)
-	require.Regexp(t, `range delete requested" principal="shop \(sha256:.* start="a/" end="a0"`, readLogs(t, cluster.Nodes))
+	require.Regexp(
+		t,
+		`range delete requested" principal="shop \(sha256:.* start="a/" end="a0"`,
+		readLogs(t, cluster.Nodes),
+	)
 
 	stores := "SEQKV_STORES=" + strings.Join(cluster.StoreAddresses, ",")
 	operator, game := newRunner(t, stores, "SEQKV_TLS_DIR="+clusterTLS), newRunner(t, stores, "SEQKV_TLS_DIR="+nodeTLS)

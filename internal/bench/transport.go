@@ -99,7 +99,10 @@ func (o *Options) normalizeTransport() error {
 	case o.APINodeProcs < 0:
 		return fmt.Errorf("--api-node-procs is %d, expected at least 1", o.APINodeProcs)
 	case hasEndpoints != o.isExternal():
-		return fmt.Errorf("--transport %s needs addresses in both --stores and --api-nodes, or in neither", connection.Transport)
+		return fmt.Errorf(
+			"--transport %s needs addresses in both --stores and --api-nodes, or in neither",
+			connection.Transport,
+		)
 	case o.HasPartition():
 		return errors.New("a partition event requires --transport embedded")
 	case !hasEndpoints:

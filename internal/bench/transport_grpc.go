@@ -42,10 +42,18 @@ func newStockLink(address string, config client.Config) client.Link {
 	if config.NewTLSConfig != nil {
 		transportCredentials = credentials.NewTLS(config.NewTLSConfig())
 	}
-	channel, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(dialRaw), grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(
-			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)))
+	channel, err := grpc.NewClient(
+		"passthrough:///"+address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(
+			dialRaw,
+		),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(
+			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)),
+	)
 	return &stockLink{channel: channel, err: err, token: config.Token}
 }
 

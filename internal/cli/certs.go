@@ -30,11 +30,25 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 	}
-	hosts := command.Flags().StringSlice("hosts", nil, "names and IP addresses at which API clients reach nodes, besides loopback")
+	hosts := command.Flags().StringSlice(
+		"hosts",
+		nil,
+		"names and IP addresses at which API clients reach nodes, besides loopback",
+	)
 	validity := command.Flags().Duration("validity", security.DefaultValidity, "lifetime of the certificate")
 	var request security.IssueRequest
-	command.Flags().StringVar(&request.OutputDirectory, "output-dir", "", "write ca.crt, tls.crt and tls.key here instead")
-	command.Flags().StringVar(&request.Role, "role", "", "cluster or node (default: that of the certificate being replaced, or cluster)")
+	command.Flags().StringVar(
+		&request.OutputDirectory,
+		"output-dir",
+		"",
+		"write ca.crt, tls.crt and tls.key here instead",
+	)
+	command.Flags().StringVar(
+		&request.Role,
+		"role",
+		"",
+		"cluster or node (default: that of the certificate being replaced, or cluster)",
+	)
 	command.Flags().StringVar(&request.Name, "holder", "", "name of the certificate's holder in logs")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if request.Role == security.CertificateRoleNode && request.OutputDirectory == "" {
@@ -54,7 +68,10 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 			}
 			request.OutputDirectory = app.tlsDirectory
 		case app.tlsDirectory:
-			return newUsageError("--output-dir is %q, expected a directory other than --tls-dir", request.OutputDirectory)
+			return newUsageError(
+				"--output-dir is %q, expected a directory other than --tls-dir",
+				request.OutputDirectory,
+			)
 		}
 		request.AuthorityDirectory, request.Hosts, request.Validity = app.tlsDirectory, *hosts, *validity
 		certificate, err := security.Issue(request)
@@ -89,13 +106,21 @@ ROLE is read-only, read-write or admin. With --prefix, the token can use only th
 one of the prefixes. To revoke a token, delete its line.`,
 		Example: `  seqkv token read-write --tokens tokens.txt --comment 'game servers' > game.token
   seqkv token read-write --tokens tokens.txt --comment shop --prefix shop/ order/ > shop.token`,
-		GroupID:   groupOperate,
-		Args:      cobra.MinimumNArgs(1),
-		ValidArgs: []string{security.RoleReadOnly.String(), security.RoleReadWrite.String(), security.RoleAdmin.String()},
+		GroupID: groupOperate,
+		Args:    cobra.MinimumNArgs(1),
+		ValidArgs: []string{
+			security.RoleReadOnly.String(),
+			security.RoleReadWrite.String(),
+			security.RoleAdmin.String(),
+		},
 	}
 	path := command.Flags().String("tokens", "", "token file to create or extend (required)")
 	comment := command.Flags().String("comment", "", "name of the token in the file and in logs")
-	prefixFlags := command.Flags().StringArray("prefix", nil, "limit the token to the keys with this prefix; repeatable")
+	prefixFlags := command.Flags().StringArray(
+		"prefix",
+		nil,
+		"limit the token to the keys with this prefix; repeatable",
+	)
 	_ = command.MarkFlagRequired("tokens")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		role, err := security.ParseRole(arguments[0])

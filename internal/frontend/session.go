@@ -95,29 +95,41 @@ func (s *Session) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanR
 
 // Commit implements Database. It logs a transaction that deletes ranges.
 func (s *Session) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-	return s.getOutcome(MethodCommit, transaction.ID, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
-		if err := checkTransaction(principal, transaction); err != nil {
-			return nil, err
-		}
-		logRangeDeletes(principal, s.address, transaction)
-		return database.Commit(ctx, transaction)
-	})
+	return s.getOutcome(
+		MethodCommit,
+		transaction.ID,
+		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+			if err := checkTransaction(principal, transaction); err != nil {
+				return nil, err
+			}
+			logRangeDeletes(principal, s.address, transaction)
+			return database.Commit(ctx, transaction)
+		},
+	)
 }
 
 // GetOutcome implements Database.
 func (s *Session) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
-	return s.getOutcome(MethodGetOutcome, id, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
-		outcome, err := database.GetOutcome(ctx, id)
-		return redactOutcome(principal, outcome), err
-	})
+	return s.getOutcome(
+		MethodGetOutcome,
+		id,
+		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+			outcome, err := database.GetOutcome(ctx, id)
+			return redactOutcome(principal, outcome), err
+		},
+	)
 }
 
 // LookupOutcome implements Database.
 func (s *Session) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
-	return s.getOutcome(MethodLookupOutcome, id, func(database Database, principal *security.Principal) (*txn.Outcome, error) {
-		outcome, err := database.LookupOutcome(ctx, id)
-		return redactOutcome(principal, outcome), err
-	})
+	return s.getOutcome(
+		MethodLookupOutcome,
+		id,
+		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
+			outcome, err := database.LookupOutcome(ctx, id)
+			return redactOutcome(principal, outcome), err
+		},
+	)
 }
 
 // getOutcome is runCall with id attached to its error.
@@ -133,16 +145,20 @@ func (s *Session) getOutcome(
 
 // GetStatus implements Database. It omits the hot keys outside the token's prefixes.
 func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error) {
-	return runCall(s, MethodGetStatus, func(database Database, principal *security.Principal) (*seqkvv1.ClusterStatus, error) {
-		status, err := database.GetStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
-		status.HotKeys = slices.DeleteFunc(status.HotKeys, func(hotKey *seqkvv1.ClusterStatus_HotKey) bool {
-			return !principal.AllowsKey(hotKey.Key)
-		})
-		return status, nil
-	})
+	return runCall(
+		s,
+		MethodGetStatus,
+		func(database Database, principal *security.Principal) (*seqkvv1.ClusterStatus, error) {
+			status, err := database.GetStatus(ctx)
+			if err != nil {
+				return nil, err
+			}
+			status.HotKeys = slices.DeleteFunc(status.HotKeys, func(hotKey *seqkvv1.ClusterStatus_HotKey) bool {
+				return !principal.AllowsKey(hotKey.Key)
+			})
+			return status, nil
+		},
+	)
 }
 
 // NewTransactionID is NewID as a call of the API, with its checks.

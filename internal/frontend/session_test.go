@@ -34,7 +34,9 @@ func newSession(t *testing.T, database frontend.Database, role security.Role, pr
 func TestEveryFieldOfTransactionIsChecked(t *testing.T) {
 	newMutation := func(kind txn.MutationKind) func(key []byte) txn.Transaction {
 		return func(key []byte) txn.Transaction {
-			return txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: allowedKey}, {Kind: kind, Key: key}}}
+			return txn.Transaction{
+				Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: allowedKey}, {Kind: kind, Key: key}},
+			}
 		}
 	}
 	for _, test := range []struct {
@@ -42,7 +44,9 @@ func TestEveryFieldOfTransactionIsChecked(t *testing.T) {
 		newTransaction func(key []byte) txn.Transaction
 	}{
 		{"idempotency_key", func(key []byte) txn.Transaction { return txn.Transaction{IdempotencyKey: key} }},
-		{"read_keys[1]", func(key []byte) txn.Transaction { return txn.Transaction{ReadKeys: [][]byte{allowedKey, key}} }},
+		{"read_keys[1]", func(key []byte) txn.Transaction {
+			return txn.Transaction{ReadKeys: [][]byte{allowedKey, key}}
+		}},
 		{"read_ranges[0]", func(key []byte) txn.Transaction {
 			return txn.Transaction{ReadRanges: []txn.Range{{Start: allowedKey, End: key}}}
 		}},
@@ -53,7 +57,8 @@ func TestEveryFieldOfTransactionIsChecked(t *testing.T) {
 		{"mutations[1]", newMutation(txn.MutationDelete)},
 		{"mutations[1]", newMutation(txn.MutationAdd)},
 		{"mutations[0]", func(key []byte) txn.Transaction {
-			return txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationDeleteRange, Key: allowedKey, End: key}}}
+			mutation := txn.Mutation{Kind: txn.MutationDeleteRange, Key: allowedKey, End: key}
+			return txn.Transaction{Mutations: []txn.Mutation{mutation}}
 		}},
 	} {
 		database := &frontendtest.Database{}
@@ -94,7 +99,8 @@ func TestResultsOmitKeysOutsidePrefixes(t *testing.T) {
 		Failures: []txn.Failure{{Key: forbiddenKey, Number: 7}, {Key: allowedKey}},
 	}}
 	session := newSession(t, database, security.RoleReadWrite, "game/")
-	for _, query := range []func(context.Context, txn.ID) (*txn.Outcome, error){session.GetOutcome, session.LookupOutcome} {
+	queries := []func(context.Context, txn.ID) (*txn.Outcome, error){session.GetOutcome, session.LookupOutcome}
+	for _, query := range queries {
 		outcome, err := query(t.Context(), testID)
 		require.NoError(t, err)
 		require.Equal(t, &txn.Conflict{Reason: txn.ConflictKey}, outcome.Conflict)
@@ -146,10 +152,12 @@ func TestRangeDeleteIsLoggedWithPrincipal(t *testing.T) {
 func TestFloodOfCommitsDoesNotExcludeOutcomeQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		database := &frontendtest.Database{OnCommit: func(ctx context.Context, _ *txn.Transaction) (*txn.Outcome, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}}
+		database := &frontendtest.Database{
+			OnCommit: func(ctx context.Context, _ *txn.Transaction) (*txn.Outcome, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		}
 		session := newSession(t, database, security.RoleReadWrite)
 		var calls sync.WaitGroup
 		for range frontend.MaxConcurrentCalls {

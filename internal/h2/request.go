@@ -51,8 +51,15 @@ type stream struct {
 // newStream returns nil if frame is not a well-formed request.
 func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	request := http.Request{
-		Method: frame.PseudoValue("method"), RequestURI: frame.PseudoValue("path"), Host: frame.PseudoValue("authority"),
-		Proto: "HTTP/2.0", ProtoMajor: 2, RemoteAddr: c.remoteAddress, ContentLength: -1,
+		Method: frame.PseudoValue(
+			"method",
+		),
+		RequestURI:    frame.PseudoValue("path"),
+		Host:          frame.PseudoValue("authority"),
+		Proto:         "HTTP/2.0",
+		ProtoMajor:    2,
+		RemoteAddr:    c.remoteAddress,
+		ContentLength: -1,
 	}
 	var err error
 	if request.URL, err = url.ParseRequestURI(request.RequestURI); !frame.Truncated &&

@@ -17,8 +17,14 @@ import (
 )
 
 var testLimits = Limits{
-	MaxStreams: 2, MaxHeaderBytes: 4096, ReceiveWindowBytes: 128 << 10, HandshakeTimeout: time.Second,
-	RequestTimeout: 2 * time.Second, ResponseTimeout: 3 * time.Second, WriteStallTimeout: 4 * time.Second, IdleTimeout: time.Minute,
+	MaxStreams:         2,
+	MaxHeaderBytes:     4096,
+	ReceiveWindowBytes: 128 << 10,
+	HandshakeTimeout:   time.Second,
+	RequestTimeout:     2 * time.Second,
+	ResponseTimeout:    3 * time.Second,
+	WriteStallTimeout:  4 * time.Second,
+	IdleTimeout:        time.Minute,
 }
 
 // testClient speaks raw frames. It must be used in a synctest bubble.
@@ -84,7 +90,8 @@ func (c *testClient) receiveFrames() {
 func (c *testClient) sendRequest(streamID uint32, hasBody bool, fields ...string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for fields = append([]string{":method", "POST", ":scheme", "http", ":path", "/"}, fields...); len(fields) > 0; fields = fields[2:] {
+	fields = append([]string{":method", "POST", ":scheme", "http", ":path", "/"}, fields...)
+	for ; len(fields) > 0; fields = fields[2:] {
 		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: fields[0], Value: fields[1], Sensitive: true}))
 	}
 	require.NoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{
@@ -265,7 +272,9 @@ func TestUnusedConnectionsClose(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	var seed bytes.Buffer
 	framer := http2.NewFramer(&seed, nil)
-	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83, 0x86, 0x84}, EndHeaders: true})
+	_ = framer.WriteHeaders(
+		http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83, 0x86, 0x84}, EndHeaders: true},
+	)
 	_ = framer.WriteData(1, true, []byte("body"))
 	_ = framer.WriteWindowUpdate(1, 1)
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})

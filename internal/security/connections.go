@@ -12,7 +12,8 @@ import (
 )
 
 var droppedConnections = metrics.Factory.NewCounter(prometheus.CounterOpts{
-	Name: "seqkv_http_dropped_connections_total", Help: "Connections closed because an HTTP listener was at its connection limit.",
+	Name: "seqkv_http_dropped_connections_total",
+	Help: "Connections closed because an HTTP listener was at its connection limit.",
 })
 
 // connectionLimiter bounds the connections of an http.Server. At the limit it closes the oldest

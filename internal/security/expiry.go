@@ -15,9 +15,13 @@ import (
 var lastIdentity atomic.Pointer[Identity]
 
 var (
-	_ = newExpiryGauge("seqkv_tls_certificate_expiry_timestamp_seconds", "the certificate", func(i *Identity) time.Time {
-		return i.certificate.getValue().Leaf.NotAfter
-	})
+	_ = newExpiryGauge(
+		"seqkv_tls_certificate_expiry_timestamp_seconds",
+		"the certificate",
+		func(i *Identity) time.Time {
+			return i.certificate.getValue().Leaf.NotAfter
+		},
+	)
 	authorityExpiry = newExpiryGauge("seqkv_tls_authority_expiry_timestamp_seconds", "the certificate's authority",
 		func(i *Identity) time.Time {
 			return getAuthorityExpiry(i.certificate.getValue(), i.authority.trusted.getValue().certificates)

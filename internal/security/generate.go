@@ -37,7 +37,9 @@ func GenerateCertificates(directory string, hosts []string, validity time.Durati
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	return Issue(IssueRequest{AuthorityDirectory: directory, OutputDirectory: directory, Hosts: hosts, Validity: validity})
+	return Issue(
+		IssueRequest{AuthorityDirectory: directory, OutputDirectory: directory, Hosts: hosts, Validity: validity},
+	)
 }
 
 // Roles of a certificate.
@@ -73,7 +75,8 @@ func (r IssueRequest) newTemplate(previous *x509.Certificate) (*x509.Certificate
 			r.Hosts = slices.DeleteFunc(GetHosts(previous), isRoleName)
 		}
 	}
-	roleName, ok := map[string]string{"": PeerName, CertificateRoleCluster: PeerName, CertificateRoleNode: NodeName}[r.Role]
+	roleNames := map[string]string{"": PeerName, CertificateRoleCluster: PeerName, CertificateRoleNode: NodeName}
+	roleName, ok := roleNames[r.Role]
 	if !ok {
 		return nil, fmt.Errorf("role is %q, expected %s or %s", r.Role, CertificateRoleCluster, CertificateRoleNode)
 	}
@@ -94,7 +97,11 @@ func (r IssueRequest) newTemplate(previous *x509.Certificate) (*x509.Certificate
 		}
 	}
 	if roleName == NodeName && !IsNodeCertificate(template) {
-		return nil, fmt.Errorf("hosts %q include %s, which gives the rights of a cluster certificate", r.Hosts, PeerName)
+		return nil, fmt.Errorf(
+			"hosts %q include %s, which gives the rights of a cluster certificate",
+			r.Hosts,
+			PeerName,
+		)
 	}
 	return template, nil
 }
@@ -158,7 +165,11 @@ func GetHosts(certificate *x509.Certificate) []string {
 func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, error) {
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(keyPath); err == nil {
-			return nil, fmt.Errorf("%s exists without %s; restore that file, or use a new directory", keyPath, certificatePath)
+			return nil, fmt.Errorf(
+				"%s exists without %s; restore that file, or use a new directory",
+				keyPath,
+				certificatePath,
+			)
 		}
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "seqkv authority " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
@@ -178,7 +189,12 @@ func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, e
 }
 
 // issueCertificate writes a new key and its certificate, which is self-signed if authority is nil.
-func issueCertificate(template *x509.Certificate, validity time.Duration, authority *tls.Certificate, certificatePath, keyPath string) (*tls.Certificate, error) {
+func issueCertificate(
+	template *x509.Certificate,
+	validity time.Duration,
+	authority *tls.Certificate,
+	certificatePath, keyPath string,
+) (*tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -188,7 +204,13 @@ func issueCertificate(template *x509.Certificate, validity time.Duration, author
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
 	template.NotAfter = selectEarlier(authority.Leaf.NotAfter, template.NotAfter)
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	certificateDER, err := x509.CreateCertificate(
+		rand.Reader,
+		template,
+		authority.Leaf,
+		key.Public(),
+		authority.PrivateKey,
+	)
 	if err != nil {
 		return nil, err
 	}

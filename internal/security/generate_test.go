@@ -11,7 +11,12 @@ import (
 
 func TestNodeCertificateDialsButCannotAccept(t *testing.T) {
 	member, directory := newIdentity(t)
-	request := IssueRequest{AuthorityDirectory: directory, OutputDirectory: t.TempDir(), Role: CertificateRoleNode, Validity: time.Hour}
+	request := IssueRequest{
+		AuthorityDirectory: directory,
+		OutputDirectory:    t.TempDir(),
+		Role:               CertificateRoleNode,
+		Validity:           time.Hour,
+	}
 	_, err := Issue(request)
 	require.NoError(t, err)
 	node, err := LoadIdentity(request.OutputDirectory)

@@ -55,7 +55,10 @@ func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {
 		return txn.ErrPermissionDenied.Withf("requests from web pages are refused; header Origin is %.64q", origin)
 	}
 	if site := request.Header.Get("Sec-Fetch-Site"); site != "" && site != "none" {
-		return txn.ErrPermissionDenied.Withf("requests from web pages are refused; header Sec-Fetch-Site is %.64q", site)
+		return txn.ErrPermissionDenied.Withf(
+			"requests from web pages are refused; header Sec-Fetch-Site is %.64q",
+			site,
+		)
 	}
 	if p.AllowAnyHost || p.Identity != nil || p.Tokens != nil {
 		return nil
@@ -64,7 +67,10 @@ func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {
 	authorities, _ := url.PathUnescape(request.Host)
 	for authority := range strings.SplitSeq(authorities, ",") {
 		if !isLoopbackHost((&url.URL{Host: authority}).Hostname()) {
-			return txn.ErrPermissionDenied.Withf("header Host is %.64q, expected localhost or a loopback address", request.Host)
+			return txn.ErrPermissionDenied.Withf(
+				"header Host is %.64q, expected localhost or a loopback address",
+				request.Host,
+			)
 		}
 	}
 	return nil

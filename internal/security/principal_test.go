@@ -28,7 +28,10 @@ func TestPrincipalAllowsExactlyItsPrefixes(t *testing.T) {
 	bound := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xff}), 1, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		prefixes := rapid.SliceOfN(bound, 1, 4).Draw(t, "prefixes")
-		keyRange := txn.Range{Start: bound.Draw(t, "start"), End: rapid.OneOf(bound, rapid.Just[[]byte](nil)).Draw(t, "end")}
+		keyRange := txn.Range{
+			Start: bound.Draw(t, "start"),
+			End:   rapid.OneOf(bound, rapid.Just[[]byte](nil)).Draw(t, "end"),
+		}
 		var texts []string
 		for _, prefix := range prefixes {
 			texts = append(texts, string(prefix))

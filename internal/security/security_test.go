@@ -55,13 +55,20 @@ func TestInternalLinksAuthenticateBothSides(t *testing.T) {
 
 		// These trust the cluster, so only the member can be the side that refuses.
 		foreign := &Identity{authority: member.authority, certificate: outsider.certificate}
-		authority, err := loadOrCreateAuthority(filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile))
+		authority, err := loadOrCreateAuthority(
+			filepath.Join(directory, AuthorityFile),
+			filepath.Join(directory, AuthorityKeyFile),
+		)
 		require.NoError(t, err)
 		_, err = issueCertificate(&x509.Certificate{DNSNames: []string{"other.example"}}, time.Hour, authority,
 			filepath.Join(directory, "other.crt"), filepath.Join(directory, "other.key"))
 		require.NoError(t, err)
 		unnamed := &Identity{authority: member.authority}
-		unnamed.certificate, err = newReloader(member.certificate.parse, filepath.Join(directory, "other.crt"), filepath.Join(directory, "other.key"))
+		unnamed.certificate, err = newReloader(
+			member.certificate.parse,
+			filepath.Join(directory, "other.crt"),
+			filepath.Join(directory, "other.key"),
+		)
 		require.NoError(t, err)
 		for expected, peer := range map[string]*Identity{"unknown authority": foreign, "not " + PeerName: unnamed} {
 			_, err = runHandshake(peer.NewPeerClientConfig(), member.NewPeerServerConfig())
@@ -125,7 +132,10 @@ func TestTokensReload(t *testing.T) {
 		const plainToken = "a-token-in-plain-text"
 		token, line := GenerateToken(RoleReadWrite)
 		path := filepath.Join(t.TempDir(), "tokens")
-		require.NoError(t, os.WriteFile(path, []byte("\ufeff"+line+" # game\r\n\r\n# comment\r\nadmin "+plainToken), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(path, []byte("\ufeff"+line+" # game\r\n\r\n# comment\r\nadmin "+plainToken), 0o600),
+		)
 		tokens, err := LoadTokens(path)
 		require.NoError(t, err)
 		authorize := func(token string, role Role) *txn.Error {

@@ -56,7 +56,12 @@ type connKey struct{}
 // StartServer serves handler on listener as HTTP/1.1 and HTTP/2, with TLS if p has an Identity. A
 // connection that handler hijacks counts toward the limit until handler returns.
 func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server {
-	started := &Server{policy: p, handler: handler, limiter: newConnectionLimiter(maxConnections), done: make(chan struct{})}
+	started := &Server{
+		policy:  p,
+		handler: handler,
+		limiter: newConnectionLimiter(maxConnections),
+		done:    make(chan struct{}),
+	}
 	started.http2.Limits = h2.Limits{
 		MaxStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, ReceiveWindowBytes: maxReceiveBufferBytes,
 		HandshakeTimeout: headerTimeout, RequestTimeout: requestTimeout, ResponseTimeout: responseTimeout,

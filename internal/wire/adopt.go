@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
@@ -11,11 +12,22 @@ import (
 // Adopt returns a Conn on conn, whose handshake another protocol has completed. service and peerName
 // appear in metrics and errors.
 func Adopt(conn net.Conn, service, peerName string) *Conn {
-	socket := newSocket(conn)
-	adopted := newConn(socket, socket)
+	socket, stream := adoptSocket(conn)
+	adopted := newConn(socket, stream)
 	adopted.service, adopted.Peer = service, &pb.Hello{Name: peerName}
 	_ = socket.SetDeadline(time.Time{})
 	return adopted
+}
+
+// adoptSocket puts the socket below TLS where it can. Above it, every write needs a goroutine.
+func adoptSocket(conn net.Conn) (*socket, net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		if raw, ok := secured.NetConn().(*rawConn); ok {
+			return raw.redirectWrites(), secured
+		}
+	}
+	socket := newSocket(conn)
+	return socket, socket
 }
 
 // ReceiveLimited returns the next frame of a peer that is not trusted. It does not answer pings. An

@@ -80,7 +80,11 @@ func (c *Client) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadRe
 		return nil, err
 	}
 	if len(message.Entries) != len(request.Keys) {
-		return nil, txn.ErrMalformed.Withf("response has %d entries for %d keys", len(message.Entries), len(request.Keys))
+		return nil, txn.ErrMalformed.Withf(
+			"response has %d entries for %d keys",
+			len(message.Entries),
+			len(request.Keys),
+		)
 	}
 	response, err := convert.DecodeReadResponse(message)
 	if err == nil {

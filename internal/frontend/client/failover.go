@@ -47,7 +47,13 @@ func call[Response any, ResponsePointer interface {
 		}
 		index := (firstIndex + attempt) % endpointCount
 		response, attemptStart := new(Response), time.Since(startTime)
-		err := c.links[index].Call(ctx, min(attemptTimeout, callTimeout-attemptStart), method, request, ResponsePointer(response))
+		err := c.links[index].Call(
+			ctx,
+			min(attemptTimeout, callTimeout-attemptStart),
+			method,
+			request,
+			ResponsePointer(response),
+		)
 		if err == nil {
 			return response, nil
 		}
@@ -57,11 +63,13 @@ func call[Response any, ResponsePointer interface {
 		}
 
 		failure := txn.AsError(err)
-		if method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(failure) && failure.Code != txn.CodeAlreadyExists {
+		if method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(failure) &&
+			failure.Code != txn.CodeAlreadyExists {
 			// The refusal says nothing about the earlier attempt.
 			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
 		}
-		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded && failure.Code != txn.CodeCanceled {
+		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded &&
+			failure.Code != txn.CodeCanceled {
 			return nil, failure
 		}
 		_, isConnectError := errors.AsType[*ConnectError](err)
@@ -81,7 +89,14 @@ func call[Response any, ResponsePointer interface {
 			}
 		}
 		if ctx.Err() != nil {
-			return nil, txn.AsError(ctx.Err()).Withf("%w; endpoint %s: %s", ctx.Err(), c.addresses[index], failure.Message)
+			return nil, txn.AsError(
+				ctx.Err(),
+			).Withf(
+				"%w; endpoint %s: %s",
+				ctx.Err(),
+				c.addresses[index],
+				failure.Message,
+			)
 		}
 	}
 }

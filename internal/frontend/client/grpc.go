@@ -86,9 +86,14 @@ func (l *grpcLink) Call(
 	defer connection.callCount.Add(-1)
 	stub := connection.methods[method].Load()
 	if stub == nil {
-		stub = connect.NewClient[encodedMessage, encodedMessage](connection.client, "http://"+l.address+method.GetPath(),
-			connect.WithGRPC(), connect.WithCodec(convert.ProtoCodec{}), connect.WithReadMaxBytes(MaxResponseBytes),
-			connect.WithAcceptCompression("gzip", nil, nil))
+		stub = connect.NewClient[encodedMessage, encodedMessage](
+			connection.client,
+			"http://"+l.address+method.GetPath(),
+			connect.WithGRPC(),
+			connect.WithCodec(convert.ProtoCodec{}),
+			connect.WithReadMaxBytes(MaxResponseBytes),
+			connect.WithAcceptCompression("gzip", nil, nil),
+		)
 		connection.methods[method].Store(stub)
 	}
 	data, err := request.MarshalVT()

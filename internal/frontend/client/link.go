@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Config configures Dial.
@@ -58,17 +59,24 @@ func (c Config) validate() error {
 }
 
 // dial connects to address, with TLS if c says so. protocols are offered with ALPN.
-func (c Config) dial(ctx context.Context, address string, protocols []string) (conn net.Conn, err error) {
-	dialer := &net.Dialer{Timeout: callTimeout}
-	if c.NewTLSConfig == nil {
-		conn, err = dialer.DialContext(ctx, "tcp", address)
-	} else {
-		config := c.NewTLSConfig()
-		config.NextProtos = protocols
-		conn, err = (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
-	}
+func (c Config) dial(ctx context.Context, address string, protocols []string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, &ConnectError{err}
 	}
-	return conn, nil
+	if c.NewTLSConfig == nil {
+		return conn, nil
+	}
+	config := c.NewTLSConfig()
+	if config.NextProtos = protocols; config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	secured := tls.Client(wire.NewRawConn(conn), config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, &ConnectError{err}
+	}
+	return secured, nil
 }

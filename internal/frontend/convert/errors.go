@@ -60,7 +60,11 @@ func DecodeStatus(code txn.Code, message string, getMetadata func(name string) s
 // IsRefusal reports whether err proves that the one request it answers was not enqueued.
 func IsRefusal(err *txn.Error) bool {
 	switch err.Code {
-	case txn.CodeInvalidArgument, txn.CodeAlreadyExists, txn.CodeResourceExhausted, txn.CodeUnauthenticated, txn.CodePermissionDenied:
+	case txn.CodeInvalidArgument,
+		txn.CodeAlreadyExists,
+		txn.CodeResourceExhausted,
+		txn.CodeUnauthenticated,
+		txn.CodePermissionDenied:
 		return true
 	default:
 		return false

@@ -37,25 +37,38 @@ func decodeRange(message *seqkvv1.Range) txn.Range {
 // DecodeID parses the field transaction_id.
 func DecodeID(text string) (txn.ID, error) {
 	if text == "" {
-		return txn.ID{}, txn.ErrInvalidArgument.Withf("transaction_id is required; every read response carries a fresh one")
+		return txn.ID{}, txn.ErrInvalidArgument.Withf(
+			"transaction_id is required; every read response carries a fresh one",
+		)
 	}
 	return txn.ParseID(text)
 }
 
 // EncodeReadRequest is the inverse of DecodeReadRequest.
 func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
-	return &seqkvv1.ReadRequest{Keys: request.Keys, ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion)}
+	return &seqkvv1.ReadRequest{
+		Keys:        request.Keys,
+		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
+	}
 }
 
 // DecodeReadRequest converts message without validating it.
 func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
-	return txn.ReadRequest{Keys: message.Keys, ReadVersion: message.GetReadVersion(), HasReadVersion: message.ReadVersion != nil}
+	return txn.ReadRequest{
+		Keys:           message.Keys,
+		ReadVersion:    message.GetReadVersion(),
+		HasReadVersion: message.ReadVersion != nil,
+	}
 }
 
 // EncodeScanRequest is the inverse of DecodeScanRequest. request must be valid.
 func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 	return &seqkvv1.ScanRequest{
-		Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: int32(request.Limit), Reverse: request.Reverse,
+		Prefix:      request.Prefix,
+		Start:       request.Start,
+		End:         request.End,
+		Limit:       int32(request.Limit),
+		Reverse:     request.Reverse,
 		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
 	}
 }
@@ -63,8 +76,13 @@ func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 // DecodeScanRequest converts message without validating it.
 func DecodeScanRequest(message *seqkvv1.ScanRequest) txn.ScanRequest {
 	return txn.ScanRequest{
-		Prefix: message.Prefix, Start: message.Start, End: message.End, Limit: int(message.Limit), Reverse: message.Reverse,
-		ReadVersion: message.GetReadVersion(), HasReadVersion: message.ReadVersion != nil,
+		Prefix:         message.Prefix,
+		Start:          message.Start,
+		End:            message.End,
+		Limit:          int(message.Limit),
+		Reverse:        message.Reverse,
+		ReadVersion:    message.GetReadVersion(),
+		HasReadVersion: message.ReadVersion != nil,
 	}
 }
 
@@ -137,7 +155,9 @@ func encodeMutation(mutation txn.Mutation) *seqkvv1.Mutation {
 	case txn.MutationDelete:
 		message.Operation = &seqkvv1.Mutation_Delete{Delete: &seqkvv1.Delete{Key: mutation.Key}}
 	case txn.MutationDeleteRange:
-		message.Operation = &seqkvv1.Mutation_DeleteRange{DeleteRange: &seqkvv1.Range{Start: mutation.Key, End: mutation.End}}
+		message.Operation = &seqkvv1.Mutation_DeleteRange{
+			DeleteRange: &seqkvv1.Range{Start: mutation.Key, End: mutation.End},
+		}
 	case txn.MutationAdd:
 		message.Operation = &seqkvv1.Mutation_Add{Add: &seqkvv1.Add{
 			Key: mutation.Key, Delta: mutation.Delta, Clamp: mutation.Clamp,

@@ -22,13 +22,20 @@ func encodeItems(items []txn.Item) []*seqkvv1.Entry {
 
 // decodeItem clips the slices, so that an append by the caller cannot overwrite the next entry.
 func decodeItem(entry *seqkvv1.Entry) txn.Item {
-	return txn.Item{Key: slices.Clip(entry.Key), Value: slices.Clip(entry.Value), Version: entry.Version, Exists: entry.Exists}
+	return txn.Item{
+		Key:     slices.Clip(entry.Key),
+		Value:   slices.Clip(entry.Value),
+		Version: entry.Version,
+		Exists:  entry.Exists,
+	}
 }
 
 // EncodeReadResponse is the inverse of DecodeReadResponse.
 func EncodeReadResponse(response *txn.ReadResponse) *seqkvv1.ReadResponse {
 	return &seqkvv1.ReadResponse{
-		ReadVersion: response.ReadVersion, TransactionId: response.TransactionID.String(), Entries: encodeItems(response.Entries),
+		ReadVersion:   response.ReadVersion,
+		TransactionId: response.TransactionID.String(),
+		Entries:       encodeItems(response.Entries),
 	}
 }
 
@@ -42,7 +49,11 @@ func DecodeReadResponse(message interface {
 	if err != nil {
 		return nil, err
 	}
-	return &txn.ReadResponse{ReadVersion: message.GetReadVersion(), TransactionID: id, Entries: mapSlice(message.GetEntries(), decodeItem)}, nil
+	return &txn.ReadResponse{
+		ReadVersion:   message.GetReadVersion(),
+		TransactionID: id,
+		Entries:       mapSlice(message.GetEntries(), decodeItem),
+	}, nil
 }
 
 // DecodeResponseID parses the transaction_id of a response. Its error does not blame the request.
@@ -57,8 +68,12 @@ func DecodeResponseID(text string) (txn.ID, error) {
 // EncodeScanResponse is the inverse of DecodeScanResponse.
 func EncodeScanResponse(response *txn.ScanResponse) *seqkvv1.ScanResponse {
 	return &seqkvv1.ScanResponse{
-		ReadVersion: response.ReadVersion, TransactionId: response.TransactionID.String(), Entries: encodeItems(response.Entries),
-		More: response.More, ContinueKey: response.ContinueKey, Covered: encodeRange(response.Covered),
+		ReadVersion:   response.ReadVersion,
+		TransactionId: response.TransactionID.String(),
+		Entries:       encodeItems(response.Entries),
+		More:          response.More,
+		ContinueKey:   response.ContinueKey,
+		Covered:       encodeRange(response.Covered),
 	}
 }
 
@@ -69,7 +84,10 @@ func DecodeScanResponse(message *seqkvv1.ScanResponse) (*txn.ScanResponse, error
 		return nil, err
 	}
 	return &txn.ScanResponse{
-		ReadResponse: *page, More: message.More, ContinueKey: slices.Clip(message.ContinueKey), Covered: decodeRange(message.Covered),
+		ReadResponse: *page,
+		More:         message.More,
+		ContinueKey:  slices.Clip(message.ContinueKey),
+		Covered:      decodeRange(message.Covered),
 	}, nil
 }
 
@@ -94,7 +112,11 @@ func EncodeOutcome(outcome *txn.Outcome) *seqkvv1.Outcome {
 		message.CommitTime = timestamppb.New(time.UnixMicro(outcome.CommitTime))
 	}
 	if conflict := outcome.Conflict; conflict != nil {
-		message.Conflict = &seqkvv1.Conflict{Reason: seqkvv1.Conflict_Reason(conflict.Reason), Key: conflict.Key, Version: conflict.Version}
+		message.Conflict = &seqkvv1.Conflict{
+			Reason:  seqkvv1.Conflict_Reason(conflict.Reason),
+			Key:     conflict.Key,
+			Version: conflict.Version,
+		}
 		if conflict.Reason == txn.ConflictRange {
 			message.Conflict.Range = encodeRange(conflict.Range)
 		}
@@ -108,7 +130,8 @@ func EncodeOutcome(outcome *txn.Outcome) *seqkvv1.Outcome {
 // DecodeOutcome is the inverse of EncodeOutcome. A missing outcome or an unknown status is an
 // error, because the caller could not tell whether the transaction had an effect.
 func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
-	if status := message.GetStatus(); status < seqkvv1.Status_STATUS_COMMITTED || status > seqkvv1.Status_STATUS_ABORTED {
+	if status := message.GetStatus(); status < seqkvv1.Status_STATUS_COMMITTED ||
+		status > seqkvv1.Status_STATUS_ABORTED {
 		return nil, txn.ErrMalformed.Withf("response has unknown outcome status %d", status)
 	}
 	id, err := DecodeResponseID(message.TransactionId)
@@ -132,7 +155,12 @@ func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
 	}
 	if conflict := message.Conflict; conflict != nil {
 		outcome.Conflict = &txn.Conflict{
-			Reason: txn.ConflictReason(conflict.Reason), Key: conflict.Key, Range: decodeRange(conflict.Range), Version: conflict.Version,
+			Reason: txn.ConflictReason(
+				conflict.Reason,
+			),
+			Key:     conflict.Key,
+			Range:   decodeRange(conflict.Range),
+			Version: conflict.Version,
 		}
 		if conflict.WinnerTransactionId != "" {
 			if outcome.Conflict.WinnerID, err = DecodeResponseID(conflict.WinnerTransactionId); err != nil {

@@ -25,15 +25,27 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 				Sequence: member.Sequence, Build: member.Build, ProtocolVersion: member.MaxVersion,
 			}
 		}),
-		NodeVersions: mapSlice(sequencer.GetVersions(), func(version *pb.SequencerStatus_Version) *seqkvv1.ClusterStatus_NodeVersion {
-			return &seqkvv1.ClusterStatus_NodeVersion{Build: version.Build, ProtocolVersion: version.MaxVersion, NodeCount: version.NodeCount}
-		}),
-		HotKeys: mapSlice(sequencer.GetHotKeys(), func(hotKey *pb.SequencerStatus_HotKey) *seqkvv1.ClusterStatus_HotKey {
-			return &seqkvv1.ClusterStatus_HotKey{Key: hotKey.Key, ConflictCount: hotKey.ConflictCount}
-		}),
+		NodeVersions: mapSlice(
+			sequencer.GetVersions(),
+			func(version *pb.SequencerStatus_Version) *seqkvv1.ClusterStatus_NodeVersion {
+				return &seqkvv1.ClusterStatus_NodeVersion{
+					Build:           version.Build,
+					ProtocolVersion: version.MaxVersion,
+					NodeCount:       version.NodeCount,
+				}
+			},
+		),
+		HotKeys: mapSlice(
+			sequencer.GetHotKeys(),
+			func(hotKey *pb.SequencerStatus_HotKey) *seqkvv1.ClusterStatus_HotKey {
+				return &seqkvv1.ClusterStatus_HotKey{Key: hotKey.Key, ConflictCount: hotKey.ConflictCount}
+			},
+		),
 	}
 	if state.GetRestoring() {
-		status.Warnings = append([]string{"a restore is running or was interrupted; the cluster serves no reads or commits"}, status.Warnings...)
+		status.Warnings = append(
+			[]string{"a restore is running or was interrupted; the cluster serves no reads or commits"},
+			status.Warnings...)
 	}
 	for _, version := range status.NodeVersions {
 		status.NodeCount += version.NodeCount

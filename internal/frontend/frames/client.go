@@ -123,7 +123,8 @@ func (c *Client) closeIfSilent() {
 	ctx, cancel := context.WithTimeout(c.Context(), pingTimeout)
 	defer cancel()
 	startTime := time.Now()
-	if c.Caller.Call(ctx, wire.TypePing, nil, nil) != nil && c.GetSilence() >= pingTimeout && !c.HasLargeInputSince(startTime) {
+	if c.Caller.Call(ctx, wire.TypePing, nil, nil) != nil && c.GetSilence() >= pingTimeout &&
+		!c.HasLargeInputSince(startTime) {
 		c.Close()
 	}
 }

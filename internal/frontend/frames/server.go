@@ -18,7 +18,8 @@ import (
 const (
 	// writeStallTimeout closes a connection whose client does not read its responses.
 	writeStallTimeout = 10 * time.Second
-	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
+	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\n" +
+		"Connection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
 )
 
 var errDraining = txn.ErrUnavailable.Withf("node is shutting down")

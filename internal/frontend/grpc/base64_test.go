@@ -43,14 +43,21 @@ func decodeJSONKey(t require.TestingT, text string) ([]byte, error) {
 	quoted, err := json.Marshal(text)
 	require.NoError(t, err)
 	request := &envelope{}
-	body := newCommitJSON(`"read_version": "13", "idempotency_key": ` + strings.ReplaceAll(string(quoted), "+", `\u002B`))
+	body := newCommitJSON(
+		`"read_version": "13", "idempotency_key": ` + strings.ReplaceAll(string(quoted), "+", `\u002B`),
+	)
 	require.NoError(t, jsonCodec{"json", frontend.MethodCommit}.Unmarshal([]byte(body), request))
 	message, _ := request.message.(*seqkvv1.CommitRequest)
 	return message.GetIdempotencyKey(), request.err
 }
 
 func TestEveryBase64AlphabetAndPaddingIsAccepted(t *testing.T) {
-	encodings := []*base64.Encoding{base64.StdEncoding, base64.RawStdEncoding, base64.URLEncoding, base64.RawURLEncoding}
+	encodings := []*base64.Encoding{
+		base64.StdEncoding,
+		base64.RawStdEncoding,
+		base64.URLEncoding,
+		base64.RawURLEncoding,
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.SliceOfN(rapid.Byte(), 1, 20).Draw(t, "key")
 		for _, encoding := range encodings {

@@ -106,7 +106,13 @@ func BenchmarkOperations(b *testing.B) {
 	var http2 http.Protocols
 	http2.SetUnencryptedHTTP2(true)
 	newClient := func(httpTransport *http.Transport, option connect.ClientOption) transport {
-		return generatedClient{seqkvv1connect.NewKVServiceClient(&http.Client{Transport: httpTransport}, "http://"+cluster.Endpoint, option)}
+		return generatedClient{
+			seqkvv1connect.NewKVServiceClient(
+				&http.Client{Transport: httpTransport},
+				"http://"+cluster.Endpoint,
+				option,
+			),
+		}
 	}
 	transports := []struct {
 		name string
@@ -167,7 +173,11 @@ func runConcurrentTrades(b *testing.B, t transport) {
 				response, err := t.Read(b.Context(), seqkv.ReadRequest{Keys: set.keys})
 				if err == nil {
 					err = checkCommitted(t.Commit(b.Context(), &seqkv.Transaction{
-						ID: response.TransactionID, ReadVersion: response.ReadVersion, HasReadVersion: true, ReadKeys: set.keys, Mutations: set.puts[:6],
+						ID:             response.TransactionID,
+						ReadVersion:    response.ReadVersion,
+						HasReadVersion: true,
+						ReadKeys:       set.keys,
+						Mutations:      set.puts[:6],
 					}))
 				}
 				if err != nil {

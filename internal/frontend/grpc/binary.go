@@ -72,7 +72,10 @@ func readMessage(request *http.Request, charge *frontend.Charge) ([]byte, error)
 		return nil, err
 	}
 	if int64(len(data)) != size {
-		return nil, txn.ErrInvalidArgument.Withf("request body is not one gRPC message of the %d bytes that it declares", size)
+		return nil, txn.ErrInvalidArgument.Withf(
+			"request body is not one gRPC message of the %d bytes that it declares",
+			size,
+		)
 	}
 	if !isCompressed {
 		return data, nil

@@ -17,7 +17,11 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 	key, keyRange := []byte("key"), txn.Range{Start: []byte("a"), End: []byte("b")}
 	id := txn.NewID(1e15)
 	transaction := &txn.Transaction{
-		ID: id, IdempotencyKey: []byte("once"), HasReadVersion: true, ReadKeys: [][]byte{key}, ReadRanges: []txn.Range{keyRange},
+		ID:             id,
+		IdempotencyKey: []byte("once"),
+		HasReadVersion: true,
+		ReadKeys:       [][]byte{key},
+		ReadRanges:     []txn.Range{keyRange},
 		Conditions: []txn.Condition{
 			{Kind: txn.ConditionVersion, Key: key}, {Kind: txn.ConditionExists, Key: key},
 			{Kind: txn.ConditionAbsent, Key: key}, {Kind: txn.ConditionValue, Key: key, Value: key},
@@ -35,7 +39,9 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 		{ID: id, Status: txn.StatusConditionFailed, Failures: []txn.Failure{{Reason: txn.FailureAboveMax, Index: 3, Key: key, Version: 2, Number: 8}}},
 		{ID: id, Status: txn.StatusDuplicate, Version: 2},
 	} {
-		database := &frontendtest.Database{OnCommit: func(context.Context, *txn.Transaction) (*txn.Outcome, error) { return expected, nil }}
+		database := &frontendtest.Database{
+			OnCommit: func(context.Context, *txn.Transaction) (*txn.Outcome, error) { return expected, nil },
+		}
 		outcome, err := dialServers(t, startServer(t, security.Policy{}, database)).Commit(t.Context(), transaction)
 		require.NoError(t, err)
 		require.Equal(t, expected, outcome)
@@ -44,9 +50,11 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 }
 
 func TestUnknownStatusIsAnError(t *testing.T) {
-	database := &frontendtest.Database{OnCommit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-		return &txn.Outcome{ID: transaction.ID, Status: 99}, nil
-	}}
+	database := &frontendtest.Database{
+		OnCommit: func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+			return &txn.Outcome{ID: transaction.ID, Status: 99}, nil
+		},
+	}
 	remote := dialServers(t, startServer(t, security.Policy{}, database))
 	_, err := remote.Commit(t.Context(), &txn.Transaction{ID: remote.NewID()})
 	require.ErrorIs(t, err, txn.ErrMalformed)
@@ -80,7 +88,11 @@ func TestCommitMovesToNextEndpoint(t *testing.T) {
 
 func TestRefusedResendLeavesOutcomeUnknown(t *testing.T) {
 	overloaded := startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrOverloaded))
-	remote := dialServers(t, startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrDeadlineExceeded)), overloaded)
+	remote := dialServers(
+		t,
+		startServer(t, security.Policy{}, frontendtest.NewFailingDatabase(txn.ErrDeadlineExceeded)),
+		overloaded,
+	)
 	_, err := remote.Commit(t.Context(), &txn.Transaction{ID: remote.NewID()})
 	require.ErrorIs(t, err, txn.ErrUnavailable)
 	require.NotErrorIs(t, err, txn.ErrOverloaded)

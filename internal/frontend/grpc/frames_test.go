@@ -66,7 +66,25 @@ func TestDialFallsBackToGRPC(t *testing.T) {
 
 func TestDialCarriesLargeRequestsAndResponses(t *testing.T) {
 	database := &frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)}
-	remote := dialServers(t, startServer(t, security.Policy{}, database))
+	directory := t.TempDir()
+	_, err := security.GenerateCertificates(directory, nil, time.Hour)
+	require.NoError(t, err)
+	identity, err := security.LoadIdentity(directory)
+	require.NoError(t, err)
+	authority, err := security.LoadAuthority(directory)
+	require.NoError(t, err)
+	endpoints := []string{startServer(t, security.Policy{Identity: identity}, database).address}
+	secured, err := client.Dial(
+		t.Context(),
+		client.Config{Endpoints: endpoints, NewTLSConfig: authority.NewAPIClientConfig},
+	)
+	require.NoError(t, err)
+	defer secured.Close()
+	checkLargeCalls(t, secured, database)
+	checkLargeCalls(t, dialServers(t, startServer(t, security.Policy{}, database)), database)
+}
+
+func checkLargeCalls(t *testing.T, remote *client.Client, database *frontendtest.Database) {
 	for _, size := range []int{frames.MaxRequestBytes - 100, frames.MaxRequestBytes, txn.MaxValueBytes} {
 		mutations := []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("a"), Value: make([]byte, size)}}
 		_, err := remote.Commit(t.Context(), &txn.Transaction{ID: remote.NewID(), Mutations: mutations})
@@ -96,7 +114,13 @@ func TestFramedCallsAreAuthorized(t *testing.T) {
 	conn, err := upgradeConnection(t, server, token)
 	require.NoError(t, err)
 	call := func(method frontend.Method, key string) error {
-		return conn.Call(t.Context(), time.Minute, method, &seqkvv1.ReadRequest{Keys: [][]byte{[]byte(key)}}, &seqkvv1.ReadResponse{})
+		return conn.Call(
+			t.Context(),
+			time.Minute,
+			method,
+			&seqkvv1.ReadRequest{Keys: [][]byte{[]byte(key)}},
+			&seqkvv1.ReadResponse{},
+		)
 	}
 	require.NoError(t, call(frontend.MethodRead, "a"))
 	require.ErrorIs(t, call(frontend.MethodRead, "b"), txn.ErrPermissionDenied)
@@ -112,7 +136,9 @@ func TestUnreadFramedResponsesHoldBoundedMemory(t *testing.T) {
 	conn, err := net.Dial("tcp", server.address)
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = conn.Write([]byte("GET " + frames.Path + " HTTP/1.1\r\nHost: localhost\r\nUpgrade: seqkv-frames/1\r\n\r\n"))
+	_, err = conn.Write(
+		[]byte("GET " + frames.Path + " HTTP/1.1\r\nHost: localhost\r\nUpgrade: seqkv-frames/1\r\n\r\n"),
+	)
 	require.NoError(t, err)
 	_, err = conn.Read(make([]byte, 1))
 	require.NoError(t, err)
@@ -122,20 +148,31 @@ func TestUnreadFramedResponsesHoldBoundedMemory(t *testing.T) {
 	isCharged := func() bool { return server.gateway.GetBufferedBytes() > txn.MaxReadBytes/2 }
 	require.Eventually(t, isCharged, 10*time.Second, time.Millisecond)
 	require.NoError(t, conn.Close())
-	require.Eventually(t, func() bool { return server.gateway.GetBufferedBytes() == 0 }, 10*time.Second, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return server.gateway.GetBufferedBytes() == 0 },
+		10*time.Second,
+		time.Millisecond,
+	)
 }
 
 func TestDrainAnswersCallsInProgress(t *testing.T) {
-	for name, newLink := range map[string]func(string, client.Config) client.Link{"frames": nil, "gRPC": client.NewGRPCLink} {
+	links := map[string]func(string, client.Config) client.Link{"frames": nil, "gRPC": client.NewGRPCLink}
+	for name, newLink := range links {
 		t.Run(name, func(t *testing.T) {
 			started, released := make(chan struct{}), make(chan struct{})
-			database := &frontendtest.Database{OnCommit: func(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-				close(started)
-				<-released
-				return &txn.Outcome{ID: transaction.ID, Status: txn.StatusCommitted}, ctx.Err()
-			}}
+			database := &frontendtest.Database{
+				OnCommit: func(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+					close(started)
+					<-released
+					return &txn.Outcome{ID: transaction.ID, Status: txn.StatusCommitted}, ctx.Err()
+				},
+			}
 			server := startServer(t, security.Policy{}, database)
-			remote, err := client.Dial(t.Context(), client.Config{Endpoints: []string{server.address}, NewLink: newLink})
+			remote, err := client.Dial(
+				t.Context(),
+				client.Config{Endpoints: []string{server.address}, NewLink: newLink},
+			)
 			require.NoError(t, err)
 			defer remote.Close()
 			drained := make(chan struct{})

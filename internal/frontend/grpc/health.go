@@ -36,7 +36,11 @@ func (s *Server) registerHealth(options connect.HandlerOption) {
 	s.mux.HandleFunc(path+"Watch", func(writer http.ResponseWriter, request *http.Request) {
 		defer health.watchCount.Add(-1)
 		if health.watchCount.Add(1) > maxHealthWatches {
-			writeError(writer, request, txn.ErrOverloaded.Withf("node is serving its limit of %d health watches", maxHealthWatches))
+			writeError(
+				writer,
+				request,
+				txn.ErrOverloaded.Withf("node is serving its limit of %d health watches", maxHealthWatches),
+			)
 			return
 		}
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})

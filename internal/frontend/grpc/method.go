@@ -82,12 +82,20 @@ func (s *Server) registerMethod(method frontend.Method) {
 // length over the limit.
 func checkHeaders(request *http.Request) *txn.Error {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
-	if !strings.HasPrefix(contentType, "application/") || strings.HasPrefix(contentType, "application/x-www-form-urlencoded") {
-		return txn.ErrInvalidArgument.Withf("header Content-Type is %.64q, expected application/json or application/grpc", contentType)
+	if !strings.HasPrefix(contentType, "application/") ||
+		strings.HasPrefix(contentType, "application/x-www-form-urlencoded") {
+		return txn.ErrInvalidArgument.Withf(
+			"header Content-Type is %.64q, expected application/json or application/grpc",
+			contentType,
+		)
 	}
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding"} {
 		if encoding := request.Header.Get(name); encoding != "" && encoding != "identity" && !isBinaryGRPC(request) {
-			return txn.ErrInvalidArgument.Withf("header %s is %.64q, but only binary gRPC may be compressed", name, encoding)
+			return txn.ErrInvalidArgument.Withf(
+				"header %s is %.64q, but only binary gRPC may be compressed",
+				name,
+				encoding,
+			)
 		}
 	}
 	if request.ContentLength > frontend.MaxRequestBytes {

@@ -39,7 +39,11 @@ type Server struct {
 
 // StartServer serves gateway on listener.
 func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
-	s := &Server{service: &kvservice.Service{Gateway: gateway}, mux: http.NewServeMux(), unaryPaths: map[string]http.HandlerFunc{}}
+	s := &Server{
+		service:    &kvservice.Service{Gateway: gateway},
+		mux:        http.NewServeMux(),
+		unaryPaths: map[string]http.HandlerFunc{},
+	}
 	s.draining, s.beginDrain = context.WithCancel(context.Background())
 	for method := range frontend.MethodCount {
 		s.registerMethod(method)

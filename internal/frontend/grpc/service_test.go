@@ -67,7 +67,12 @@ type httpResult struct {
 
 // postJSON calls method. headers are pairs of a name and a value.
 func (s testServer) postJSON(t *testing.T, method, body string, headers ...string) httpResult {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+s.address+"/seqkv.v1.KVService/"+method, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(
+		t.Context(),
+		http.MethodPost,
+		"http://"+s.address+"/seqkv.v1.KVService/"+method,
+		strings.NewReader(body),
+	)
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	for ; len(headers) > 0; headers = headers[2:] {
@@ -97,11 +102,21 @@ func newHTTP2Client(t *testing.T) *http.Client {
 func TestJSONKeepsZeroValues(t *testing.T) {
 	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
-	result := server.postJSON(t, "Read", "\ufeff{\"keys\": [\"YQ==\"]}\r\n", "Content-Type", "application/json; charset=UTF-8")
+	result := server.postJSON(
+		t,
+		"Read",
+		"\ufeff{\"keys\": [\"YQ==\"]}\r\n",
+		"Content-Type",
+		"application/json; charset=UTF-8",
+	)
 	var response map[string]any
 	require.NoError(t, json.Unmarshal([]byte(result.body), &response))
 	require.Equal(t, "0", response["readVersion"])
-	require.Equal(t, []any{map[string]any{"key": "YQ==", "value": "", "version": "0", "exists": false}}, response["entries"])
+	require.Equal(
+		t,
+		[]any{map[string]any{"key": "YQ==", "value": "", "version": "0", "exists": false}},
+		response["entries"],
+	)
 
 	result = server.postJSON(t, "Commit", newCommitJSON(`"readVersion": "0", "readKeys": ["YQ=="],
 		"conditions": [{"key": "YQ==", "version": 0}, {"key": "YQ==", "exists": false}, {"key": "YQ==", "value": ""}],
@@ -109,7 +124,11 @@ func TestJSONKeepsZeroValues(t *testing.T) {
 	require.Contains(t, result.body, "STATUS_COMMITTED")
 	transaction := database.GetTransactions()[0]
 	require.True(t, transaction.HasReadVersion)
-	require.Equal(t, []txn.Mutation{{Kind: txn.MutationAdd, Key: []byte("a"), Delta: -1, HasMin: true}}, transaction.Mutations)
+	require.Equal(
+		t,
+		[]txn.Mutation{{Kind: txn.MutationAdd, Key: []byte("a"), Delta: -1, HasMin: true}},
+		transaction.Mutations,
+	)
 	for index, kind := range []txn.ConditionKind{txn.ConditionVersion, txn.ConditionAbsent, txn.ConditionValue} {
 		require.Equal(t, kind, transaction.Conditions[index].Kind)
 	}
@@ -157,7 +176,10 @@ func TestOversizedRequestIsInvalid(t *testing.T) {
 	server := startServer(t, security.Policy{}, &frontendtest.Database{})
 	for _, options := range [][]connect.ClientOption{nil, {connect.WithGRPC()}} {
 		stock := seqkvv1connect.NewKVServiceClient(newHTTP2Client(t), "http://"+server.address, options...)
-		_, err := stock.Read(t.Context(), connect.NewRequest(&seqkvv1.ReadRequest{Keys: [][]byte{make([]byte, frontend.MaxRequestBytes)}}))
+		_, err := stock.Read(
+			t.Context(),
+			connect.NewRequest(&seqkvv1.ReadRequest{Keys: [][]byte{make([]byte, frontend.MaxRequestBytes)}}),
+		)
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
 		require.ErrorContains(t, err, "exceeds the limit")
 	}
@@ -170,12 +192,21 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
 		conns = append(conns, conn)
-		_, err = fmt.Fprintf(conn, "POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
-			9<<20, make([]byte, 8<<20+frontend.UnchargedBytes))
+		_, err = fmt.Fprintf(
+			conn,
+			"POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+			9<<20,
+			make([]byte, 8<<20+frontend.UnchargedBytes),
+		)
 		require.NoError(t, err)
 	}
 	waitForCharge := func(expected int64) {
-		require.Eventually(t, func() bool { return server.gateway.GetBufferedBytes() == expected }, 10*time.Second, time.Millisecond)
+		require.Eventually(
+			t,
+			func() bool { return server.gateway.GetBufferedBytes() == expected },
+			10*time.Second,
+			time.Millisecond,
+		)
 	}
 	waitForCharge(frontend.MaxBufferedBytes)
 	largeBody := "{}" + strings.Repeat(" ", 2*frontend.UnchargedBytes)
@@ -233,12 +264,23 @@ func TestHealthAndReflection(t *testing.T) {
 	server := startServer(t, security.Policy{}, nil)
 	httpClient, url := newHTTP2Client(t), "http://"+server.address
 	checkHealth := func(expected grpchealth.Status) {
-		response, err := grpchealth.NewClient(httpClient, url, connect.WithGRPC()).Check(t.Context(), &grpchealth.CheckRequest{})
+		response, err := grpchealth.NewClient(
+			httpClient,
+			url,
+			connect.WithGRPC(),
+		).Check(
+			t.Context(),
+			&grpchealth.CheckRequest{},
+		)
 		require.NoError(t, err)
 		require.Equal(t, expected, response.Status)
 	}
 	checkHealth(grpchealth.StatusNotServing)
-	require.Equal(t, testID, server.postJSON(t, "Commit", newCommitJSON(`"mutations": []`)).header.Get("Seqkv-Transaction-Id"))
+	require.Equal(
+		t,
+		testID,
+		server.postJSON(t, "Commit", newCommitJSON(`"mutations": []`)).header.Get("Seqkv-Transaction-Id"),
+	)
 	server.gateway.SetDatabase(&frontendtest.Database{})
 	checkHealth(grpchealth.StatusServing)
 
@@ -255,7 +297,11 @@ func TestHealthAndReflection(t *testing.T) {
 }
 
 func FuzzDecodeCommit(f *testing.F) {
-	f.Add([]byte(newCommitJSON(`"conditions": [{"key": "YQ==", "exists": true}], "mutations": [{"put": {"key": "YQ=="}}]`)))
+	f.Add(
+		[]byte(
+			newCommitJSON(`"conditions": [{"key": "YQ==", "exists": true}], "mutations": [{"put": {"key": "YQ=="}}]`),
+		),
+	)
 	binary, err := (&seqkvv1.CommitRequest{TransactionId: testID, ReadRanges: []*seqkvv1.Range{{}}, Mutations: []*seqkvv1.Mutation{{}}}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(binary)
@@ -263,7 +309,8 @@ func FuzzDecodeCommit(f *testing.F) {
 	gateway.SetDatabase(&frontendtest.Database{})
 	service := &kvservice.Service{Gateway: gateway}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, codec := range []connect.Codec{protoCodec{method: frontend.MethodCommit}, jsonCodec{"json", frontend.MethodCommit}} {
+		codecs := []connect.Codec{protoCodec{method: frontend.MethodCommit}, jsonCodec{"json", frontend.MethodCommit}}
+		for _, codec := range codecs {
 			request := &envelope{}
 			require.NoError(t, codec.Unmarshal(bytes.Clone(data), request))
 			call, err := service.BeginCall(frontend.MethodCommit, gateway.NewSession("", ""))

@@ -81,7 +81,11 @@ func TestMalformedGRPCBodiesNameTheCause(t *testing.T) {
 		require.Contains(t, response.Trailer.Get("Grpc-Message"), test.expected)
 		require.Equal(t, "INVALID_ARGUMENT", response.Trailer.Get("Seqkv-Reason"))
 	}
-	require.Equal(t, "INVALID_ARGUMENT", server.postJSON(t, "Read", "{}", "Content-Encoding", "gzip").header.Get("Seqkv-Reason"))
+	require.Equal(
+		t,
+		"INVALID_ARGUMENT",
+		server.postJSON(t, "Read", "{}", "Content-Encoding", "gzip").header.Get("Seqkv-Reason"),
+	)
 }
 
 func TestAuthorityMayListLoopbackAddresses(t *testing.T) {
@@ -98,7 +102,12 @@ func TestAuthorityMayListLoopbackAddresses(t *testing.T) {
 
 func TestHealthWatchReportsChangesAndDoesNotDelayDrain(t *testing.T) {
 	server := startServer(t, security.Policy{}, nil)
-	watch, err := grpc_health_v1.NewHealthClient(openChannel(t, server)).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	watch, err := grpc_health_v1.NewHealthClient(
+		openChannel(t, server),
+	).Watch(
+		t.Context(),
+		&grpc_health_v1.HealthCheckRequest{},
+	)
 	require.NoError(t, err)
 	requireStatus := func(expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
 		response, err := watch.Recv()

@@ -74,7 +74,11 @@ func serveGetOutcome(ctx context.Context, call *Call, request *seqkvv1.GetOutcom
 	return &seqkvv1.GetOutcomeResponse{Outcome: outcome}, err
 }
 
-func serveLookupOutcome(ctx context.Context, call *Call, request *seqkvv1.LookupOutcomeRequest) (convert.Message, error) {
+func serveLookupOutcome(
+	ctx context.Context,
+	call *Call,
+	request *seqkvv1.LookupOutcomeRequest,
+) (convert.Message, error) {
 	outcome, err := call.queryOutcome(ctx, call.session.LookupOutcome, request.TransactionId)
 	return &seqkvv1.LookupOutcomeResponse{Outcome: outcome}, err
 }

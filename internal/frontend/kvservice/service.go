@@ -39,7 +39,12 @@ func (s *Service) BeginCall(method frontend.Method, session *frontend.Session) (
 	call := Call{service: s, method: method, session: session, Charge: s.Gateway.NewCharge()}
 	if s.callCounts[method].Add(1) > frontend.MaxConcurrentCalls {
 		return call, method.CountError(
-			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", frontend.MaxConcurrentCalls, method))
+			txn.ErrOverloaded.Withf(
+				"node is serving its limit of %d concurrent %s calls",
+				frontend.MaxConcurrentCalls,
+				method,
+			),
+		)
 	}
 	if _, err := session.Authorize(method); err != nil {
 		return call, method.CountError(err)
