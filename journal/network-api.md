@@ -128,6 +128,10 @@ What remains in a node is flat: system calls 27%, allocation 14%, of which most 
 the scheduler 10% and stack growth 3%. A hand-written codec and a pool of goroutines were estimated at
 10% and 3%, and not built.
 
+After those runs the benchmark's clients got GOGC 400, on the guess that their collections cause gRPC's
+p99, and the default became eight API nodes for 400 clients. Neither has been timed, and no run has lasted
+the 60 s that the targets ask for.
+
 Two mistakes: Connect does not call a codec for an empty message, so `NewTransactionID` panicked once
 `Dial` no longer covered it in the tests; and I expected more cores for gRPC's clients to help, but the
 nodes and stores were the scarcer side.
