@@ -62,6 +62,14 @@ Closing the connection is how Redis says "unknown", but redis-py then raises `Wa
 `transaction` helper runs the trade again. So the node queries the outcome itself, and only then replies with an
 error of its own kind.
 
+## Overload
+
+400 clients offering 60,000 tx/s for 8 s ran on a 32-core VM whose host withheld 21 to 304 CPU-seconds from each
+run of about 25 s, so these are not sustained rates. With 21 s withheld it committed 59,689 tx/s at p99 113 ms, for
+123 µs of CPU per transaction in the nodes (with a 32 MiB minimum heap) and 167 µs in the clients. The five other
+runs committed 461 to 28,848 tx/s, far less than the CPU that remained allows. `Open` admits a transaction before
+its first read, but a node admitted only the commit, so it spent its CPU on reads whose commits it then refused.
+
 ## Mistakes
 
 - The libraries first reported the error of a call's last attempt. The deadline shortens that attempt, so an

@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "transaction.h"
 
 namespace seqkv {
@@ -8,10 +6,6 @@ namespace {
 using internal::Clock;
 using internal::Command;
 using internal::NodeSet;
-
-// The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
-constexpr std::chrono::milliseconds kMinBackoff{1};
-constexpr int kMaxBackoffDoublings = 7, kAttemptsPerDoubling = 8;
 
 // The attempts of one transaction.
 class Run : public std::enable_shared_from_this<Run> {
@@ -41,15 +35,10 @@ class Run : public std::enable_shared_from_this<Run> {
         attempt_count_ == options_.max_attempts) {
       return on_result_(std::move(result));
     }
-    Clock::duration delay{};
-    if (attempt_count_ == 1) {
-      deadline_ = Clock::now() + options_.retry_timeout;
-    } else {
-      int doubling_count = std::min((attempt_count_ - 2) / kAttemptsPerDoubling, kMaxBackoffDoublings);
-      delay = nodes_->GetRandomDelay(kMinBackoff * (1 << doubling_count));
-    }
-    if (Clock::now() + delay >= deadline_) return on_result_(std::move(result));
-    nodes_->GetTransport().PostAfter(delay, [self = shared_from_this()] { self->StartAttempt(); });
+    if (attempt_count_ == 1) deadline_ = Clock::now() + options_.retry_timeout;
+    if (Clock::now() >= deadline_) return on_result_(std::move(result));
+    // There is no backoff, because the sequencer orders the retries of conflicting transactions.
+    StartAttempt();
   }
 
   std::shared_ptr<NodeSet> nodes_;

@@ -17,12 +17,11 @@ class NodeSet {
   void Call(Command command, ResponseCallback on_response);
   // Is like Call for the outcome query after an unanswered commit, but lasts 30 s and also retries refusals.
   void Resolve(const std::string& transaction_id, ResponseCallback on_response);
-  // Only the transport's thread may call it.
-  Clock::duration GetRandomDelay(Clock::duration limit);
 
  private:
   struct Request;
 
+  Clock::duration GetRandomDelay(Clock::duration limit);
   void Start(Command command, bool is_resolving, ResponseCallback on_response);
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);

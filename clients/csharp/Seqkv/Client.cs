@@ -34,10 +34,6 @@ namespace Seqkv
     /// <summary>A client of one or several nodes. It connects on demand, and threads can share it.</summary>
     public sealed class Client : IDisposable
     {
-        // The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
-        private const double MinBackoffSeconds = 0.001;
-        private const int MaxBackoffDoublings = 7, AttemptsPerDoubling = 8;
-
         private readonly NodeSet nodes;
 
         public Client(ClientOptions options) => nodes = new NodeSet(options);
@@ -65,14 +61,12 @@ namespace Seqkv
                 if (outcome?.Status is Status.Committed or Status.Duplicate) return outcome;
                 error ??= new OutcomeException(outcome!);
                 sinceFirstLoss ??= Stopwatch.StartNew();
-                int doublingCount = Math.Min((attempt - 2) / AttemptsPerDoubling, MaxBackoffDoublings);
-                TimeSpan delay = nodes.GetRandomDelay(attempt == 1 ? 0 : MinBackoffSeconds * (1 << doublingCount));
+                // There is no backoff, because the sequencer orders the retries of conflicting transactions.
                 if (error.Reason is not ("CONFLICT" or "ABORTED" or "SNAPSHOT_EXPIRED") ||
-                    attempt == options.MaxAttempts || sinceFirstLoss.Elapsed + delay >= options.RetryTimeout)
+                    attempt == options.MaxAttempts || sinceFirstLoss.Elapsed >= options.RetryTimeout)
                 {
                     throw error;
                 }
-                await Task.Delay(delay, CancellationToken.None);
             }
         }
 

@@ -52,7 +52,7 @@ namespace Seqkv
             }
         }
 
-        public TimeSpan GetRandomDelay(double limitSeconds)
+        private TimeSpan GetRandomDelay(double limitSeconds)
         {
             lock (connections) return TimeSpan.FromSeconds(random.NextDouble() * limitSeconds);
         }

@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 const (
 	// retryTimeout limits how long after its first attempt a Redis command may start another.
 	retryTimeout = 10 * time.Second
-	// The delay before a retry is random up to retryDelayStep for each earlier retry, and at most maxRetryDelay.
-	retryDelayStep = 250 * time.Microsecond
-	maxRetryDelay  = 128 * time.Millisecond
 	// defaultResolveTimeout limits the outcome queries after a commit without an answer.
 	defaultResolveTimeout = 30 * time.Second
 	resolveRetryDelay     = 50 * time.Millisecond
@@ -50,20 +46,13 @@ func sleepUnlessCanceled(ctx context.Context, delay time.Duration) error {
 	return ctx.Err()
 }
 
-// executeWithRetries repeats attempts while they conflict. Unless the error is errOutcomeUnknown, a
-// failed execution has no effect.
+// executeWithRetries repeats attempts while they conflict, at once, because the sequencer orders retries.
+// Unless the error is errOutcomeUnknown, a failed execution has no effect.
 func (c *connection) executeWithRetries(e *execution) error {
 	startTime := time.Now()
-	for retryCount := 0; ; retryCount++ {
-		err := c.executeAttempt(e)
-		if !errors.Is(err, errConflict) || time.Since(startTime) > retryTimeout {
+	for {
+		if err := c.executeAttempt(e); !errors.Is(err, errConflict) || time.Since(startTime) > retryTimeout {
 			return err
-		}
-		if retryCount > 0 {
-			delay := rand.N(min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
-			if sleepUnlessCanceled(c.server.ctx, delay) != nil {
-				return err
-			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 """The entry point and its retry loop."""
 
 import itertools
-import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -10,10 +9,7 @@ from ._nodes import Node, NodeSet
 from ._transaction import Transaction
 from ._types import Outcome, OutcomeError, Status, decode_outcome
 
-# The first retry is immediate. The next delays are random up to a bound that doubles every eight attempts.
-MIN_BACKOFF = 0.001
-MAX_BACKOFF_DOUBLINGS = 7
-ATTEMPTS_PER_DOUBLING = 8
+# These are retried at once, because the sequencer orders the retries of conflicting transactions.
 RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
 
 
@@ -68,11 +64,8 @@ class Client:
                 return result
             error = OutcomeError(result) if isinstance(result, Outcome) else result
             deadline = deadline or time.monotonic() + retry_timeout
-            doubling_count = min((attempt - 2) // ATTEMPTS_PER_DOUBLING, MAX_BACKOFF_DOUBLINGS)
-            delay = 0 if attempt == 1 else random.uniform(0, MIN_BACKOFF * 2**doubling_count)
-            if error.reason not in RETRY_REASONS or attempt == max_attempts or time.monotonic() + delay >= deadline:
+            if error.reason not in RETRY_REASONS or attempt == max_attempts or time.monotonic() >= deadline:
                 break
-            time.sleep(delay)
         raise error
 
     def get_outcome(self, transaction_id: str) -> Outcome:
