@@ -1,0 +1,80 @@
+# Simulation of the whole cluster
+
+## Problem
+
+Two seeded simulators covered the sequencer's machine and the Raft replica, each against a model of
+the other. The early drain lost commits in the code between them. The multi-process fault tests run
+that code, but take real time and cannot replay a failure: `-fault-seed` repeats the draws and not
+the timing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Rewrite every component as a state machine without I/O | Not built. It would replace most of the product, and Pebble has its own goroutines. |
+| Plain `testing/synctest` with a dial seam in `internal/wire` | Not built, after reading the runtime. Time stops while a goroutine waits for a mutex, so a sync that sleeps under Pebble's mutex hangs. A process cannot be killed or paused. Nothing replays. |
+| The same with `GOMAXPROCS=1`, no asynchronous preemption and seeded randomness | Not built. The monitor thread and the garbage collector still reorder the run queue by real time. |
+| **A seeded scheduler in the runtime, added by a build overlay** | Chosen: about 35 short patches and 220 lines. |
+
+In the chosen design a goroutine that is woken stays parked in a list, and the root of the synctest
+bubble readies one at random when the previous one has blocked. Only one is ever runnable, so the
+garbage collector and system calls may stay. Each goroutine and timer inherits a process number, which
+makes SIGKILL, SIGSTOP and a wall clock per process a few lines each.
+
+Package `net` is patched too, so the product has no seam, and the stores run through the real command
+line. That paid off at once: the sequencer moved into the store process while this was written, and
+the simulation needed no change to run it.
+
+The cost is a first build of every package (220 CPU seconds) and patches that match one Go release.
+A patch that no longer matches fails with its text.
+
+## What replay needed
+
+- Seeds for hash keys, map iteration, `select`, timer ties, `math/rand` and `crypto/rand`.
+- `sync.Pool` is never cleared, and the starvation mode of `sync.Mutex` uses simulated time.
+- Keys that are pointers or interfaces all get one hash. `context` cancels its children in map order.
+- **Missed at first:** starting a thread draws a number from the starting thread's generator, and the
+  number of threads during `init` varies. A package-level `maphash.MakeSeed` then had one of two values.
+  One of six seeds showed it, in the order of the hot keys in a status reply. Comparing two logs with
+  `-events` gave the first differing frame. After the fix, 60 of 60 seeds had equal hashes with
+  `GOGC=50` and `GOGC=200`.
+
+Still open in principle: `sync.Map.Range` over pointer keys, struct keys that contain pointers, and
+code that reads the real machine, such as memory statistics.
+
+## Planted bugs
+
+Seeds that failed with only the named fault, while the sequencer still ran in a node:
+
+| Bug | Fault | Seeds |
+|---|---|---|
+| No guard | `lose-drained-entries` | 10 of 16 |
+| Read index without a quorum | `partition-from-stores` | 2 of 16 with a stale read, 6 more without progress |
+| Recovery from any quorum | `rollback-with-stale-peer` | 16 of 16, none by the history: the stores notice, stall or loop |
+| No fence | Partitions, pauses and stalled connections | 1 of 24 |
+| No fence | Random thirds of the connections reset, released and held | 2 of 24 |
+| No fence | Everything held, then released in a random order | 0 of 24 |
+| No fence | Only the connection with the batches held, then the others, then the batches released | 15 of 16 |
+
+The guess that random faults would find the missing fence was wrong. The deposed sequencer's own node
+must still enqueue while its batches are held, or the successor answers every waiter first. So a link
+records the frame types that it has carried.
+
+With the planted recovery bug, a leader and a follower repeated one append of 215 KB per round trip.
+Simulated time then passed so slowly that the run seemed to hang. Runs now end at 1 GiB of traffic.
+
+## Findings
+
+- `Commit` could take twice its timeout: the read that checks a duplicate had its own. Fixed.
+- For about 200 ms after a partition, a ready store refuses `set-replicas 5` with "too few reachable
+  store processes". Nothing promises otherwise, so the simulation repeats operator commands.
+- A store that starts on a full disk exits with Pebble's panic instead of an error. Left as it is.
+- No lost commit or wrong answer in about 2,000 seeds, over several commits. Preemption around
+  mutexes, idle workloads and load bursts were added to widen the search, and have found nothing yet.
+
+## Speed
+
+A seed is 15 to 20 simulated seconds, about 10,000 calls and 4 CPU seconds on a loaded 32-core AMD EPYC VM.
+`-seed-count 256 -planted-bugs` took 22 CPU minutes, and the default tests 53 s on two cores, both with
+a warm build cache. Pebble's in-memory file system copies a whole file at each sync, which was 21% of
+the CPU with log files of 1 MiB. The simulation's smaller segments also make it recycle them.
