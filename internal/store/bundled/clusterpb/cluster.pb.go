@@ -76,7 +76,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type ExportRequest_Kind int32
@@ -130,7 +130,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -141,7 +141,11 @@ type Process struct {
 	// The process gets no new copies, and leaves the topology once it has none.
 	IsRemoving bool `protobuf:"varint,3,opt,name=is_removing,json=isRemoving,proto3" json:"is_removing,omitempty"`
 	// The process is reserved for partition 0: it has no shards, no other partitions and no nodes.
-	IsLogOnly     bool `protobuf:"varint,4,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
+	IsLogOnly bool `protobuf:"varint,4,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
+	// Processes of one zone may fail together. Empty is a zone of its own. It needs cluster version 4.
+	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// From 1 to replica_count. Zero means every replica_count-th process. It needs cluster version 4.
+	ReadGroup     uint32 `protobuf:"varint,6,opt,name=read_group,json=readGroup,proto3" json:"read_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +206,20 @@ func (x *Process) GetIsLogOnly() bool {
 		return x.IsLogOnly
 	}
 	return false
+}
+
+func (x *Process) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Process) GetReadGroup() uint32 {
+	if x != nil {
+		return x.ReadGroup
+	}
+	return 0
 }
 
 // Placement names the processes that have a partition or a shard.
@@ -401,9 +419,11 @@ func (x *Extent) GetFromVersion() uint64 {
 }
 
 type Shard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Extent        *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
-	Placement     *Placement             `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Extent    *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
+	Placement *Placement             `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	// An automatic split made the start of the shard, so a merge may remove it.
+	IsAutomatic   bool `protobuf:"varint,3,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +472,13 @@ func (x *Shard) GetPlacement() *Placement {
 	return nil
 }
 
+func (x *Shard) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
+	}
+	return false
+}
+
 // Topology is the replicated layout of the cluster.
 type Topology struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -463,9 +490,13 @@ type Topology struct {
 	Processes    []*Process   `protobuf:"bytes,4,rep,name=processes,proto3" json:"processes,omitempty"`
 	Partitions   []*Partition `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// In key order, which is also slot order. They cover all keys and all slots.
-	Shards        []*Shard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []*Shard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Only an operator splits shards and moves the copies of running processes.
+	IsManual bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
+	// The number of partitions follows the number of processes.
+	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -538,6 +569,20 @@ func (x *Topology) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Topology) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
+}
+
+func (x *Topology) GetHasDefaultPartitionCount() bool {
+	if x != nil {
+		return x.HasDefaultPartitionCount
+	}
+	return false
 }
 
 // Identity is the file that ties a data directory to a process and a cluster.
@@ -671,8 +716,10 @@ type Holdings struct {
 	// Replaces extents while loss is set, so that a release that does not know loss serves none of them.
 	DamagedExtents []*Extent `protobuf:"bytes,2,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
 	Loss           *Loss     `protobuf:"bytes,3,opt,name=loss,proto3" json:"loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It needs cluster version 4.
+	PartialCopy   *PartialCopy `protobuf:"bytes,4,opt,name=partial_copy,json=partialCopy,proto3" json:"partial_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -726,6 +773,101 @@ func (x *Holdings) GetLoss() *Loss {
 	return nil
 }
 
+func (x *Holdings) GetPartialCopy() *PartialCopy {
+	if x != nil {
+		return x.PartialCopy
+	}
+	return nil
+}
+
+// PartialCopy is a copy whose import has begun. The engine has every write to its extent since then.
+type PartialCopy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Extent *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
+	// What remains to be imported, and what no source had.
+	Pending *Loss `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Skipped *Loss `protobuf:"bytes,3,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// The latest snapshot that contributed.
+	Sequence    uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// As in ExportRequest.
+	MaxVersion    *uint64 `protobuf:"varint,6,opt,name=max_version,json=maxVersion,proto3,oneof" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialCopy) Reset() {
+	*x = PartialCopy{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialCopy) ProtoMessage() {}
+
+func (x *PartialCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialCopy.ProtoReflect.Descriptor instead.
+func (*PartialCopy) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PartialCopy) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *PartialCopy) GetPending() *Loss {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *PartialCopy) GetSkipped() *Loss {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *PartialCopy) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PartialCopy) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *PartialCopy) GetMaxVersion() uint64 {
+	if x != nil && x.MaxVersion != nil {
+		return *x.MaxVersion
+	}
+	return 0
+}
+
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -737,7 +879,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +891,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +904,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -791,7 +933,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +945,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +958,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetRows() []*KeyRange {
@@ -853,7 +995,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1007,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1020,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetPartition() uint32 {
@@ -948,7 +1090,7 @@ type ImportReport struct {
 
 func (x *ImportReport) Reset() {
 	*x = ImportReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1102,7 @@ func (x *ImportReport) String() string {
 func (*ImportReport) ProtoMessage() {}
 
 func (x *ImportReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1115,7 @@ func (x *ImportReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReport.ProtoReflect.Descriptor instead.
 func (*ImportReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImportReport) GetExtent() *Extent {
@@ -1026,14 +1168,21 @@ type Report struct {
 	// The index of the sender's log has all the memory that it may use.
 	IsLogIndexFull bool `protobuf:"varint,42,opt,name=is_log_index_full,json=isLogIndexFull,proto3" json:"is_log_index_full,omitempty"`
 	// The sender will stop once the cluster stays available without it.
-	IsStopRequested bool `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsStopRequested bool   `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
+	Zone            string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Size of the tables of rows and outcomes.
+	StoredBytes uint64 `protobuf:"varint,61,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Sum of ShardUsage.read_load and write_load.
+	Load uint64 `protobuf:"varint,62,opt,name=load,proto3" json:"load,omitempty"`
+	// Mean duration in microseconds of the recent reads of the sender's nodes, or zero if there were none.
+	ReadLatency   int64 `protobuf:"varint,63,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1194,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1207,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetName() string {
@@ -1222,6 +1371,230 @@ func (x *Report) GetIsStopRequested() bool {
 	return false
 }
 
+func (x *Report) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Report) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Report) GetLoad() uint64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *Report) GetReadLatency() int64 {
+	if x != nil {
+		return x.ReadLatency
+	}
+	return 0
+}
+
+type UsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size from which a shard needs a size_split_key.
+	SplitBytes    uint64 `protobuf:"varint,1,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UsageRequest) GetSplitBytes() uint64 {
+	if x != nil {
+		return x.SplitBytes
+	}
+	return 0
+}
+
+// ShardUsage is the measurements of one complete copy.
+type ShardUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Size of the rows on disk.
+	RowBytes uint64 `protobuf:"varint,2,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// Keys per second. A large value counts as several keys.
+	ReadLoad  uint64 `protobuf:"varint,3,opt,name=read_load,json=readLoad,proto3" json:"read_load,omitempty"`
+	WriteLoad uint64 `protobuf:"varint,4,opt,name=write_load,json=writeLoad,proto3" json:"write_load,omitempty"`
+	// Most writes have higher keys than all earlier ones.
+	IsAppending bool `protobuf:"varint,5,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
+	// Empty if no key divides the rows, or the load, for good.
+	SizeSplitKey  []byte `protobuf:"bytes,6,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
+	LoadSplitKey  []byte `protobuf:"bytes,7,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUsage) Reset() {
+	*x = ShardUsage{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUsage) ProtoMessage() {}
+
+func (x *ShardUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
+func (*ShardUsage) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ShardUsage) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ShardUsage) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetReadLoad() uint64 {
+	if x != nil {
+		return x.ReadLoad
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetWriteLoad() uint64 {
+	if x != nil {
+		return x.WriteLoad
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetIsAppending() bool {
+	if x != nil {
+		return x.IsAppending
+	}
+	return false
+}
+
+func (x *ShardUsage) GetSizeSplitKey() []byte {
+	if x != nil {
+		return x.SizeSplitKey
+	}
+	return nil
+}
+
+func (x *ShardUsage) GetLoadSplitKey() []byte {
+	if x != nil {
+		return x.LoadSplitKey
+	}
+	return nil
+}
+
+// Usage is the measurements of one process.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Shards        []*ShardUsage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	OutcomeBytes  uint64        `protobuf:"varint,2,opt,name=outcome_bytes,json=outcomeBytes,proto3" json:"outcome_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Usage) GetShards() []*ShardUsage {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Usage) GetOutcomeBytes() uint64 {
+	if x != nil {
+		return x.OutcomeBytes
+	}
+	return 0
+}
+
 type ProposeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1232,7 +1605,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1617,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1630,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProposeRequest) GetPartition() uint32 {
@@ -1285,7 +1658,7 @@ type ProposeResult struct {
 
 func (x *ProposeResult) Reset() {
 	*x = ProposeResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1670,7 @@ func (x *ProposeResult) String() string {
 func (*ProposeResult) ProtoMessage() {}
 
 func (x *ProposeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1683,7 @@ func (x *ProposeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResult.ProtoReflect.Descriptor instead.
 func (*ProposeResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProposeResult) GetError() *pb.Error {
@@ -1338,7 +1711,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1723,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1736,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Head) GetSequence() uint64 {
@@ -1393,7 +1766,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1778,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1791,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Vote) GetTerm() uint64 {
@@ -1452,7 +1825,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1837,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1850,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -1496,7 +1869,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1881,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1894,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -1546,7 +1919,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1931,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1944,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -1621,13 +1994,15 @@ type ExportRequest struct {
 	EndId []byte `protobuf:"bytes,5,opt,name=end_id,json=endId,proto3" json:"end_id,omitempty"`
 	// KIND_OUTCOMES includes the outcomes of these further extents. It needs cluster version 4.
 	OutcomeExtents []*Extent `protobuf:"bytes,6,rep,name=outcome_extents,json=outcomeExtents,proto3" json:"outcome_extents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// KIND_ROWS may omit the rows with a higher version, which the requester gets from the log.
+	MaxVersion    *uint64 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3,oneof" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +2014,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +2027,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -1697,6 +2072,13 @@ func (x *ExportRequest) GetOutcomeExtents() []*Extent {
 	return nil
 }
 
+func (x *ExportRequest) GetMaxVersion() uint64 {
+	if x != nil && x.MaxVersion != nil {
+		return *x.MaxVersion
+	}
+	return 0
+}
+
 type InitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Addresses      []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -1705,13 +2087,14 @@ type InitRequest struct {
 	SplitKeys      [][]byte               `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// Reserve the first replica_count processes for partition 0.
 	HasDedicatedLog bool `protobuf:"varint,5,opt,name=has_dedicated_log,json=hasDedicatedLog,proto3" json:"has_dedicated_log,omitempty"`
+	IsManual        bool `protobuf:"varint,6,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +2106,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +2119,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -1774,6 +2157,13 @@ func (x *InitRequest) GetHasDedicatedLog() bool {
 	return false
 }
 
+func (x *InitRequest) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
+}
+
 type InitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the cluster existed already.
@@ -1784,7 +2174,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2186,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2199,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -1829,13 +2219,15 @@ type ChangeRequest struct {
 	ReplicaCount   uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	Rebalance      bool   `protobuf:"varint,6,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent keeps Topology.is_manual.
+	IsManual      *bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3,oneof" json:"is_manual,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2239,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2252,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -1905,6 +2297,13 @@ func (x *ChangeRequest) GetRebalance() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetIsManual() bool {
+	if x != nil && x.IsManual != nil {
+		return *x.IsManual
+	}
+	return false
+}
+
 // Description is one process's view of the cluster.
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1918,7 +2317,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2329,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2342,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -1964,13 +2363,16 @@ var File_seqkv_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/wire.proto\"x\n" +
+	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/wire.proto\"\xab\x01\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_removing\x18\x03 \x01(\bR\n" +
 	"isRemoving\x12\x1e\n" +
-	"\vis_log_only\x18\x04 \x01(\bR\tisLogOnly\"?\n" +
+	"\vis_log_only\x18\x04 \x01(\bR\tisLogOnly\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"read_group\x18\x06 \x01(\rR\treadGroup\"?\n" +
 	"\tPlacement\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\tR\aleaving\"e\n" +
@@ -1985,10 +2387,11 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"slot_start\x18\x03 \x01(\x04R\tslotStart\x12\x19\n" +
 	"\bslot_end\x18\x04 \x01(\x04R\aslotEnd\x12#\n" +
 	"\rfrom_sequence\x18\x05 \x01(\x04R\ffromSequence\x12!\n" +
-	"\ffrom_version\x18\x06 \x01(\x04R\vfromVersion\"t\n" +
+	"\ffrom_version\x18\x06 \x01(\x04R\vfromVersion\"\x97\x01\n" +
 	"\x05Shard\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x129\n" +
-	"\tplacement\x18\x02 \x01(\v2\x1b.seqkv.cluster.v1.PlacementR\tplacement\"\x8f\x02\n" +
+	"\tplacement\x18\x02 \x01(\v2\x1b.seqkv.cluster.v1.PlacementR\tplacement\x12!\n" +
+	"\fis_automatic\x18\x03 \x01(\bR\visAutomatic\"\xeb\x02\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1998,7 +2401,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x05 \x03(\v2\x1b.seqkv.cluster.v1.PartitionR\n" +
 	"partitions\x12/\n" +
-	"\x06shards\x18\x06 \x03(\v2\x17.seqkv.cluster.v1.ShardR\x06shards\"V\n" +
+	"\x06shards\x18\x06 \x03(\v2\x17.seqkv.cluster.v1.ShardR\x06shards\x12\x1b\n" +
+	"\tis_manual\x18\a \x01(\bR\bisManual\x12=\n" +
+	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\"V\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\btopology\x18\x02 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xa3\x01\n" +
@@ -2007,11 +2412,21 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"entryCount\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x126\n" +
-	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xad\x01\n" +
+	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xef\x01\n" +
 	"\bHoldings\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12A\n" +
 	"\x0fdamaged_extents\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0edamagedExtents\x12*\n" +
-	"\x04loss\x18\x03 \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\"2\n" +
+	"\x04loss\x18\x03 \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12@\n" +
+	"\fpartial_copy\x18\x04 \x01(\v2\x1d.seqkv.cluster.v1.PartialCopyR\vpartialCopy\"\x98\x02\n" +
+	"\vPartialCopy\x120\n" +
+	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x120\n" +
+	"\apending\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.LossR\apending\x120\n" +
+	"\askipped\x18\x03 \x01(\v2\x16.seqkv.cluster.v1.LossR\askipped\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12!\n" +
+	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12$\n" +
+	"\vmax_version\x18\x06 \x01(\x04H\x00R\n" +
+	"maxVersion\x88\x01\x01B\x0e\n" +
+	"\f_max_version\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
@@ -2033,7 +2448,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xde\x06\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xcc\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2061,7 +2476,27 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
-	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\"F\n" +
+	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12\x12\n" +
+	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
+	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
+	"\x04load\x18> \x01(\x04R\x04load\x12!\n" +
+	"\fread_latency\x18? \x01(\x03R\vreadLatency\"/\n" +
+	"\fUsageRequest\x12\x1f\n" +
+	"\vsplit_bytes\x18\x01 \x01(\x04R\n" +
+	"splitBytes\"\x86\x02\n" +
+	"\n" +
+	"ShardUsage\x120\n" +
+	"\x05range\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05range\x12\x1b\n" +
+	"\trow_bytes\x18\x02 \x01(\x04R\browBytes\x12\x1b\n" +
+	"\tread_load\x18\x03 \x01(\x04R\breadLoad\x12\x1d\n" +
+	"\n" +
+	"write_load\x18\x04 \x01(\x04R\twriteLoad\x12!\n" +
+	"\fis_appending\x18\x05 \x01(\bR\visAppending\x12$\n" +
+	"\x0esize_split_key\x18\x06 \x01(\fR\fsizeSplitKey\x12$\n" +
+	"\x0eload_split_key\x18\a \x01(\fR\floadSplitKey\"b\n" +
+	"\x05Usage\x124\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1c.seqkv.cluster.v1.ShardUsageR\x06shards\x12#\n" +
+	"\routcome_bytes\x18\x02 \x01(\x04R\foutcomeBytes\"F\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"g\n" +
@@ -2090,29 +2525,33 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\xdf\x02\n" +
+	"\fKIND_ENTRIES\x10\x03\"\x95\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bafter_id\x18\x04 \x01(\fR\aafterId\x12\x15\n" +
 	"\x06end_id\x18\x05 \x01(\fR\x05endId\x12A\n" +
-	"\x0foutcome_extents\x18\x06 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0eoutcomeExtents\"Q\n" +
+	"\x0foutcome_extents\x18\x06 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0eoutcomeExtents\x12$\n" +
+	"\vmax_version\x18\a \x01(\x04H\x00R\n" +
+	"maxVersion\x88\x01\x01\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +
 	"\tKIND_ROWS\x10\x02\x12\x11\n" +
-	"\rKIND_OUTCOMES\x10\x03\"\xc4\x01\n" +
+	"\rKIND_OUTCOMES\x10\x03B\x0e\n" +
+	"\f_max_version\"\xe1\x01\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12*\n" +
-	"\x11has_dedicated_log\x18\x05 \x01(\bR\x0fhasDedicatedLog\"#\n" +
+	"\x11has_dedicated_log\x18\x05 \x01(\bR\x0fhasDedicatedLog\x12\x1b\n" +
+	"\tis_manual\x18\x06 \x01(\bR\bisManual\"#\n" +
 	"\n" +
 	"InitResult\x12\x15\n" +
-	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\xe2\x01\n" +
+	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\x92\x02\n" +
 	"\rChangeRequest\x12#\n" +
 	"\radd_addresses\x18\x01 \x03(\tR\faddAddresses\x12!\n" +
 	"\fremove_names\x18\x02 \x03(\tR\vremoveNames\x12\x1d\n" +
@@ -2120,7 +2559,10 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"split_keys\x18\x03 \x03(\fR\tsplitKeys\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12'\n" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x1c\n" +
-	"\trebalance\x18\x06 \x01(\bR\trebalance\"y\n" +
+	"\trebalance\x18\x06 \x01(\bR\trebalance\x12 \n" +
+	"\tis_manual\x18\a \x01(\bH\x00R\bisManual\x88\x01\x01B\f\n" +
+	"\n" +
+	"_is_manual\"y\n" +
 	"\vDescription\x126\n" +
 	"\btopology\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ReportR\areportsB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
@@ -2138,7 +2580,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(StreamRequest_Kind)(0), // 0: seqkv.cluster.v1.StreamRequest.Kind
 	(ExportRequest_Kind)(0), // 1: seqkv.cluster.v1.ExportRequest.Kind
@@ -2151,27 +2593,31 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*Identity)(nil),        // 8: seqkv.cluster.v1.Identity
 	(*Snapshot)(nil),        // 9: seqkv.cluster.v1.Snapshot
 	(*Holdings)(nil),        // 10: seqkv.cluster.v1.Holdings
-	(*KeyRange)(nil),        // 11: seqkv.cluster.v1.KeyRange
-	(*Loss)(nil),            // 12: seqkv.cluster.v1.Loss
-	(*ReplicaReport)(nil),   // 13: seqkv.cluster.v1.ReplicaReport
-	(*ImportReport)(nil),    // 14: seqkv.cluster.v1.ImportReport
-	(*Report)(nil),          // 15: seqkv.cluster.v1.Report
-	(*ProposeRequest)(nil),  // 16: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 17: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 18: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 19: seqkv.cluster.v1.Vote
-	(*ShardReads)(nil),      // 20: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 21: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 22: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 23: seqkv.cluster.v1.ExportRequest
-	(*InitRequest)(nil),     // 24: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 25: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 26: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 27: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 28: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 29: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 30: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 31: seqkv.wire.v1.ReadResult
+	(*PartialCopy)(nil),     // 11: seqkv.cluster.v1.PartialCopy
+	(*KeyRange)(nil),        // 12: seqkv.cluster.v1.KeyRange
+	(*Loss)(nil),            // 13: seqkv.cluster.v1.Loss
+	(*ReplicaReport)(nil),   // 14: seqkv.cluster.v1.ReplicaReport
+	(*ImportReport)(nil),    // 15: seqkv.cluster.v1.ImportReport
+	(*Report)(nil),          // 16: seqkv.cluster.v1.Report
+	(*UsageRequest)(nil),    // 17: seqkv.cluster.v1.UsageRequest
+	(*ShardUsage)(nil),      // 18: seqkv.cluster.v1.ShardUsage
+	(*Usage)(nil),           // 19: seqkv.cluster.v1.Usage
+	(*ProposeRequest)(nil),  // 20: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 21: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 22: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 23: seqkv.cluster.v1.Vote
+	(*ShardReads)(nil),      // 24: seqkv.cluster.v1.ShardReads
+	(*ShardResults)(nil),    // 25: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 26: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 27: seqkv.cluster.v1.ExportRequest
+	(*InitRequest)(nil),     // 28: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 29: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 30: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 31: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 32: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 33: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 34: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 35: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -2181,37 +2627,43 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	6,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	7,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	28, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	32, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	7,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	5,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	5,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
-	12, // 11: seqkv.cluster.v1.Holdings.loss:type_name -> seqkv.cluster.v1.Loss
-	11, // 12: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
-	11, // 13: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	5,  // 14: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 15: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	28, // 16: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	13, // 17: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	5,  // 18: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	14, // 19: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	12, // 20: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	29, // 21: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	28, // 22: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	18, // 23: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	30, // 24: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	31, // 25: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	0,  // 26: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	5,  // 27: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	1,  // 28: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	5,  // 29: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	5,  // 30: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	7,  // 31: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	15, // 32: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 11: seqkv.cluster.v1.Holdings.loss:type_name -> seqkv.cluster.v1.Loss
+	11, // 12: seqkv.cluster.v1.Holdings.partial_copy:type_name -> seqkv.cluster.v1.PartialCopy
+	5,  // 13: seqkv.cluster.v1.PartialCopy.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 14: seqkv.cluster.v1.PartialCopy.pending:type_name -> seqkv.cluster.v1.Loss
+	13, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
+	12, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
+	12, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
+	5,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
+	7,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	32, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	14, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	5,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	15, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	13, // 24: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	12, // 25: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	18, // 26: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	33, // 27: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	32, // 28: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	22, // 29: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	34, // 30: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	35, // 31: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	0,  // 32: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	5,  // 33: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	1,  // 34: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	5,  // 35: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	5,  // 36: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	7,  // 37: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	16, // 38: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2219,13 +2671,16 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	if File_seqkv_cluster_v1_cluster_proto != nil {
 		return
 	}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
