@@ -38,6 +38,7 @@ func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Confi
 		}
 		c.publisher.SetActive(isActive)
 	}
+	config.MeasureLossDelay = endpoint.NewLossMeter("").MeasureDelay
 	c.Member = sequencer.New(config)
 	return c
 }

@@ -74,7 +74,9 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 		priority = 0
 	}
 	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {
-		e.candidate = &pb.Candidate{Origin: previous.Origin, Name: previous.Name, Priority: priority, Placement: placement}
+		e.candidate = &pb.Candidate{
+			Origin: previous.Origin, Name: previous.Name, Address: e.config.Address, Priority: priority, Placement: placement,
+		}
 		e.SetCandidate(e.candidate)
 	}
 	return e.candidate

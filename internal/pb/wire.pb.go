@@ -295,7 +295,7 @@ type Candidate struct {
 	// Random, non-zero identifier of one run of a node process.
 	Origin uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Address on which the node pushes verdicts below cluster version 4.
+	// Address on which the node pushes verdicts below cluster version 4, or that of its store process.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Higher is preferred. Zero excludes the node.
 	Priority uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
@@ -377,7 +377,9 @@ type Slot struct {
 	// Value of State.update_count at the last claim or renewal.
 	Renewal uint64 `protobuf:"varint,2,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// Set by a standby whose conflict window is warm.
-	Ready         bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// How long the occupant's renewals take, in microseconds, or zero. Set from cluster version 4.
+	Latency       int64 `protobuf:"varint,4,opt,name=latency,proto3" json:"latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *Slot) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *Slot) GetLatency() int64 {
+	if x != nil {
+		return x.Latency
+	}
+	return 0
 }
 
 // State is the replicated lease and the head of the commit log.
@@ -597,8 +606,10 @@ type Update struct {
 	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	// KIND_FINALIZE: the new cluster version.
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// KIND_RENEW: the new Slot.latency.
+	Latency       int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -669,6 +680,13 @@ func (x *Update) GetReady() bool {
 func (x *Update) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Update) GetLatency() int64 {
+	if x != nil {
+		return x.Latency
 	}
 	return 0
 }
@@ -2354,11 +2372,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x15PLACEMENT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPLACEMENT_STORE\x10\x01\x12\x19\n" +
 	"\x15PLACEMENT_LOG_REPLICA\x10\x02\x12\x18\n" +
-	"\x14PLACEMENT_LOG_LEADER\x10\x03\"n\n" +
+	"\x14PLACEMENT_LOG_LEADER\x10\x03\"\x88\x01\n" +
 	"\x04Slot\x126\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xd3\x03\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xd3\x03\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -2373,14 +2392,16 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	" \x01(\x03R\vrestoreTime\x12\x1c\n" +
 	"\trestoring\x18\v \x01(\bR\trestoring\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12A\n" +
-	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\"\xf4\x02\n" +
+	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\"\x8e\x03\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arenewal\x18\x04 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"\x92\x01\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\alatency\x18\n" +
+	" \x01(\x03R\alatency\"\x92\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12KIND_CLAIM_STANDBY\x10\x01\x12\x10\n" +

@@ -91,6 +91,7 @@ func (m *Slot) CloneVT() *Slot {
 	r.Candidate = m.Candidate.CloneVT()
 	r.Renewal = m.Renewal
 	r.Ready = m.Ready
+	r.Latency = m.Latency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -152,6 +153,7 @@ func (m *Update) CloneVT() *Update {
 	r.Renewal = m.Renewal
 	r.Ready = m.Ready
 	r.ClusterVersion = m.ClusterVersion
+	r.Latency = m.Latency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -863,6 +865,9 @@ func (this *Slot) EqualVT(that *Slot) bool {
 	if this.Ready != that.Ready {
 		return false
 	}
+	if this.Latency != that.Latency {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -970,6 +975,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.Latency != that.Latency {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2011,6 +2019,11 @@ func (m *Slot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Latency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latency))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Ready {
 		i--
 		if m.Ready {
@@ -2205,6 +2218,11 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Latency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latency))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -3830,6 +3848,9 @@ func (m *Slot) SizeVT() (n int) {
 	if m.Ready {
 		n += 2
 	}
+	if m.Latency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Latency))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3916,6 +3937,9 @@ func (m *Update) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.Latency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Latency))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5143,6 +5167,25 @@ func (m *Slot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ready = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5727,6 +5770,25 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10191,6 +10253,25 @@ func (m *Slot) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ready = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10775,6 +10856,25 @@ func (m *Update) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -72,14 +72,17 @@ func (d *driver) takeEvents(spare []machine.Event) []machine.Event {
 	return events
 }
 
-func (d *driver) run(view *pb.View) {
+func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 	// A successful claim makes every node connect, so the host adds its threads first.
 	d.reportSequencing(true)
 	defer d.reportSequencing(false)
 	d.log = d.config.OpenLog()
 	start := time.Now()
 	getTime := func() resolver.Time { return resolver.Time{Monotonic: time.Since(start), Cluster: d.log.Now()} }
-	config := machine.Config{Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64()}
+	config := machine.Config{
+		Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64(),
+		Penalty: penalty,
+	}
 	m := machine.New(config, d, view, getTime())
 	timer := time.NewTimer(time.Hour)
 	var events []machine.Event
@@ -126,9 +129,13 @@ func (d *driver) reportSequencing(isActive bool) {
 }
 
 func (d *driver) Update(update *pb.Update) {
+	var lossDelay time.Duration
+	if d.config.MeasureLossDelay != nil {
+		lossDelay = d.config.MeasureLossDelay(time.Now())
+	}
 	d.requests.Go(func() {
 		state, err := d.log.Update(d.ctx, update)
-		d.post(machine.UpdateEvent{Update: update, State: state, Err: err})
+		d.post(machine.UpdateEvent{Update: update, State: state, Err: err, LossDelay: lossDelay})
 	})
 }
 

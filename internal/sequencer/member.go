@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
@@ -32,6 +33,8 @@ type Config struct {
 	Publish func([]store.Verdict)
 	// OnSequencing, if not nil, is called before the node claims a lease slot, and when it has none.
 	OnSequencing func(active bool)
+	// MeasureLossDelay, if not nil, returns the latency that this node's packet loss is equivalent to.
+	MeasureLossDelay func(now time.Time) time.Duration
 }
 
 // Member is the sequencer role of one node. It has no goroutine, timer or large allocation while it
@@ -46,6 +49,8 @@ type Member struct {
 	// hasOffer says that an offer arrived before the first view or during an attempt.
 	hasOffer   bool
 	isShutDown bool
+	// penalty belongs to the goroutine of driver.
+	penalty machine.Penalty
 }
 
 // New returns a Member without a lease slot.
@@ -92,7 +97,7 @@ func (m *Member) startIfOffered() {
 	d, view := newDriver(m.config), m.view
 	m.driver, m.hasOffer = d, false
 	go func() {
-		d.run(view)
+		d.run(view, &m.penalty)
 		m.mutex.Lock()
 		m.driver = nil
 		m.startIfOffered()

@@ -81,6 +81,16 @@ var plantedBugs = []plantedBug{
 		layout: "sharded", faults: "lose-power-and-queue-store", expected: `progress: expected that \S+ commits`,
 	},
 	{
+		name: "slow-leader-stays", directory: "internal/store",
+		original: "case membership.IsSlow(view.Local):", replacement: "case false:",
+		layout: "three", faults: "slow-store-leader", expected: `progress: .* is still the store leader`,
+	},
+	{
+		name: "slow-sequencer-stays", directory: "internal/sequencer",
+		original: "&& m.isSlowHandoffDue():", replacement: "&& false:",
+		layout: "node-sequencer", faults: "slow-sequencer", expected: `progress: .* is still the sequencer`,
+	},
+	{
 		name: "verdict-before-sync", directory: "internal/store",
 		original:    "if err := f.handle.SyncData();",
 		replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",

@@ -53,7 +53,7 @@ type Fault struct {
 
 // commonFaults apply to every layout.
 var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, demotionFaults,
-	[]Fault{replaceStore, replaceLostStore})
+	slowFaults, []Fault{replaceStore, replaceLostStore})
 
 func sleepBetweenSteps() { sleepUpTo(pickOne(shortGap, mediumGap, mediumGap, longGap)) }
 

@@ -89,7 +89,9 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //     the last batch of the restore.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
-	renewed := &pb.Slot{Candidate: update.Candidate, Renewal: state.UpdateCount + 1, Ready: update.Ready}
+	renewed := &pb.Slot{
+		Candidate: update.Candidate, Renewal: state.UpdateCount + 1, Ready: update.Ready, Latency: update.Latency,
+	}
 	var occupied **pb.Slot
 	if IsOccupiedBy(state.Holder, origin) {
 		occupied = &state.Holder

@@ -43,6 +43,7 @@ type Endpoint struct {
 	clusterID      atomic.Pointer[string]
 	clusterVersion atomic.Uint32
 	handlers       sync.Map // Service name to func(*Conn).
+	conns          sync.Map // The keys are the open connections.
 	nodeServices   sync.Map // The services of HandleNodes.
 }
 
@@ -143,6 +144,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, er
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	e.trackConn(conn)
 	return conn, nil
 }
 
@@ -192,6 +194,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 				}
 				return
 			}
+			e.trackConn(conn)
 			handler(conn)
 		})
 	}

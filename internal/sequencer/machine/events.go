@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
@@ -92,6 +94,8 @@ type UpdateEvent struct {
 	Update *pb.Update
 	State  *pb.State
 	Err    error
+	// LossDelay is the latency that this node's packet loss is equivalent to.
+	LossDelay time.Duration
 }
 
 // segmentEvent has the entries of a Drain from position start.

@@ -95,6 +95,7 @@ func (e UpdateEvent) applyTo(m *Machine) {
 		m.handleAcquisition(e)
 	case pb.Update_KIND_RENEW:
 		m.isRenewing = false
+		m.observeRenewalLatency(e.LossDelay)
 		if e.Err == nil && m.phase == PhaseStandby {
 			m.ensureFollowing(e.State)
 			m.observeProbe(e.State)
@@ -128,7 +129,7 @@ func (m *Machine) handleAcquisition(e UpdateEvent) {
 		m.setPhase(PhaseStandby, e.Err)
 		return
 	}
-	m.epoch, m.acquiredState = e.State.Epoch, e.State
+	m.epoch, m.acquiredState, m.lastFastTime = e.State.Epoch, e.State, m.now.Monotonic
 	m.phaseDeadline = m.now.Monotonic + catchUpTimeout
 	m.setPhase(PhaseCatchingUp, nil)
 	if e.State.Sequence == m.claimedSequence && e.State.Sequence > 0 {
@@ -169,6 +170,10 @@ func (m *Machine) advanceStandby() {
 	case (m.state.Holder == nil || hasHolderSlot) && !m.state.Restoring && m.hasReached(m.nextAcquire):
 		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
 		m.setPhase(PhaseAcquiring, nil)
+	case m.isHolderDeposed() && !m.state.Restoring && m.hasReached(m.nextAcquire):
+		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
+		m.setPhase(PhaseAcquiring, txn.ErrUnavailable.Withf("holder %q no longer leads the commit log",
+			m.state.Holder.GetCandidate().GetName()))
 	case m.isHolderSilent() && m.hasReached(m.nextAcquire):
 		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
 		m.setPhase(PhaseAcquiring, txn.ErrUnavailable.Withf("holder %q has committed nothing for %s while entries were queued",
@@ -182,13 +187,17 @@ func (m *Machine) advanceHolder() {
 		m.setPhase(PhaseEnded, txn.ErrFenced.Withf("lease of epoch %d was revoked", m.epoch))
 	case m.phase == PhaseHolding && m.isHandoffDue():
 		m.setPhase(PhaseFinishing, nil)
+	case m.phase == PhaseHolding && m.isSlowHandoffDue():
+		m.setPhase(PhaseFinishing, txn.ErrUnavailable.Withf("renewals take %d µs, and those of standby %q take %d µs",
+			m.state.Holder.Latency, m.state.Standby.Candidate.GetName(), m.state.Standby.Latency))
 	}
 }
 
 func (m *Machine) isHandoffDue() bool {
 	standby := m.state.Standby
 	if !m.isShuttingDown {
-		return standby.GetReady() && store.GetRank(standby.Candidate) > store.GetRank(m.config.Candidate)
+		return standby.GetReady() && store.GetRank(standby.Candidate) > store.GetRank(m.config.Candidate) &&
+			!isSlower(standby, m.state.Holder)
 	}
 	if standby != nil {
 		m.lastStandbyTime = m.now.Monotonic
@@ -213,6 +222,9 @@ func (m *Machine) renewIfDue() {
 		if m.isOwnSlot(m.state.GetHolder()) {
 			slot = m.state.Holder
 		}
-		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_RENEW, Renewal: slot.GetRenewal(), Ready: isReady})
+		m.renewalStart = m.now.Monotonic
+		m.sendUpdate(&pb.Update{
+			Kind: pb.Update_KIND_RENEW, Renewal: slot.GetRenewal(), Ready: isReady, Latency: m.getReportedLatency(),
+		})
 	}
 }

@@ -7,6 +7,7 @@
 package machine
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -52,6 +53,8 @@ type Config struct {
 	Depth int
 	// Seed keys the hash of transaction IDs.
 	Seed uint64
+	// Penalty, which may be nil, is shared by the consecutive Machines of one node.
+	Penalty *Penalty
 }
 
 // DefaultDepth is the Config.Depth of a node.
@@ -79,11 +82,14 @@ type Machine struct {
 	follower
 	rewind
 	takeover
+	logLeader
+	slowness
 	pipeline
 }
 
 // New returns a Machine that claims the standby slot. The caller must call Close.
 func New(config Config, environment Environment, view *pb.View, now resolver.Time) *Machine {
+	config.Penalty = cmp.Or(config.Penalty, &Penalty{})
 	m := &Machine{
 		config: config, environment: environment, now: now,
 		leaseDuration: defaultLeaseDuration, partitionCount: 1,
@@ -188,6 +194,7 @@ func (e ViewEvent) applyTo(m *Machine) {
 		m.queue.openPartitions(m.environment, m.partitionCount)
 	}
 	m.observeState(e.View.GetState())
+	m.observeLogLeader(e.View)
 }
 
 func (e segmentEvent) applyTo(m *Machine) {

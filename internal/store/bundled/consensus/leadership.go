@@ -14,9 +14,9 @@ const (
 	heartbeatTicks = 5
 	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it
 	// ignores candidates. It covers a heartbeat interval and one TCP retransmission timeout of 200 ms.
-	leaderTimeoutTicks = 40
+	leaderTimeoutTicks = 26
 	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down.
-	quorumTimeoutTicks = 80
+	quorumTimeoutTicks = 2 * leaderTimeoutTicks
 	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
 	staggerTicks = 3
 	// preVoteRetryTicks is the least interval between pre-votes. They disturb no leader.

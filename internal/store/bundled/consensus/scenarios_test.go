@@ -44,7 +44,14 @@ func TestFenceStopsCommitWithForgottenAcknowledgement(t *testing.T) {
 			s.stopNode(forgetful, true)
 			s.damageDisk(forgetful, 0)
 			s.startNode(forgetful)
-			s.requireProgress("recovery", func() bool { return forgetful.recovery == nil })
+			s.requireProgress("recovery", func() bool {
+				// A timeout of the leader would raise the term as the fence does, and hide the planted bug.
+				for _, follower := range followers[1:] {
+					follower.leaderTick = follower.now
+					leader.peers[follower.address].responseTick = leader.now
+				}
+				return forgetful.recovery == nil
+			})
 			s.isolateNode(late)
 			s.releaseLinks(leader, late)
 			s.releaseLinks(late, leader)

@@ -9,9 +9,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Each process pings its peers. A slow machine, whether by its CPU, its network or lost packets, has a
-// long round trip to most of them, and a healthy one only to the slow ones. So a process compares its
-// median with that of the whole cluster and reports a penalty, which nodes, reads and roles all
+// Each process pings its peers, and adds a delay for lost packets. A slow machine, whether by its CPU or its
+// network, has a long round trip to most of them, and a healthy one only to the slow ones. So a process
+// compares its median with that of the whole cluster and reports a penalty, which nodes, reads and roles all
 // follow. If every machine is slow, none has a penalty. See journal/slow-machines.md.
 
 const (
@@ -97,7 +97,7 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	var measured, reported []int64
 	for _, p := range t.GetView().Peers {
 		if p.isLive() {
-			measured = append(measured, time.Duration(p.latency.Load()).Microseconds())
+			measured = append(measured, time.Duration(p.latency.Load()+p.lossDelay.Load()).Microseconds())
 			if latency := p.report.Load().Latency; latency > 0 {
 				reported = append(reported, latency)
 			}

@@ -79,9 +79,11 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	defer t.config.OnChange()
 	defer p.links.Store(nil)
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
+	lossMeter := t.config.Endpoint.NewLossMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
 	for silentTime := time.Duration(0); silentTime <= linkTimeout/4 && wakeup.Sleep(ctx, pingInterval); {
 		p.sendPing(links[LinkControl])
+		p.lossDelay.Store(int64(lossMeter.MeasureDelay(time.Now())))
 		if silentTime += pingInterval; links[LinkControl].GetSilence() < linkTimeout*3/4 {
 			silentTime = 0
 		}

@@ -47,6 +47,8 @@ type Peer struct {
 	roundTrip atomic.Int64
 	// latency is the moving average of the pings, in nanoseconds. Unlike roundTrip, it includes queueing.
 	latency atomic.Int64
+	// lossDelay is the last result of wire.LossMeter.MeasureDelay, in nanoseconds.
+	lossDelay atomic.Int64
 	// suspectUntil is the end of the time in which requests avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]
 }

@@ -20,9 +20,6 @@ const (
 	membershipRetryDelay = 250 * time.Millisecond
 	// membershipTimeout limits one attempt to change a Raft group.
 	membershipTimeout = 5 * time.Second
-	// leaderReturnDelay is how long the first member of a partition must be ready before it gets
-	// the leadership back.
-	leaderReturnDelay = 5 * time.Second
 )
 
 // manageGroup makes the Raft group follow the topology until ctx ends.
@@ -33,7 +30,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		}
 	})
 	defer stop()
-	firstMemberDownAt := time.Now()
+	policy := newLeaderPolicy(r.partition, time.Now())
 	for wakeup.Sleep(ctx, membership.TickInterval) {
 		view := r.config.Cluster.GetView()
 		if int(r.partition) >= len(view.Topology.GetPartitions()) || r.config.Cluster.IsStopping() {
@@ -44,11 +41,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 			r.Log.ObserveCommitted(records[r.partition].Index, records[r.partition].Term)
 		}
 		group := view.Topology.Partitions[r.partition]
-		firstMember := group.Placement.Members[0]
-		if report := view.Reports[firstMember]; membership.GetHealth(report) != membership.HealthReady ||
-			!r.Log.GetLeader().IsLocal {
-			firstMemberDownAt = time.Now()
-		}
+		firstMember, successor := group.Placement.Members[0], policy.selectSuccessor(view, time.Now())
 		attemptCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
 		var err error
 		switch status := r.Log.GetStatus(); {
@@ -61,10 +54,10 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		case status.Role != consensus.RoleLeader:
 		case !isSettled(status, group.Placement):
 			err = r.changeMembership(attemptCtx, view, status)
-		case r.partition != 0 && firstMember != r.config.Endpoint.Name && time.Since(firstMemberDownAt) > leaderReturnDelay:
-			// The first members are spread over the processes, and a leader carries the most bytes.
-			firstMemberDownAt = time.Now()
-			err = r.Log.TransferLeadership(attemptCtx, firstMember)
+		case successor != "":
+			slog.Info("transferring leadership", "partition", r.partition, "successor", successor,
+				"is_slow", membership.IsSlow(view.Local))
+			err = r.Log.TransferLeadership(attemptCtx, successor)
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {

@@ -1,0 +1,79 @@
+//go:build unix
+
+package test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+var mixedSeed = flag.Uint64("mixed-seed", 1, "seed of the tests that mix two releases")
+
+// TestFaultsInMixedCluster changes the release of one process before each round of random faults. Stores and
+// nodes of both releases run throughout.
+func TestFaultsInMixedCluster(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t)
+	c.swapBinary(c.newBinary, c.Stores[0], c.Nodes[0])
+	catalog := slices.Concat(harness.ProcessFaults, harness.NetworkFaults, harness.DiskFaults, harness.LogFaults)
+	runFaults(t, c.Cluster, *mixedSeed, func(injector *harness.Injector) (err error) {
+		for round := 0; round < 2*shortRoundCount && err == nil; round++ {
+			changed := []*devcluster.Process{c.Stores[1], c.Nodes[1]}[injector.Random.IntN(2)]
+			if changed.Command[0] == c.oldBinary {
+				c.swapBinary(c.newBinary, changed)
+			} else {
+				c.swapBinary(c.oldBinary, changed)
+			}
+			err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+		}
+		return err
+	})
+}
+
+// TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
+func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
+	t.Parallel()
+	for name, getOrder := range map[string]func(c *mixedCluster, random *rand.Rand) []*devcluster.Process{
+		"stores first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process { return slices.Concat(c.Stores, c.Nodes) },
+		"nodes first":  func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process { return slices.Concat(c.Nodes, c.Stores) },
+		"shuffled": func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
+			order := slices.Concat(c.Stores, c.Nodes)
+			random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+			return order
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, random := startMixedCluster(t), rand.New(rand.NewPCG(*mixedSeed, 0))
+			stop := startWorkload(t, c.Clients, 1)
+			// A restart resets the counter, so all are read before each.
+			requireNoFallbackLookup := func() {
+				require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
+				for _, node := range c.Nodes {
+					require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)
+				}
+			}
+			for _, binary := range []string{c.newBinary, c.oldBinary, c.newBinary} {
+				for _, process := range getOrder(c, random) {
+					requireNoFallbackLookup()
+					c.swapBinary(binary, process)
+				}
+			}
+			epoch := getStatus(t, c.Cluster).epoch
+			output, err := c.finalize()
+			require.NoError(t, err, output)
+			waitForEpochAfter(t, c.Cluster, epoch)
+			// This waits for the calls in progress, and so for any timer that would end one.
+			stop()
+			requireNoFallbackLookup()
+			checkHistory(t, c.Cluster, withFaults)
+		})
+	}
+}

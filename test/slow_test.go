@@ -1,0 +1,62 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+// slowLinkDelay is added to each direction.
+const slowLinkDelay = 25 * time.Millisecond
+
+// requireRolesLeave delays the links of slow, and waits until it has neither the lease nor the commit log.
+func requireRolesLeave(t *testing.T, cluster *harness.Cluster, slow *devcluster.Process) {
+	rule := harness.NewIsolationRule(slow.Name)
+	rule.Delay = slowLinkDelay
+	defer cluster.Network.AddRule(rule)()
+	start := time.Now()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if status := getStatus(t, cluster); status.sequencer == slow || status.storeLeader == slow {
+			return fmt.Errorf("%s still has a role", slow.Name)
+		}
+		return nil
+	}))
+	t.Logf("the roles left %s after %s", slow.Name, time.Since(start))
+}
+
+func TestRolesLeaveSlowStore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	stop := startWorkload(t, cluster.Clients, 1)
+	requireRolesLeave(t, cluster, getStatus(t, cluster).storeLeader)
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestLeaseLeavesSlowPreferredNode(t *testing.T) {
+	t.Parallel()
+	const preferredName = "node-1"
+	cluster := startCluster(t, harness.Options{Configure: func(process *devcluster.Process) {
+		if process.Name == preferredName {
+			process.Command = append(process.Command, "--priority", "2")
+		}
+	}})
+	stop := startWorkload(t, cluster.Clients, 1)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if sequencer := getStatus(t, cluster).sequencer; sequencer != cluster.FindProcess(preferredName) {
+			return fmt.Errorf("the sequencer is not %s", preferredName)
+		}
+		return nil
+	}))
+	requireRolesLeave(t, cluster, cluster.FindProcess(preferredName))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
