@@ -44,8 +44,9 @@ var layouts = map[string]layout{
 	},
 	"dedicated-log": {
 		storeCount: 7, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
-		initFlags:   []string{"--dedicated-log", "--split-keys", splitKeys},
-		extraFaults: []Fault{splitAndMove, addPartition},
+		initFlags: []string{"--dedicated-log", "--split-keys", splitKeys},
+
+		extraFaults: []Fault{splitAndMove, addPartition, losePowerAndQueueStore},
 	},
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,

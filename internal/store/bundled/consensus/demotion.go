@@ -63,8 +63,13 @@ func setDemoted(membership *logpb.Membership, id uint64, isDemoted bool) *logpb.
 
 // canDemote requires an odd number of voters, so that an entry needs as many copies as before.
 func (r *replica) canDemote(member *logpb.Member) bool {
-	if !r.isDemotionEnabled || member.Id == r.id ||
-		r.now-max(r.peers[member.Address].progressTick, r.leaderTick) < r.demotionTicks {
+	if !r.isDemotionEnabled || member.Id == r.id {
+		return false
+	}
+	// Silence counts from before this leader's election, which would otherwise start the wait again.
+	known := r.peers[member.Address]
+	isSilent := r.now-known.messageTick >= r.demotionTicks && r.now-r.leaderTick >= healthIntervalTicks
+	if !isSilent && r.now-max(known.progressTick, r.leaderTick) < r.demotionTicks {
 		return false
 	}
 	return len(getVoters(r.getMembership()))%2 == 1 &&

@@ -73,6 +73,17 @@ func TestSurvivorsRecoverFromPowerLossWithoutDemotedVoter(t *testing.T) {
 	s.commitEntry()
 }
 
+func TestChangeOfLeaderDoesNotDelayDemotion(t *testing.T) {
+	s, leader, followers := startDemotingGroup(1, 3, "")
+	s.stopNode(followers[0], true)
+	s.runFor(defaultDemotionTicks * tickInterval * 2 / 3)
+	require.NoError(t, leader.transferLeadership(""))
+	s.processOutput(leader)
+	s.runFor(defaultDemotionTicks * tickInterval / 2)
+	require.Same(t, followers[1], s.findLeader())
+	require.True(t, s.hasDemoted)
+}
+
 func TestNoDemotionBelowClusterVersion4(t *testing.T) {
 	s, _, followers := startGroup(1, 3, "")
 	s.stopNode(followers[0], true)

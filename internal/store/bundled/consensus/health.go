@@ -70,7 +70,7 @@ func (r *replica) trackMembers(membership *logpb.Membership) {
 	for _, member := range membership.Members {
 		r.addresses[member.Id] = member.Address
 		if r.peers[member.Address] == nil {
-			r.peers[member.Address] = &peer{responseTick: r.now}
+			r.peers[member.Address] = &peer{messageTick: r.now, responseTick: r.now}
 		}
 	}
 }

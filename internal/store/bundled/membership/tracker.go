@@ -48,7 +48,9 @@ type Tracker struct {
 	peers          map[string]*Peer // By address.
 	lastReport     *clusterpb.Report
 	lastReportTime time.Time
-	penalty        penalty
+	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
+	lastQueueLeaderTime time.Time
+	penalty             penalty
 }
 
 // NewTracker returns a tracker without a topology or peers.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -12,6 +13,10 @@ import (
 
 // ErrNoLeader means that a request found no leader of its partition.
 var ErrNoLeader = txn.ErrUnavailable.Withf("no leader is reachable")
+
+// dedicatedLogDelay is how long no other partition must have a leader before entries go to a dedicated log.
+// It exceeds an election.
+const dedicatedLogDelay = time.Second
 
 // Leader is the leader of a partition in one term. At most one of IsLocal and Peer is set.
 type Leader struct {
@@ -77,7 +82,11 @@ func (t *Tracker) BuildView(
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
 	}
-	v.QueueLeader = v.selectQueueLeader()
+	if v.QueueLeader = v.selectQueueLeader(); v.QueueLeader.Name != "" || t.lastQueueLeaderTime.IsZero() {
+		t.lastQueueLeaderTime = time.Now()
+	} else if time.Since(t.lastQueueLeaderTime) > dedicatedLogDelay {
+		v.QueueLeader = v.Leaders[0]
+	}
 	silent := slices.DeleteFunc(slices.Clone(layout.Partitions[0].Placement.Members), v.IsLive)
 	v.IsQuorumUnreachable = !v.IsLive(v.Leaders[0].Name) && len(silent) >= topology.GetQuorum(layout)
 	return v
