@@ -39,24 +39,21 @@ func (db *DB) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, err
 // it returns a nil error for every final outcome, so check Outcome.Status. After
 // [ErrOutcomeUnknown], call Commit again with the same transaction, or [DB.GetOutcome].
 func (db *DB) Commit(ctx context.Context, transaction *Transaction) (*Outcome, error) {
-	if db.node != nil {
-		startTime := time.Now()
-		ticket, err := db.node.Admit(ctx)
-		if err != nil {
-			return nil, attachID(err, transaction.ID)
-		}
-		defer ticket.Release()
-		// The wait for admission counts toward the timeout of the call. Most calls do not wait and need no timer.
-		if time.Since(startTime) > time.Millisecond {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadline(ctx, startTime.Add(client.CallTimeout))
-			defer cancel()
-		}
+	if err := db.checkOpen(); err != nil {
+		return nil, attachID(err, transaction.ID)
 	}
-	return db.commitAdmitted(ctx, transaction)
+	return db.sendCommit(ctx, transaction)
 }
 
-func (db *DB) commitAdmitted(ctx context.Context, transaction *Transaction) (*Outcome, error) {
+// checkOpen refuses a new transaction while an embedded node finishes those in progress.
+func (db *DB) checkOpen() error {
+	if db.node == nil {
+		return nil
+	}
+	return db.node.CheckOpen()
+}
+
+func (db *DB) sendCommit(ctx context.Context, transaction *Transaction) (*Outcome, error) {
 	deadline := time.Now().Add(client.CallTimeout)
 	outcome, err := db.backend.Commit(ctx, transaction)
 	if err == nil {

@@ -3,6 +3,7 @@ package seqkv
 import (
 	"context"
 
+	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -19,6 +20,11 @@ func (tx *Txn) checkIdempotencyKey(item Item) {
 	}
 }
 
+// readIdempotencyKey reads the latest value of key for a transaction that has already been admitted.
+func (db *DB) readIdempotencyKey(ctx context.Context, key []byte) (*ReadResponse, error) {
+	return db.backend.Read(node.MarkContinuation(ctx), ReadRequest{Keys: [][]byte{key}})
+}
+
 // checkIdempotencyOutcome returns outcome, or an error if transaction got it because its idempotency
 // key holds ordinary data.
 func (db *DB) checkIdempotencyOutcome(
@@ -28,7 +34,7 @@ func (db *DB) checkIdempotencyOutcome(
 	hasData := len(outcome.Failures) > 0 && outcome.Failures[0].Reason == FailureIdempotencyKeyHasData
 	if outcome.Status == StatusDuplicate {
 		// A sequencer of protocol version 3 reports a duplicate for any value.
-		response, err := db.backend.Read(ctx, ReadRequest{Keys: [][]byte{key}})
+		response, err := db.readIdempotencyKey(ctx, key)
 		if err != nil {
 			readErr := ErrUnavailable.Withf("cannot read idempotency_key: %v", err)
 			return nil, newUnknownOutcomeError(transaction.ID, readErr)

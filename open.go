@@ -5,11 +5,13 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Config configures [Open]. Only StoreAddresses is required.
@@ -39,6 +41,11 @@ type Config struct {
 	TLSDirectory string
 	// Insecure allows a listener beyond loopback without TLS.
 	Insecure bool
+
+	// AdmissionTimeout is how long the first read of a transaction waits in an overloaded cluster
+	// before it fails with [ErrOverloaded]. The default and maximum is 2 s. With a shorter one, callers
+	// should back off before they retry.
+	AdmissionTimeout time.Duration
 
 	// MaxProcs, if positive, is the GOMAXPROCS of this process while the node is neither the
 	// sequencer nor its standby; in those roles the previous value applies. With hundreds of node
@@ -84,6 +91,11 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 	config := node.Config{
 		Name: c.Name, StoreAddresses: c.StoreAddresses, Priority: cmp.Or(c.Priority, 1),
 		ListenAddress: cmp.Or(c.VerdictListenAddress, "127.0.0.1:0"), AdvertiseAddress: c.VerdictAdvertiseAddress,
+		AdmissionTimeout: c.AdmissionTimeout,
+	}
+	if c.AdmissionTimeout < 0 || c.AdmissionTimeout > txn.RefusalDelay {
+		return config, ErrInvalidArgument.Withf(
+			"Config.AdmissionTimeout is %s, expected 0 to %s", c.AdmissionTimeout, txn.RefusalDelay)
 	}
 	if len(c.StoreAddresses) == 0 {
 		return config, ErrInvalidArgument.Withf("Config.StoreAddresses is empty")

@@ -88,16 +88,13 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 	if err != nil {
 		return nil, err
 	}
-	if db.node != nil {
-		ticket, err := db.node.Admit(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer ticket.Release()
+	if err := db.checkOpen(); err != nil {
+		return nil, err
 	}
 	var firstLossTime time.Time
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
+		tx.isRetry = attempt > 1
 		outcome, err := tx.runAttempt(ctx, function)
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
 		if outcome != nil {
@@ -145,7 +142,7 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 	}
 	// A function that has read may have failed only because the operation is already done.
 	if tx.isIdempotencyKeyUnread && tx.request.HasReadVersion && (tx.err == nil || tx.localOutcome != nil) {
-		response, readErr := tx.db.backend.Read(ctx, ReadRequest{Keys: [][]byte{tx.request.IdempotencyKey}})
+		response, readErr := tx.db.readIdempotencyKey(ctx, tx.request.IdempotencyKey)
 		if readErr != nil {
 			tx.mayBeInUse = true
 			return nil, readErr
@@ -174,7 +171,7 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 	}
 	request.ID = tx.ID()
 	tx.compactReadKeys()
-	outcome, err := tx.db.commitAdmitted(ctx, request)
+	outcome, err := tx.db.sendCommit(ctx, request)
 	if err == nil || !errors.Is(err, ErrOutcomeUnknown) {
 		return outcome, err
 	}

@@ -32,6 +32,7 @@ type Txn struct {
 	// writes indexes the mutations. It is created by the first read that follows one.
 	writes                 *overlay.Index
 	isIdempotencyKeyUnread bool
+	isRetry                bool
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.
 	mayBeInUse bool
 }

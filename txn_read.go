@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/overlay"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -75,7 +76,7 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	if readsIdempotencyKey {
 		tx.fetchKeys = append(tx.fetchKeys, tx.request.IdempotencyKey)
 	}
-	response, err := tx.db.backend.Read(ctx, ReadRequest{
+	response, err := tx.db.backend.Read(tx.markContext(ctx), ReadRequest{
 		Keys: tx.fetchKeys, ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion,
 	})
 	if err != nil {
@@ -88,6 +89,14 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 		}
 	}
 	return slices.Clip(response.Entries[:len(keys)]), nil
+}
+
+// markContext keeps a retry from waiting for admission, while the sequencer reserves its keys.
+func (tx *Txn) markContext(ctx context.Context) context.Context {
+	if tx.isRetry {
+		return node.MarkContinuation(ctx)
+	}
+	return ctx
 }
 
 func (tx *Txn) decideLocally(outcome *Outcome) error {

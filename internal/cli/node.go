@@ -32,7 +32,7 @@ const (
 func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand(app *application) *cobra.Command {
-	var config seqkv.Config
+	config := seqkv.Config{AdmissionTimeout: frontend.AdmissionTimeout}
 	var listenAddress, respAddress string
 	command := &cobra.Command{
 		Use:     "node",

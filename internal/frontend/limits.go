@@ -1,10 +1,19 @@
 package frontend
 
-import "github.com/seqkv/seqkv/internal/txn"
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
 
 const (
 	// MaxConcurrentCalls is per method, so that a flood of commits cannot exclude outcome queries.
 	MaxConcurrentCalls = 4096
+	// MaxFirstCalls is the part of them that may be the first of a transaction, which has no read version.
+	// Those wait for admission under overload, and must not exclude the transactions that have begun.
+	MaxFirstCalls = MaxConcurrentCalls * 3 / 4
+	// AdmissionTimeout refuses such a call before its client takes 500 ms of silence for a failed node.
+	AdmissionTimeout = 400 * time.Millisecond
 	// MaxRequestBytes holds the largest valid request, a read of 10,000 keys of 1 KiB, in base64.
 	MaxRequestBytes = 16 << 20
 	// MaxBufferedBytes limits the request and response bytes of all calls in progress.

@@ -42,9 +42,10 @@ func (s *Session) Authorize(method Method) (*security.Principal, *txn.Error) {
 	return principal, principal.CheckRole(methods[method].role)
 }
 
-// runCall runs call within the limits of method, and records its metrics.
+// runCall runs call within the limits of method, and records its metrics. isFirst says that it
+// begins a transaction.
 func runCall[Result any](
-	s *Session, method Method, call func(Database, *security.Principal) (*Result, error),
+	s *Session, method Method, isFirst bool, call func(Database, *security.Principal) (*Result, error),
 ) (*Result, error) {
 	principal, refusal := s.Authorize(method)
 	if refusal != nil {
@@ -56,9 +57,13 @@ func runCall[Result any](
 	}
 	callCount := &s.gateway.callCounts[method]
 	defer callCount.Add(-1)
-	if callCount.Add(1) > MaxConcurrentCalls {
+	limit := int64(MaxConcurrentCalls)
+	if isFirst {
+		limit = MaxFirstCalls
+	}
+	if int64(callCount.Add(1)) > limit {
 		return nil, method.CountError(
-			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", MaxConcurrentCalls, method))
+			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", limit, method))
 	}
 	startTime := time.Now()
 	result, err := call(database, principal)
@@ -71,17 +76,18 @@ func runCall[Result any](
 
 // Read implements Database.
 func (s *Session) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
-	return runCall(s, MethodRead, func(database Database, principal *security.Principal) (*txn.ReadResponse, error) {
+	call := func(database Database, principal *security.Principal) (*txn.ReadResponse, error) {
 		if err := checkKeys(principal, "keys", request.Keys); err != nil {
 			return nil, err
 		}
 		return database.Read(ctx, request)
-	})
+	}
+	return runCall(s, MethodRead, !request.HasReadVersion, call)
 }
 
 // Scan implements Database. The whole range must be within the token's prefixes.
 func (s *Session) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
-	return runCall(s, MethodScan, func(database Database, principal *security.Principal) (*txn.ScanResponse, error) {
+	call := func(database Database, principal *security.Principal) (*txn.ScanResponse, error) {
 		keyRange, err := request.GetRange()
 		if err != nil {
 			return nil, err
@@ -90,13 +96,15 @@ func (s *Session) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanR
 			return nil, newRangeRefusal("scan", keyRange)
 		}
 		return database.Scan(ctx, request)
-	})
+	}
+	return runCall(s, MethodScan, !request.HasReadVersion, call)
 }
 
 // Commit implements Database. It logs a transaction that deletes ranges.
 func (s *Session) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
 	return s.getOutcome(
 		MethodCommit,
+		!transaction.HasReadVersion,
 		transaction.ID,
 		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
 			if err := checkTransaction(principal, transaction); err != nil {
@@ -112,6 +120,7 @@ func (s *Session) Commit(ctx context.Context, transaction *txn.Transaction) (*tx
 func (s *Session) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
 	return s.getOutcome(
 		MethodGetOutcome,
+		false,
 		id,
 		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
 			outcome, err := database.GetOutcome(ctx, id)
@@ -124,6 +133,7 @@ func (s *Session) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, erro
 func (s *Session) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
 	return s.getOutcome(
 		MethodLookupOutcome,
+		false,
 		id,
 		func(database Database, principal *security.Principal) (*txn.Outcome, error) {
 			outcome, err := database.LookupOutcome(ctx, id)
@@ -134,9 +144,9 @@ func (s *Session) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, e
 
 // getOutcome is runCall with id attached to its error.
 func (s *Session) getOutcome(
-	method Method, id txn.ID, call func(Database, *security.Principal) (*txn.Outcome, error),
+	method Method, isFirst bool, id txn.ID, call func(Database, *security.Principal) (*txn.Outcome, error),
 ) (*txn.Outcome, error) {
-	outcome, err := runCall(s, method, call)
+	outcome, err := runCall(s, method, isFirst, call)
 	if err != nil {
 		return nil, txn.AsError(err).WithID(id)
 	}
@@ -148,6 +158,7 @@ func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error)
 	return runCall(
 		s,
 		MethodGetStatus,
+		false,
 		func(database Database, principal *security.Principal) (*seqkvv1.ClusterStatus, error) {
 			status, err := database.GetStatus(ctx)
 			if err != nil {
@@ -163,7 +174,7 @@ func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error)
 
 // NewTransactionID is NewID as a call of the API, with its checks.
 func (s *Session) NewTransactionID() (*txn.ID, error) {
-	return runCall(s, MethodNewTransactionID, func(database Database, _ *security.Principal) (*txn.ID, error) {
+	return runCall(s, MethodNewTransactionID, false, func(database Database, _ *security.Principal) (*txn.ID, error) {
 		return new(database.NewID()), nil
 	})
 }

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
+	"container/list"
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"time"
 
@@ -11,220 +13,204 @@ import (
 )
 
 const (
-	// minConcurrency and maxConcurrency bound the limit on transactions in progress on one node.
-	minConcurrency = 32
-	maxConcurrency = 16384
-	// admissionInterval is the period over which latency and throughput are sampled.
-	admissionInterval = 100 * time.Millisecond
-	// congestedIntervals is the number of consecutive slow intervals that count as overload. The
-	// backlog of a short stall drains sooner.
-	congestedIntervals = 3
-	// minTargetLatency is the lowest latency that counts as slow. On a slow network or disk the
-	// threshold is a multiple of the base latency instead.
-	minTargetLatency  = 20 * time.Millisecond
-	baseLatencyFactor = 3
-	// minQueueingConcurrency is the number of transactions in progress in the whole cluster below
-	// which a node at minConcurrency does not attribute its latency to load.
-	minQueueingConcurrency = 2048
-	// minRateDuration is the shortest period over which the cluster's rate is measured. The views
-	// that it comes from can be 750 ms old.
-	minRateDuration = 2 * time.Second
-	// A transaction over the limit waits if the queue is shorter than minQueueLength or than the
-	// transactions that finish in maxExpectedWait. Otherwise it is refused at once.
-	minQueueLength  = 64
-	maxExpectedWait = 250 * time.Millisecond
-	maxWait         = 2 * time.Second
+	// requestBytes is what a request is charged in addition to its size.
+	requestBytes = 4 << 10
+	// The window of small requests is between minWindowBytes and maxWindowBytes.
+	minWindowBytes = 16 * requestBytes
+	maxWindowBytes = 64 << 20
+	// Requests from largeRequestBytes share a fixed window of their own. They are slow by themselves,
+	// so their latency says nothing about congestion.
+	largeRequestBytes = 32 << 10
+	largeWindowBytes  = 16 << 20
+
+	// A queue that has lasted for minOverloadDuration is an overload if it has more than minOverloadCount waiters
+	// and more than are admitted in maxQueueDelay. The newest are then admitted first, so that latency is
+	// normal as soon as the overload ends.
+	minOverloadDuration = 2 * time.Second
+	minOverloadCount    = 64
+	maxQueueDelay       = 250 * time.Millisecond
+	// maxWaiterCount limits the queue of a window. Further requests only wait for their refusal.
+	maxWaiterCount = 1 << 16
 )
 
-type stage int
-
-const (
-	stageRead stage = iota
-	stageCommit
-	stageCount
-)
-
-// admissionController limits the transactions in progress on a node, so that overload is refused
-// before it costs a read or an enqueue.
-//
-// If even the fastest request of an interval is slow, a queue is standing somewhere in the
-// cluster. The limit then becomes the concurrency that the measured throughput needs at the target
-// latency (Little's law). In other intervals it grows back to maxConcurrency. If halving the
-// concurrency does not lower the latency, the cause is not load, and that latency becomes the base.
-// So does a latency that persists at minConcurrency in a cluster with few transactions in progress.
+// admissionController limits the bytes of the reads and commits that a node has in flight. Only the
+// request that begins a transaction waits for the window, so overload is refused before it has cost
+// any work. An answer within the target latency widens the window, and a slower one narrows it,
+// whichever resource on its path is scarce. See journal/congestion.md.
 type admissionController struct {
-	// getConsumedCount returns the number of queue entries that the whole cluster has decided.
-	getConsumedCount func() uint64
+	// timeout is the wait that precedes every refusal.
+	timeout time.Duration
 
-	mutex       sync.Mutex
-	activeCount int
-	// reduction is maxConcurrency minus the current limit, so that the limit starts at its maximum.
-	reduction int
-	queue     []chan struct{}
-
-	intervalEnd   time.Time
-	finishedCount int
-	throughput    float64 // Transactions per second.
-	// minLatency is per interval, and zero without samples. baseLatency is its long-term minimum.
-	minLatency, baseLatency [stageCount]time.Duration
-	congestion              congestion
+	mutex        sync.Mutex
+	small, large window
+	latency      latencyTracker
 }
 
-// congestion describes the current run of slow intervals.
-type congestion struct {
-	intervalCount int
-	// peakCount and peakLatency are the highest concurrency and interval latency of the run.
-	peakCount   int
-	peakLatency time.Duration
-	// unrelieved is the time for which a low concurrency has not lowered the latency.
-	unrelieved time.Duration
-	// floorDuration is the time spent at minConcurrency since the cluster had consumed floorStartCount entries.
-	floorDuration   time.Duration
-	floorStartCount uint64
+type window struct {
+	limitBytes, usedBytes int
+	// waiters has *admissionWaiter values, and has not been empty since backlogStart. It has admitted
+	// admittedCount of them since then.
+	waiters       list.List
+	backlogStart  time.Time
+	admittedCount int
 }
 
-// observe records a slow interval and reports whether the latency is independent of the load.
-func (c *congestion) observe(activeCount int, latency, elapsed time.Duration) bool {
-	c.intervalCount++
-	c.peakCount, c.peakLatency = max(c.peakCount, activeCount), max(c.peakLatency, latency)
-	if c.unrelieved += elapsed; activeCount > c.peakCount/2 || latency < c.peakLatency*3/4 {
-		c.unrelieved = 0
+type admissionWaiter struct {
+	chargedBytes int
+	// isAdmitted is set before admitted is closed.
+	isAdmitted bool
+	admitted   chan struct{}
+}
+
+// ticket is the charge of one request in flight.
+type ticket struct {
+	window       *window
+	chargedBytes int
+	// usedBytes is the use of the window when the request was sent at start.
+	usedBytes int
+	start     time.Time
+	// waitTime is the time that the request waited for admission.
+	waitTime time.Duration
+}
+
+func newAdmissionController(timeout time.Duration, getConsumedCount func() uint64) *admissionController {
+	return &admissionController{
+		small: window{limitBytes: maxWindowBytes}, large: window{limitBytes: largeWindowBytes},
+		timeout: cmp.Or(timeout, txn.RefusalDelay), latency: latencyTracker{getConsumedCount: getConsumedCount},
 	}
-	// Transactions admitted at the higher concurrency take one peak latency to leave.
-	return c.unrelieved > 2*c.peakLatency+admissionInterval
 }
 
-// observeFloor records a slow interval and reports whether the latency persists although neither
-// this node nor the cluster has enough transactions in progress to cause it. At minConcurrency the
-// concurrency cannot be halved, so observe would never accept the latency.
-func (c *congestion) observeFloor(activeCount int, latency, elapsed time.Duration, consumedCount uint64) bool {
-	if activeCount > minConcurrency || c.floorStartCount == 0 {
-		c.floorDuration, c.floorStartCount = 0, consumedCount
-		return false
-	}
-	if c.floorDuration += elapsed; c.floorDuration < max(minRateDuration, 2*latency) {
-		return false
-	}
-	clusterConcurrency := float64(consumedCount-c.floorStartCount) * latency.Seconds() / c.floorDuration.Seconds()
-	c.floorDuration, c.floorStartCount = 0, consumedCount
-	return clusterConcurrency < minQueueingConcurrency
+type continuationKey struct{}
+
+// MarkContinuation returns a context whose requests are admitted like those with a read version,
+// because their transaction has already begun.
+func MarkContinuation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, continuationKey{}, true)
 }
 
-// Ticket is the permission to run one transaction.
-type Ticket struct{ controller *admissionController }
-
-// Admit returns a ticket, after a short wait if necessary, or txn.ErrOverloaded.
-func (n *Node) Admit(ctx context.Context) (Ticket, error) {
-	if n.isClosing.Load() {
-		return Ticket{}, client.ErrClosed
+// admit returns a ticket, which must be released, or txn.ErrOverloaded. size is that of the request.
+func (c *admissionController) admit(ctx context.Context, size int, isContinuation bool) (ticket, error) {
+	t := ticket{window: &c.small, chargedBytes: requestBytes + size, start: time.Now()}
+	if size >= largeRequestBytes {
+		t.window = &c.large
 	}
-	return n.admission.admit(ctx)
-}
-
-func (n *Node) getConsumedCount() (count uint64) {
-	for _, cursor := range n.store.GetView().State.GetCursors() {
-		count += cursor
-	}
-	return count
-}
-
-func (c *admissionController) admit(ctx context.Context) (Ticket, error) {
+	w := t.window
 	c.mutex.Lock()
-	limit := maxConcurrency - c.reduction
-	if c.activeCount < limit {
-		c.activeCount++
-		c.mutex.Unlock()
-		return Ticket{c}, nil
+	defer c.mutex.Unlock()
+	if w.usedBytes < w.limitBytes ||
+		w == &c.small && w.usedBytes < maxWindowBytes && (isContinuation || ctx.Value(continuationKey{}) != nil) {
+		w.usedBytes += t.chargedBytes
+	} else {
+		arrival := t.start
+		if err := c.waitForWindow(ctx, t); err != nil {
+			admissionRefusals.Inc()
+			return ticket{}, err
+		}
+		t.start = time.Now()
+		t.waitTime = t.start.Sub(arrival)
 	}
-	if len(c.queue) >= max(minQueueLength, min(maxConcurrency, int(c.throughput*maxExpectedWait.Seconds()))) {
-		c.mutex.Unlock()
-		admissionRefusals.Inc()
-		return Ticket{}, txn.ErrOverloaded
+	t.usedBytes = w.usedBytes
+	return t, nil
+}
+
+// waitForWindow releases c.mutex while it waits.
+func (c *admissionController) waitForWindow(ctx context.Context, t ticket) error {
+	w, waiter := t.window, &admissionWaiter{chargedBytes: t.chargedBytes, admitted: make(chan struct{})}
+	if w.waiters.Len() == 0 {
+		w.backlogStart, w.admittedCount = t.start, 0
 	}
-	granted := make(chan struct{})
-	c.queue = append(c.queue, granted)
+	var element *list.Element
+	if w.waiters.Len() < maxWaiterCount {
+		element = w.waiters.PushBack(waiter)
+	}
+	timer := time.NewTimer(c.timeout)
 	c.mutex.Unlock()
 	select {
-	case <-granted:
-		return Ticket{c}, nil
+	case <-waiter.admitted:
+	case <-timer.C:
 	case <-ctx.Done():
-	case <-time.After(maxWait):
 	}
+	timer.Stop()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	index := slices.Index(c.queue, granted)
-	if index < 0 {
-		return Ticket{c}, nil
+	if waiter.isAdmitted {
+		return nil
 	}
-	c.queue = slices.Delete(c.queue, index, index+1)
+	if element != nil {
+		w.waiters.Remove(element)
+	}
 	if ctx.Err() != nil {
-		return Ticket{}, txn.AsError(ctx.Err())
+		return txn.ErrOverloaded.Withf("%w while waiting for admission; the request was not enqueued", ctx.Err())
 	}
-	admissionRefusals.Inc()
-	return Ticket{}, txn.ErrOverloaded
+	return txn.ErrOverloaded
 }
 
-// Release ends the transaction. Call it exactly once.
-func (t Ticket) Release() {
-	c := t.controller
+// release ends the request of t, which tells nothing about congestion.
+func (c *admissionController) release(t ticket) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.activeCount--
-	c.finishedCount++
-	c.grantQueued()
+	t.window.removeCharge(t.chargedBytes)
 }
 
-func (c *admissionController) grantQueued() {
-	for len(c.queue) > 0 && c.activeCount < maxConcurrency-c.reduction {
-		close(c.queue[0])
-		c.queue = c.queue[1:]
-		c.activeCount++
-	}
-}
-
-func (c *admissionController) observeLatency(observed stage, latency time.Duration) {
-	now := time.Now()
+// releaseAnswered ends the request of t, which was answered after latency.
+func (c *admissionController) releaseAnswered(t ticket, observed stage, latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.After(c.intervalEnd) {
-		c.adjustLimit(now.Sub(c.intervalEnd) + admissionInterval)
-		c.intervalEnd, c.finishedCount, c.minLatency = now.Add(admissionInterval), 0, [stageCount]time.Duration{}
+	if w := t.window; w == &c.small {
+		now := t.start.Add(latency)
+		switch isSlow, isRebased := c.latency.observe(observed, latency, now); {
+		case isRebased:
+			w.limitBytes = maxWindowBytes
+		case isSlow:
+			w.narrow(t)
+		case !c.latency.isAnyStageSlow(now):
+			// Weighting by latency makes the growth per second independent of how fast answers come. Fast
+			// reads would otherwise admit a whole backlog before the first slow commit is seen.
+			weight := min(1, float64(latency)/float64(minTargetLatency))
+			w.limitBytes = min(w.limitBytes+int(weight*float64(t.chargedBytes)/2), maxWindowBytes)
+		}
 	}
-	if c.minLatency[observed] == 0 || latency < c.minLatency[observed] {
-		c.minLatency[observed] = latency
+	t.window.removeCharge(t.chargedBytes)
+}
+
+// releaseFailed ends the request of t, which failed with err.
+func (c *admissionController) releaseFailed(t ticket, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t.window == &c.small && errors.Is(err, txn.ErrOverloaded) {
+		t.window.narrow(t)
+	}
+	t.window.removeCharge(t.chargedBytes)
+}
+
+// narrow starts from the use of w, which may be far below its limit.
+func (w *window) narrow(t ticket) {
+	w.limitBytes = max(min(w.limitBytes, max(w.usedBytes, t.usedBytes))-t.chargedBytes/2, minWindowBytes)
+}
+
+func (w *window) removeCharge(chargedBytes int) {
+	for w.usedBytes -= chargedBytes; w.usedBytes < w.limitBytes && w.waiters.Len() > 0; {
+		next := w.waiters.Front()
+		if w.isOverloaded() {
+			next = w.waiters.Back()
+		}
+		waiter := w.waiters.Remove(next).(*admissionWaiter)
+		w.admittedCount++
+		w.usedBytes += waiter.chargedBytes
+		waiter.isAdmitted = true
+		close(waiter.admitted)
 	}
 }
 
-func (c *admissionController) adjustLimit(elapsed time.Duration) {
-	c.throughput += (float64(c.finishedCount)/elapsed.Seconds() - c.throughput) / 2
-	var targetSum time.Duration
-	isCongested := false
-	for index, latency := range c.minLatency {
-		base := &c.baseLatency[index]
-		target := max(minTargetLatency, baseLatencyFactor**base)
-		targetSum += target
-		if latency > 0 {
-			isCongested = isCongested || latency > target
-			// The base follows a lower latency at once, and a higher one by 0.1% per interval.
-			if *base == 0 {
-				*base = latency
-			}
-			*base = min(latency, *base+*base/1000)
-		}
+func (w *window) isOverloaded() bool {
+	age := time.Since(w.backlogStart)
+	return age > minOverloadDuration && w.waiters.Len() > max(minOverloadCount, w.admittedCount/int(age/maxQueueDelay))
+}
+
+// limitContext makes the wait of t count toward the timeout of its call. Most requests do not wait
+// and need no timer.
+func (t ticket) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if t.waitTime == 0 {
+		return ctx, func() {}
 	}
-	limit, slowestLatency := maxConcurrency-c.reduction, slices.Max(c.minLatency[:])
-	switch {
-	case !isCongested:
-		c.congestion, limit = congestion{}, limit+limit/4+1
-	case c.congestion.observe(c.activeCount, slowestLatency, elapsed),
-		c.congestion.observeFloor(c.activeCount, slowestLatency, elapsed, c.getConsumedCount()):
-		for index, latency := range c.minLatency {
-			c.baseLatency[index] = max(c.baseLatency[index], latency)
-		}
-		c.congestion, limit = congestion{}, max(limit, c.congestion.peakCount)
-	case c.congestion.intervalCount >= congestedIntervals:
-		limit = min(limit, int(c.throughput*targetSum.Seconds()))
-	}
-	c.reduction = maxConcurrency - min(max(limit, minConcurrency), maxConcurrency)
-	c.grantQueued()
+	return context.WithTimeout(ctx, client.CallTimeout-t.waitTime)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,127 +9,177 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // busyClusterRate is so high that the other nodes can have caused any latency.
 const busyClusterRate = 1_000_000
 
-// newTestController returns the controller of a node in a cluster that decides clusterRate entries per second.
-func newTestController(clusterRate float64) *admissionController {
-	start := time.Now()
-	return &admissionController{getConsumedCount: func() uint64 { return uint64(time.Since(start).Seconds() * clusterRate) }}
+// testCluster is one node's controller with a server for each stage.
+type testCluster struct {
+	*admissionController
+	serve [stageCount]func()
+	// requestCount counts the requests that reached a server.
+	requestCount atomic.Int64
 }
 
-// runLoad offers rate transactions per second to a simulated server that finishes one per
-// millisecond, and returns the refusal count and the latency of the last transaction admitted.
-func runLoad(t *testing.T, controller *admissionController, server chan struct{}, rate int, duration time.Duration) (int64, time.Duration) {
-	var refusalCount, lastLatency atomic.Int64
-	var transactions sync.WaitGroup
-	for range int(float64(rate) * duration.Seconds()) {
+// newTestCluster has servers that take 1 ms, in a cluster that decides clusterRate entries per second.
+func newTestCluster(clusterRate float64) *testCluster {
+	start, serve := time.Now(), func() { time.Sleep(time.Millisecond) }
+	getConsumedCount := func() uint64 { return uint64(time.Since(start).Seconds() * clusterRate) }
+	return &testCluster{admissionController: newAdmissionController(0, getConsumedCount), serve: [...]func(){serve, serve}}
+}
+
+// limitRate makes the server of limited finish rate requests per second. Sending on the result stalls it.
+func (c *testCluster) limitRate(limited stage, rate int) chan struct{} {
+	server := make(chan struct{}, 1)
+	c.serve[limited] = func() {
+		server <- struct{}{}
 		time.Sleep(time.Second / time.Duration(rate))
-		transactions.Go(func() {
+		<-server
+	}
+	return server
+}
+
+// runTransaction makes three dependent reads and a commit.
+func (c *testCluster) runTransaction(ctx context.Context) error {
+	for index, current := range []stage{stageRead, stageRead, stageRead, stageCommit} {
+		admitted, err := c.admit(ctx, 100, index > 0)
+		if err != nil {
+			return err
+		}
+		c.requestCount.Add(1)
+		c.serve[current]()
+		c.releaseAnswered(admitted, current, time.Since(admitted.start))
+	}
+	return nil
+}
+
+type loadResult struct {
+	commitCount, refusalCount atomic.Int64
+	// lastLatency is that of the last arrival.
+	lastLatency time.Duration
+	callers     sync.WaitGroup
+}
+
+// offerLoad returns after the last arrival. Each caller retries refusals at once, for 2 s.
+func (c *testCluster) offerLoad(ctx context.Context, rate int, duration time.Duration) *loadResult {
+	result := &loadResult{}
+	for remaining := int(float64(rate) * duration.Seconds()); remaining > 0; remaining-- {
+		time.Sleep(time.Second / time.Duration(rate))
+		isLast := remaining == 1
+		result.callers.Go(func() {
 			arrival := time.Now()
-			ticket, err := controller.admit(t.Context())
-			if err != nil {
-				refusalCount.Add(1)
-				return
+			for time.Since(arrival) < 2*time.Second {
+				if c.runTransaction(ctx) == nil {
+					result.commitCount.Add(1)
+					break
+				}
+				result.refusalCount.Add(1)
 			}
-			defer ticket.Release()
-			start := time.Now()
-			server <- struct{}{}
-			time.Sleep(time.Millisecond)
-			<-server
-			controller.observeLatency(stageCommit, time.Since(start))
-			lastLatency.Store(int64(time.Since(arrival)))
+			if isLast {
+				result.lastLatency = time.Since(arrival)
+			}
 		})
 	}
-	transactions.Wait()
-	return refusalCount.Load(), time.Duration(lastLatency.Load())
+	return result
 }
 
-func TestAdmissionRefusesOnlyTheExcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller, server := newTestController(busyClusterRate), make(chan struct{}, 1)
-		refusalCount, _ := runLoad(t, controller, server, 800, 2*time.Second)
-		require.Zero(t, refusalCount)
+func TestAdmissionRefusesOnlyTheExcessAndRecovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		scarce stage
+		rate   int
+	}{"reads": {stageRead, 3000}, "commits": {stageCommit, 1000}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newTestCluster(busyClusterRate)
+				cluster.limitRate(test.scarce, test.rate)
+				before := cluster.offerLoad(t.Context(), 900, 2*time.Second)
+				overload := cluster.offerLoad(t.Context(), 2000, 30*time.Second)
+				require.InDelta(t, 30_000, overload.commitCount.Load(), 300)
+				after := cluster.offerLoad(t.Context(), 600, 2*time.Second)
+				overload.callers.Wait()
+				after.callers.Wait()
 
-		refusalCount, latency := runLoad(t, controller, server, 3000, 10*time.Second)
-		require.InDelta(t, 20_000, refusalCount, 1000)
-		require.Less(t, latency, 500*time.Millisecond)
-
-		refusalCount, latency = runLoad(t, controller, server, 800, 3*time.Second)
-		require.Zero(t, refusalCount)
-		require.Equal(t, time.Millisecond, latency)
-		require.Zero(t, controller.reduction)
-	})
+				require.Zero(t, before.refusalCount.Load()+after.refusalCount.Load())
+				require.Less(t, after.lastLatency, 10*time.Millisecond)
+				require.EqualValues(t, 60_000, overload.commitCount.Load()+overload.refusalCount.Load(), "one refusal each")
+				commitCount := before.commitCount.Load() + overload.commitCount.Load() + after.commitCount.Load()
+				require.Equal(t, 4*commitCount, cluster.requestCount.Load(), "a refused transaction costs no request")
+			})
+		})
+	}
 }
 
-func TestAdmissionAbsorbsShortStall(t *testing.T) {
+func TestAdmissionAbsorbsStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, server := newTestController(busyClusterRate), make(chan struct{}, 1)
+		cluster := newTestCluster(busyClusterRate)
+		server := cluster.limitRate(stageCommit, 1000)
 		time.AfterFunc(time.Second, func() {
 			server <- struct{}{}
-			time.Sleep(300 * time.Millisecond)
+			time.Sleep(time.Second)
 			<-server
 		})
-		refusalCount, _ := runLoad(t, controller, server, 500, 3*time.Second)
-		require.Zero(t, refusalCount)
+		result := cluster.offerLoad(t.Context(), 500, 5*time.Second)
+		result.callers.Wait()
+		require.Zero(t, result.refusalCount.Load())
 	})
 }
 
-func TestAdmissionAcceptsLatencyThatLoadDoesNotCause(t *testing.T) {
+func TestAdmissionAcceptsOnlyLatencyThatLoadDoesNotCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterRate       float64
+		isRefusalExpected bool
+	}{"slow disk": {1000, false}, "overloaded cluster": {busyClusterRate, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newTestCluster(test.clusterRate)
+				require.NoError(t, cluster.runTransaction(t.Context()))
+				cluster.serve[stageCommit] = func() { time.Sleep(700 * time.Millisecond) }
+				first := cluster.offerLoad(t.Context(), 1000, 5*time.Second)
+				second := cluster.offerLoad(t.Context(), 1000, 5*time.Second)
+				first.callers.Wait()
+				second.callers.Wait()
+				require.Equal(t, test.isRefusalExpected, second.refusalCount.Load() > 0)
+			})
+		})
+	}
+}
+
+func TestClosedLoopOnSlowClusterIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := newTestController(busyClusterRate)
-		controller.observeLatency(stageCommit, time.Millisecond)
+		cluster, start := newTestCluster(busyClusterRate), time.Now()
+		cluster.limitRate(stageCommit, 1000)
+		var callers sync.WaitGroup
 		var refusalCount atomic.Int64
-		var transactions sync.WaitGroup
-		for index := range 10_000 {
-			time.Sleep(time.Millisecond)
-			transactions.Go(func() {
-				ticket, err := controller.admit(t.Context())
-				if err == nil {
-					time.Sleep(700 * time.Millisecond)
-					controller.observeLatency(stageCommit, 700*time.Millisecond)
-					ticket.Release()
-				} else if index >= 5000 {
-					refusalCount.Add(1)
+		for range 200 {
+			callers.Go(func() {
+				for time.Since(start) < 10*time.Second {
+					if cluster.runTransaction(t.Context()) != nil {
+						refusalCount.Add(1)
+					}
 				}
 			})
 		}
-		transactions.Wait()
+		callers.Wait()
 		require.Zero(t, refusalCount.Load())
 	})
 }
 
-// TestAdmissionLeavesFloorAfterBacklog has a latency that falls from its peak as a backlog drains,
-// but stays far above the base.
-func TestAdmissionLeavesFloorAfterBacklog(t *testing.T) {
-	for _, test := range []struct {
-		name                string
-		clusterRate         float64
-		isExpectedAtMinimum bool
-	}{{"slow disk", 100, false}, {"overloaded cluster", busyClusterRate, true}} {
-		t.Run(test.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				controller, start := newTestController(test.clusterRate), time.Now()
-				controller.observeLatency(stageCommit, time.Millisecond)
-				var callers sync.WaitGroup
-				for index := range 500 {
-					callers.Go(func() {
-						latency := 2*time.Second + time.Duration(index)*4*time.Millisecond
-						for ; time.Since(start) < 20*time.Second; time.Sleep(20 * time.Millisecond) {
-							if ticket, err := controller.admit(t.Context()); err == nil {
-								time.Sleep(latency)
-								controller.observeLatency(stageCommit, latency)
-								ticket.Release()
-								latency = time.Second
-							}
-						}
-					})
-				}
-				callers.Wait()
-				require.Equal(t, test.isExpectedAtMinimum, maxConcurrency-controller.reduction == minConcurrency)
-			})
-		})
-	}
+func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(0)
+		for range largeWindowBytes / txn.MaxTransactionBytes {
+			_, err := cluster.admit(t.Context(), txn.MaxTransactionBytes, true)
+			require.NoError(t, err)
+		}
+		require.NoError(t, cluster.runTransaction(t.Context()))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := cluster.admit(ctx, largeRequestBytes, true)
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }

@@ -28,7 +28,23 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}
-	return n.decideEntry(ctx, txn.EncodeEntry(transaction, n.origin))
+	admitted, err := n.admission.admit(ctx, transaction.GetSize(), transaction.HasReadVersion)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := admitted.limitContext(ctx)
+	defer cancel()
+	outcome, err := n.decideEntry(ctx, txn.EncodeEntry(transaction, n.origin))
+	switch {
+	case err != nil:
+		n.admission.releaseFailed(admitted, err)
+	case outcome.Status == txn.StatusConflict:
+		// The sequencer may have withheld the verdict.
+		n.admission.release(admitted)
+	default:
+		n.admission.releaseAnswered(admitted, stageCommit, time.Since(admitted.start))
+	}
+	return outcome, err
 }
 
 // GetOutcome returns the final outcome of id, aborting it if it is undecided.
@@ -150,7 +166,6 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			if event.err == nil {
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
-				n.admission.observeLatency(stageCommit, latency)
 				// The sequencer may have withheld a conflict.
 				if lastErr == nil && lastExplainedAge == 0 && event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)

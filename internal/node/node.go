@@ -44,6 +44,8 @@ type Config struct {
 	// Priority orders the candidates for the lease. Zero excludes this node.
 	Priority             uint32
 	ClientTLS, ServerTLS *tls.Config
+	// AdmissionTimeout limits the wait for admission. The default is txn.RefusalDelay.
+	AdmissionTimeout time.Duration
 	// OnSequencing, if set, is told whether this node is the standby or holder of the lease.
 	OnSequencing func(active bool)
 }
@@ -57,7 +59,7 @@ type Node struct {
 	direct    atomic.Pointer[directLinks]
 	waiters   waiterTable
 	lookups   lookupQueue
-	admission admissionController
+	admission *admissionController
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter
@@ -76,7 +78,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		config.Name = fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
 	}
 	n := &Node{origin: newOrigin(), lookups: newLookupQueue(), fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate)}
-	n.admission.getConsumedCount = n.getConsumedCount
+	n.admission = newAdmissionController(config.AdmissionTimeout, n.getConsumedCount)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
@@ -137,6 +139,14 @@ func (n *Node) Close() error {
 		n.store.Close()
 		n.tasks.Wait()
 	})
+	return nil
+}
+
+// CheckOpen returns an error once Close has been called. Transactions that have begun may still finish.
+func (n *Node) CheckOpen() error {
+	if n.isClosing.Load() {
+		return client.ErrClosed
+	}
 	return nil
 }
 

@@ -13,14 +13,29 @@ import (
 )
 
 func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
-	start := time.Now()
-	result, err := n.store.Read(ctx, request)
-	if err == nil {
-		latency := time.Since(start)
-		readSeconds.Observe(latency.Seconds())
-		n.admission.observeLatency(stageRead, latency)
+	size := 0
+	for _, key := range request.Keys {
+		size += len(key)
 	}
-	return result, err
+	admitted, err := n.admission.admit(ctx, size, request.Version != nil)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := admitted.limitContext(ctx)
+	defer cancel()
+	result, err := n.store.Read(ctx, request)
+	if err != nil {
+		n.admission.releaseFailed(admitted, err)
+		return nil, err
+	}
+	latency := time.Since(admitted.start)
+	readSeconds.Observe(latency.Seconds())
+	if result.SizeVT() < largeRequestBytes {
+		n.admission.releaseAnswered(admitted, stageRead, latency)
+	} else {
+		n.admission.release(admitted)
+	}
+	return result, nil
 }
 
 // Read returns the requested keys from one snapshot. Each Item.Key aliases the request.

@@ -17,6 +17,9 @@ const (
 	SnapshotAge = 5 * time.Second
 	// MaxQueueWait is the time in the queue after which a transaction is aborted.
 	MaxQueueWait = 4 * time.Second
+	// RefusalDelay is how long the Go library takes to report an overload. A caller that retries at once
+	// would otherwise spend the CPU that the admitted transactions need.
+	RefusalDelay = 2 * time.Second
 	// MaxIDLead is how far ahead of cluster time an ID may be dated.
 	MaxIDLead = 5 * time.Minute
 )

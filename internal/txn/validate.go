@@ -18,7 +18,6 @@ func (t *Transaction) Validate() error {
 	if readCount > 0 && !t.HasReadVersion {
 		return ErrInvalidArgument.Withf("read_keys and read_ranges require read_version")
 	}
-	size := len(t.IdempotencyKey)
 	if t.IdempotencyKey != nil {
 		if err := ValidateIdempotencyKey(t.IdempotencyKey); err != nil {
 			return err
@@ -28,20 +27,17 @@ func (t *Transaction) Validate() error {
 		if err := checkKey(key); err != nil {
 			return ErrInvalidArgument.Withf("read_keys[%d]: %w", index, err)
 		}
-		size += len(key)
 	}
 	for index, keyRange := range t.ReadRanges {
 		if err := keyRange.Validate(); err != nil {
 			return ErrInvalidArgument.Withf("read_ranges[%d]: %w", index, err)
 		}
-		size += len(keyRange.Start) + len(keyRange.End)
 	}
 	for index := range t.Conditions {
 		condition := &t.Conditions[index]
 		if err := condition.validate(); err != nil {
 			return ErrInvalidArgument.Withf("conditions[%d]: %w", index, err)
 		}
-		size += len(condition.Key) + len(condition.Value)
 	}
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
@@ -52,12 +48,30 @@ func (t *Transaction) Validate() error {
 			return ErrInvalidArgument.Withf("mutations[%d] writes idempotency_key %.64q, where the commit stores "+
 				"its transaction ID; use another idempotency key", index, t.IdempotencyKey)
 		}
-		size += len(mutation.Key) + len(mutation.Value) + len(mutation.End)
 	}
-	if size > MaxTransactionBytes {
+	if size := t.GetSize(); size > MaxTransactionBytes {
 		return ErrInvalidArgument.Withf("transaction has %d bytes of keys and values, limit is %d", size, MaxTransactionBytes)
 	}
 	return nil
+}
+
+// GetSize returns the bytes of t that count toward MaxTransactionBytes.
+func (t *Transaction) GetSize() int {
+	size := len(t.IdempotencyKey)
+	for _, key := range t.ReadKeys {
+		size += len(key)
+	}
+	for _, keyRange := range t.ReadRanges {
+		size += len(keyRange.Start) + len(keyRange.End)
+	}
+	for index := range t.Conditions {
+		size += len(t.Conditions[index].Key) + len(t.Conditions[index].Value)
+	}
+	for index := range t.Mutations {
+		mutation := &t.Mutations[index]
+		size += len(mutation.Key) + len(mutation.Value) + len(mutation.End)
+	}
+	return size
 }
 
 // ValidateKeys checks the keys of a read request.

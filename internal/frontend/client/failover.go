@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -67,6 +68,9 @@ func call[Response any, ResponsePointer interface {
 			failure.Code != txn.CodeAlreadyExists {
 			// The refusal says nothing about the earlier attempt.
 			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
+		}
+		if errors.Is(failure, txn.ErrOverloaded) && method != frontend.MethodGetOutcome {
+			wakeup.Wait(ctx, nil, txn.RefusalDelay-elapsed)
 		}
 		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded &&
 			failure.Code != txn.CodeCanceled {
