@@ -93,7 +93,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		}
 	}
 	options.TLSDirectory = r.options.Connection.TLSDirectory
-	if r.options.HasPartition() {
+	if r.options.NeedsNamespaces() {
 		if err := r.createNetwork(&options); err != nil {
 			return err
 		}
@@ -127,6 +127,11 @@ func (r *runner) createNetwork(options *devcluster.Options) (err error) {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.network.Close)
+	if r.options.LinkMegabits > 0 {
+		if err := r.network.LimitLinks(r.options.LinkMegabits); err != nil {
+			return err
+		}
+	}
 	options.GetHost = func(name string) (string, []string) { return r.network[name].Address, r.network[name].Launcher }
 	options.Environment = slices.Concat(options.Environment, []string{"SEQKV_INSECURE=true"})
 	r.options.Connection.Insecure = true

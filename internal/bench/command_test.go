@@ -223,3 +223,12 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		require.ErrorContains(t, err, message)
 	}
 }
+
+func TestFloodIsCheckedAndReported(t *testing.T) {
+	t.Parallel()
+	_, storesFlag := startStores(t)
+	for _, kind := range []string{bench.FloodCommits, bench.FloodScans} {
+		report := runBench(t, storesFlag, "--flood", kind, "--flood-clients=2", "--flood-bytes=300000", "--duration=2s")
+		require.Positive(t, report.Flood.GoodputMegabytes, kind)
+	}
+}

@@ -92,15 +92,16 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 	return func(t *trial, ctx context.Context) error { return t.runFaults(ctx, faults) }, nil
 }
 
-// HasPartition reports whether an event is a partition. Run must then follow
+// NeedsNamespaces reports whether the links are limited or an event is a partition. Run must then follow
 // vnet.EnterPrivateNamespace.
-func (o *Options) HasPartition() bool {
-	return slices.ContainsFunc(o.Events, func(name string) bool { return strings.Contains(name, actionPartition) })
+func (o *Options) NeedsNamespaces() bool {
+	isPartition := func(name string) bool { return strings.Contains(name, actionPartition) }
+	return o.LinkMegabits > 0 || slices.ContainsFunc(o.Events, isPartition)
 }
 
 func (o *Options) validateEvents() error {
-	if o.HasPartition() && (o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
-		return errors.New("a partition event excludes TLS and --backend postgres")
+	if o.NeedsNamespaces() && (o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
+		return errors.New("a partition event and --link-mbit exclude TLS and --backend postgres")
 	}
 	for _, name := range o.Events {
 		_, err := parseEvent(name)

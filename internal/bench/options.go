@@ -56,6 +56,10 @@ type Options struct {
 	ShardCount int
 	UseTLS     bool
 
+	// LinkMegabits, if not zero, limits each direction of the network link of each store and node.
+	LinkMegabits int
+	Flood        Flood
+
 	// Each of Events is injected TrialCount times, after Duration of steady load.
 	Events     []string
 	TrialCount int
@@ -116,6 +120,8 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--duration is %s, expected a whole number of seconds", o.Duration)
 	case o.Warmup < 0:
 		return fmt.Errorf("--warmup is %s, expected at least 0s", o.Warmup)
+	case o.LinkMegabits < 0 || (o.LinkMegabits > 0 && o.isExternal()):
+		return fmt.Errorf("--link-mbit is %d, expected at least 0, and 0 with store addresses", o.LinkMegabits)
 	case o.NodeProcs < 0:
 		return fmt.Errorf("--node-procs is %d, expected at least 1", o.NodeProcs)
 	case o.ShardCount < 0 || o.ShardCount > o.Workload.PlayerCount:
@@ -129,5 +135,5 @@ func (o *Options) Normalize() error {
 	case o.isExternal() && o.UseTLS:
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
-	return cmp.Or(o.Workload.Validate(), o.validateEvents(), o.normalizeTransport())
+	return cmp.Or(o.Workload.Validate(), o.Flood.validate(o.Part), o.validateEvents(), o.normalizeTransport())
 }

@@ -36,6 +36,7 @@ type Settings struct {
 type Step struct {
 	Measurement *loadgen.Measurement `json:"measurement"`
 	Usage       *Usage               `json:"usage"`
+	Flood       *FloodResult         `json:"flood,omitempty"`
 	// Steady and Events are set if events were injected.
 	Steady *PhaseResult   `json:"steady,omitempty"`
 	Events []*EventResult `json:"events,omitempty"`

@@ -25,6 +25,7 @@ type StepReport struct {
 	Usage           *Usage         `json:"usage,omitempty"`
 	Steady          *PhaseResult   `json:"steady,omitempty"`
 	Events          []*EventResult `json:"events,omitempty"`
+	Flood           *FloodResult   `json:"flood,omitempty"`
 	Trend           []TrendPoint   `json:"trend,omitempty"`
 }
 
@@ -53,7 +54,7 @@ func (r *Recording) GetReport() *Report {
 	for _, step := range r.Steps {
 		result := StepReport{
 			Result: step.Measurement.GetResult(), FallbackLookups: sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
-			Usage: step.Usage, Steady: step.Steady, Events: step.Events,
+			Usage: step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
 		}
 		if r.Settings.IsSoak {
 			result.Trend = step.getTrend()
@@ -129,6 +130,13 @@ func (s *StepReport) writeDetails(table io.Writer) {
 			fmt.Fprintf(table, "  %s transactions\t%d, p50 %s, p99 %s, longest %.1f ms, failed %d, at most %d attempts\n",
 				[]string{"small", "large"}[index], class.TransactionCount, loadgen.FormatLatency(class.P50),
 				loadgen.FormatLatency(class.P99), class.Longest, class.FailedCount, class.MaxAttempts)
+		}
+	}
+	if flood := s.Flood; flood != nil {
+		fmt.Fprintf(table, "  flood\t%.1f MB/s, %s, %d epoch changes\n",
+			flood.GoodputMegabytes, formatMap(flood.StateCounts, "%d"), flood.EpochChangeCount)
+		for _, state := range slices.Sorted(maps.Keys(flood.Errors)) {
+			fmt.Fprintf(table, "  flood's example of %s\t%.300q\n", state, flood.Errors[state])
 		}
 	}
 	fmt.Fprintf(table, "  generator lateness\tp50 %.3f ms, p99 %.3f ms\n", s.GeneratorLatenessP50, s.GeneratorLatenessP99)

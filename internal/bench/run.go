@@ -37,7 +37,7 @@ type runner struct {
 	timeline *os.File
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
-	// network is nil unless an event is a partition.
+	// network is nil unless Options.NeedsNamespaces.
 	network   vnet.Network
 	placement placement
 	fleet     *loadgen.Fleet

@@ -49,6 +49,12 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	if options.Soak {
 		group.Go(func() error { r.runSoakClient(groupContext); return nil })
 	}
+	if options.Flood.Kind != "" {
+		group.Go(func() (err error) {
+			step.Flood, err = r.runFlood(ctx, start, steadyEnd)
+			return err
+		})
+	}
 	group.Go(func() (err error) {
 		if step.Usage, err = r.measureUsage(groupContext, rate, start, steadyEnd); err != nil {
 			return err

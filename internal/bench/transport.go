@@ -103,8 +103,8 @@ func (o *Options) normalizeTransport() error {
 			"--transport %s needs addresses in both --stores and --api-nodes, or in neither",
 			connection.Transport,
 		)
-	case o.HasPartition():
-		return errors.New("a partition event requires --transport embedded")
+	case o.NeedsNamespaces():
+		return errors.New("a partition event and --link-mbit require --transport embedded")
 	case !hasEndpoints:
 		o.APINodeCount = cmp.Or(o.APINodeCount, max(o.NodeCount/clientsPerAPINode, minAPINodeCount))
 	}

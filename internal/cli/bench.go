@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/vnet"
 	"github.com/seqkv/seqkv/internal/bench/workload"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
@@ -71,6 +72,11 @@ check fails.`,
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and allocation profiles to this directory")
 	flags.BoolVar(&options.SkipScan, "skip-scan", false, "leave the scan of the whole data set out of the check")
 
+	flags.StringVar(&options.Flood.Kind, "flood", "", "add clients that repeat large requests: commits or scans")
+	flags.IntVar(&options.Flood.ClientCount, "flood-clients", 100, "number of clients of --flood")
+	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")
+	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
+
 	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
 	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
 	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second, "least duration of a fault or an overload")
@@ -113,7 +119,7 @@ check fails.`,
 		if _, err := os.Stat(filepath.Dir(*outputPath)); err != nil {
 			return newUsageError("--output: %w", err)
 		}
-		if options.HasPartition() {
+		if options.NeedsNamespaces() {
 			if err := vnet.EnterPrivateNamespace(); err != nil {
 				return err
 			}

@@ -1,5 +1,5 @@
 // Package vnet gives each process its own network namespace, routed through the namespace of the
-// calling process, so that all packets of one process can be dropped. It needs Linux, iproute2 and
+// calling process, so that all packets of one process can be dropped or limited. It needs Linux, iproute2 and
 // util-linux, and root or unprivileged user namespaces. Nothing outlives the calling process.
 package vnet
 
@@ -40,7 +40,7 @@ func EnterPrivateNamespace() error {
 	for _, program := range []string{"ip", "nsenter", "unshare"} {
 		var err error
 		if path, err = exec.LookPath(program); err != nil {
-			return fmt.Errorf("a partition needs Linux with iproute2 and util-linux: %w", err)
+			return fmt.Errorf("network namespaces need Linux with iproute2 and util-linux: %w", err)
 		}
 	}
 	arguments := []string{"unshare", "--net"}
@@ -61,6 +61,8 @@ type Host struct {
 	Launcher []string
 
 	namespace *os.File
+	// routerLink is the name of the link to the host in the namespace of the calling process.
+	routerLink string
 }
 
 // Network is a set of hosts by name.
@@ -95,12 +97,13 @@ func (n Network) addHost(name string, index int) error {
 	}
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd())
 	host := &Host{
-		Address:   fmt.Sprintf("198.18.%d.%d", index/250, index%250+1),
-		Launcher:  []string{"nsenter", "--net=" + path},
-		namespace: namespace,
+		Address:    fmt.Sprintf("198.18.%d.%d", index/250, index%250+1),
+		Launcher:   []string{"nsenter", "--net=" + path},
+		namespace:  namespace,
+		routerLink: fmt.Sprint("host", index),
 	}
 	n[name] = host
-	replacer := strings.NewReplacer("LINK", fmt.Sprint("host", index), "MAC", hardwareAddress, "MTU", fmt.Sprint(mtu),
+	replacer := strings.NewReplacer("LINK", host.routerLink, "MAC", hardwareAddress, "MTU", fmt.Sprint(mtu),
 		"HOST", host.Address, "ROUTER", routerAddress, "NAMESPACE", path)
 	err = runIP(nil, replacer.Replace(`link add LINK address MAC mtu MTU type veth peer name eth0 address MAC mtu MTU netns NAMESPACE
 link set LINK addrgenmode none
@@ -129,6 +132,21 @@ func (n Network) SetPartitioned(name string, isPartitioned bool) error {
 	return runIP(nil, fmt.Sprintf("rule %[1]s from %[2]s priority 1 blackhole\nrule %[1]s to %[2]s priority 1 blackhole\n", verb, n[name].Address))
 }
 
+// LimitLinks limits each direction of each host's link to megabits per second. Like a switch port with a
+// deep buffer, a link queues up to 200 ms of packets, in arrival order.
+func (n Network) LimitLinks(megabits int) error {
+	const script = "qdisc add dev %s root tbf rate %dmbit burst 128k latency 200ms\n"
+	for name, host := range n {
+		if err := errors.Join(
+			runBatch(nil, "tc", fmt.Sprintf(script, host.routerLink, megabits)),
+			runBatch(host.Launcher, "tc", fmt.Sprintf(script, "eth0", megabits)),
+		); err != nil {
+			return fmt.Errorf("limit the link of %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
 // Close releases the namespaces, each of which ends with its last process.
 func (n Network) Close() {
 	for _, host := range n {
@@ -136,12 +154,15 @@ func (n Network) Close() {
 	}
 }
 
-func runIP(launcher []string, script string) error {
-	arguments := slices.Concat(launcher, []string{"ip", "-batch", "-"})
+func runIP(launcher []string, script string) error { return runBatch(launcher, "ip", script) }
+
+// runBatch passes script to a program of iproute2.
+func runBatch(launcher []string, program, script string) error {
+	arguments := slices.Concat(launcher, []string{program, "-batch", "-"})
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin = strings.NewReader(script)
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("ip: %w: %s", err, strings.TrimSpace(string(output)))
+		return fmt.Errorf("%s: %w: %s", program, err, strings.TrimSpace(string(output)))
 	}
 	return nil
 }

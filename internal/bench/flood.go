@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
+	"github.com/seqkv/seqkv/internal/bench/workload"
+)
+
+// Values of Flood.Kind.
+const (
+	FloodCommits = "commits"
+	FloodScans   = "scans"
+)
+
+const (
+	maxFloodClientCount = 1000
+	// floodNodeCount is the number of nodes that the clients of a flood share.
+	floodNodeCount = 12
+	// floodKeyBytes is the length of each key of a flood.
+	floodKeyBytes = len("bench/flood/0000/00")
+	// minFloodBytes leaves room for a key and a value.
+	minFloodBytes = 1 << 10
+)
+
+// Flood describes clients that each repeat one large request without a pause, beside the workload.
+type Flood struct {
+	// Kind is empty for no flood.
+	Kind string
+	// RequestBytes is the size of the keys and values of each transaction or scan.
+	ClientCount, RequestBytes int
+}
+
+// FloodResult describes the requests of a flood that ended in the measured time.
+type FloodResult struct {
+	// GoodputMegabytes is the size of the successful requests per second.
+	GoodputMegabytes float64           `json:"goodput_mb_per_second"`
+	StateCounts      map[string]int    `json:"results"`
+	Errors           map[string]string `json:"errors,omitempty"`
+	// EpochChangeCount includes the warm-up.
+	EpochChangeCount uint64 `json:"epoch_changes"`
+}
+
+func (f *Flood) validate(part Part) error {
+	switch {
+	case f.Kind == "":
+		return nil
+	case f.Kind != FloodCommits && f.Kind != FloodScans:
+		return fmt.Errorf("--flood is %q, expected %s or %s", f.Kind, FloodCommits, FloodScans)
+	case f.ClientCount < 1 || f.ClientCount > maxFloodClientCount:
+		return fmt.Errorf("--flood-clients is %d, expected 1 to %d", f.ClientCount, maxFloodClientCount)
+	case f.RequestBytes < minFloodBytes || f.RequestBytes > seqkv.MaxTransactionBytes:
+		return fmt.Errorf("--flood-bytes is %d, expected %d to %d", f.RequestBytes, minFloodBytes, seqkv.MaxTransactionBytes)
+	case part != Whole:
+		return errors.New("--flood excludes --part")
+	}
+	return nil
+}
+
+// floodRun is the state of the flood of one step.
+type floodRun struct {
+	Flood
+	auditor *auditor
+	// value is incompressible. Each key gets another part of it.
+	value      []byte
+	start, end loadgen.Time
+
+	mutex  sync.Mutex
+	result FloodResult
+}
+
+// runFlood floods the cluster from now until end, and counts the requests that end after start.
+func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodResult, error) {
+	f := &floodRun{
+		Flood: r.options.Flood, auditor: &r.auditor, value: make([]byte, r.options.Flood.RequestBytes),
+		start: start, end: end, result: FloodResult{StateCounts: map[string]int{}, Errors: map[string]string{}},
+	}
+	_, _ = rand.Read(f.value)
+	before, err := r.getStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := f.commit
+	if f.Kind == FloodScans {
+		request = f.scan
+		if _, err := retryTransient(ctx, func() (loadgen.State, error) { return f.commit(ctx, r.db, 0) }); err != nil {
+			return nil, fmt.Errorf("write the rows of the flood: %w", err)
+		}
+	}
+	connection := r.options.Connection
+	connection.ExcludeFromLease = true
+	nodes := make([]*seqkv.DB, min(f.ClientCount, floodNodeCount))
+	for index := range nodes {
+		if nodes[index], err = connection.open(ctx, fmt.Sprint("flood-", index+1), nil); err != nil {
+			return nil, err
+		}
+		defer nodes[index].Close()
+	}
+	var clients sync.WaitGroup
+	for index := range f.ClientCount {
+		clients.Go(func() {
+			for ctx.Err() == nil && loadgen.Now() < end {
+				f.observe(request(ctx, nodes[index%len(nodes)], index))
+			}
+		})
+	}
+	clients.Wait()
+	after, err := r.getStatus(ctx)
+	f.result.EpochChangeCount = after.GetEpoch() - before.GetEpoch()
+	return &f.result, err
+}
+
+func getFloodPrefix(clientIndex int) []byte {
+	return fmt.Appendf(nil, "bench/flood/%04d/", clientIndex)
+}
+
+// commit overwrites the keys of one client.
+func (f *floodRun) commit(ctx context.Context, db *seqkv.DB, clientIndex int) (loadgen.State, error) {
+	record := &loadgen.Record{State: loadgen.StateCommitted}
+	outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+		index := 0
+		for row := range slices.Chunk(f.value, floodKeyBytes+seqkv.MaxValueBytes) {
+			if len(row) >= floodKeyBytes {
+				tx.Put(fmt.Appendf(getFloodPrefix(clientIndex), "%02d", index), row[floodKeyBytes:])
+			}
+			index++
+		}
+		record.ID = tx.ID()
+		return nil
+	}, seqkv.WithRetryTimeout(workload.RetryTimeout))
+	if err != nil {
+		record.State = classifyFailure(record, err)
+	} else {
+		record.Version = outcome.Version
+	}
+	f.auditor.observe(record)
+	return record.State, err
+}
+
+// scan reads the keys of the first client.
+func (f *floodRun) scan(ctx context.Context, db *seqkv.DB, _ int) (loadgen.State, error) {
+	page, err := db.Scan(ctx, seqkv.ScanRequest{Prefix: getFloodPrefix(0)})
+	if err != nil {
+		return classifyFailure(&loadgen.Record{}, err), err
+	}
+	if len(page.Entries) == 0 || !slices.Equal(page.Entries[0].Value[:16], f.value[floodKeyBytes:][:16]) {
+		f.auditor.observe(&loadgen.Record{State: loadgen.StateWrongAnswer})
+		return loadgen.StateWrongAnswer, errors.New("a scan of the flood did not return the rows that were written")
+	}
+	return loadgen.StateReadOnly, nil
+}
+
+func (f *floodRun) observe(state loadgen.State, err error) {
+	if now := loadgen.Now(); now < f.start || now >= f.end {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.result.StateCounts[state.String()]++
+	if err != nil {
+		f.result.Errors[state.String()] = cmp.Or(f.result.Errors[state.String()], err.Error())
+	} else {
+		f.result.GoodputMegabytes += float64(f.RequestBytes) / 1e6 / f.end.Sub(f.start).Seconds()
+	}
+}
