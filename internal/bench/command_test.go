@@ -167,11 +167,16 @@ func TestSequencerInStoreLeaderIsOneVictim(t *testing.T) {
 	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds)
 }
 
-func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
-	t.Parallel()
-	if output, err := exec.Command("unshare", "--net", "--user", "--map-root-user", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
+func requireNamespaces(t *testing.T) {
+	command := exec.Command("unshare", "--net", "--user", "--map-root-user", "ip", "link", "add", "type", "veth")
+	if output, err := command.CombinedOutput(); err != nil {
 		t.Skipf("network namespaces with veth links are not available: %v: %s", err, output)
 	}
+}
+
+func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
+	t.Parallel()
+	requireNamespaces(t)
 	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s")
 	require.Greater(t, report.Events[0].Longest, takeoverMilliseconds)
 }
@@ -230,5 +235,23 @@ func TestFloodIsCheckedAndReported(t *testing.T) {
 	for _, kind := range []string{bench.FloodCommits, bench.FloodScans} {
 		report := runBench(t, storesFlag, "--flood", kind, "--flood-clients=2", "--flood-bytes=300000", "--duration=2s")
 		require.Positive(t, report.Flood.GoodputMegabytes, kind)
+	}
+}
+
+// Without lanes, the flood's bytes precede the renewals of the lease, and the workload is refused.
+func TestFloodOnLimitedLinksKeepsTheEpochAndProgress(t *testing.T) {
+	requireNamespaces(t)
+	for name, flags := range map[string][]string{
+		"commits":                  {"--flood=commits"},
+		"commits, node sequencing": {"--flood=commits", "--store-flag=--sequencer-priority=0"},
+		"scans":                    {"--flood=scans"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			common := []string{"--link-mbit=300", "--flood-clients=48", "--duration=6s", "--store-memory-mib=1024"}
+			report := runBench(t, append(common, flags...)...)
+			require.Zero(t, report.Flood.EpochChangeCount)
+			require.Positive(t, report.Flood.GoodputMegabytes)
+			require.Zero(t, report.FailedCount, "results: %v", report.StateCounts)
+		})
 	}
 }

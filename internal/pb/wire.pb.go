@@ -1466,7 +1466,9 @@ type ReadRequest struct {
 	// Read at any snapshot that includes this batch, waiting for it if necessary.
 	MinSequence *uint64 `protobuf:"varint,5,opt,name=min_sequence,json=minSequence,proto3,oneof" json:"min_sequence,omitempty"`
 	// Return txn.AppendValueSummary of each value in keys instead of the value.
-	Summarize     bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
+	Summarize bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
+	// If not zero, lowers the limits on the values of keys and on the rows of scan. A store may ignore it.
+	MaxBytes      uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1543,13 @@ func (x *ReadRequest) GetSummarize() bool {
 		return x.Summarize
 	}
 	return false
+}
+
+func (x *ReadRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type ScanRange struct {
@@ -2474,7 +2483,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xf2\x01\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x8f\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -2482,7 +2491,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"outcomeIds\x12\x1d\n" +
 	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12&\n" +
 	"\fmin_sequence\x18\x05 \x01(\x04H\x01R\vminSequence\x88\x01\x01\x12\x1c\n" +
-	"\tsummarize\x18\x06 \x01(\bR\tsummarizeB\n" +
+	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\rR\bmaxBytesB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +

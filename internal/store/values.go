@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -31,6 +32,19 @@ var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys
 // MaxOutcomeBytes limits the outcomes that one copy returns for one read. It exceeds the largest
 // outcome. Above it the read fails with ErrReadTooLarge, early enough to waste little work.
 const MaxOutcomeBytes = 2 * txn.MaxTransactionBytes
+
+// GetByteLimit returns limit, or request.MaxBytes if that is set and lower.
+func GetByteLimit(request *pb.ReadRequest, limit int) int {
+	return min(limit, cmp.Or(int(request.MaxBytes), limit))
+}
+
+// ExceedsMaxBytes reports whether result, which has resultBytes, is larger than request.MaxBytes or was
+// cut by it. The limits of the API do not count.
+func ExceedsMaxBytes(request *pb.ReadRequest, result *pb.ReadResult, resultBytes int) bool {
+	return GetByteLimit(request, txn.MaxScanBytes) < txn.MaxScanBytes && (resultBytes > int(request.MaxBytes) ||
+		result.Error.GetMessage() == ErrReadTooLarge.Message ||
+		(result.More && len(result.Rows) < int(request.Scan.GetLimit())))
+}
 
 // NewFailedResult returns a result that carries err.
 func NewFailedResult(err error) *pb.ReadResult { return &pb.ReadResult{Error: wire.EncodeError(err)} }

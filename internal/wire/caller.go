@@ -24,6 +24,7 @@ type Caller struct {
 // request ID on the receiving goroutine.
 func NewCaller(conn *Conn, onPush func(Frame)) *Caller {
 	c := &Caller{Conn: conn, start: time.Now(), calls: make(map[uint64]func(Frame, error))}
+	conn.onFrame = func() { c.lastReceive.Store(int64(time.Since(c.start))) }
 	go c.receiveFrames(onPush)
 	return c
 }
@@ -40,7 +41,6 @@ func (c *Caller) receiveFrames(onPush func(Frame)) {
 			c.failCalls()
 			return
 		}
-		c.lastReceive.Store(int64(time.Since(c.start)))
 		if frame.RequestID != 0 {
 			if done := c.Forget(frame.RequestID); done != nil {
 				done(frame, frame.GetError())
@@ -69,18 +69,23 @@ func (c *Caller) failCalls() {
 // It is called once, never on the calling goroutine, with the reply or an error, unless Forget
 // removes it first.
 func (c *Caller) Start(frame Frame, message Message, done func(Frame, error)) uint64 {
+	if frame.RequestID = c.addCall(done); frame.RequestID != 0 {
+		c.Write(frame, message)
+	}
+	return frame.RequestID
+}
+
+// addCall returns the ID of a new request, or 0 if the connection has closed.
+func (c *Caller) addCall(done func(Frame, error)) uint64 {
 	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
 	if c.calls == nil {
-		c.callMutex.Unlock()
 		go done(Frame{}, c.newClosedError())
 		return 0
 	}
 	c.lastRequestID++
-	frame.RequestID = c.lastRequestID
-	c.calls[frame.RequestID] = done
-	c.callMutex.Unlock()
-	c.Write(frame, message)
-	return frame.RequestID
+	c.calls[c.lastRequestID] = done
+	return c.lastRequestID
 }
 
 // Forget removes a pending request and returns its callback, or nil if it is not pending.

@@ -29,7 +29,7 @@ var (
 )
 
 // Conn is an established link. One goroutine at a time may call Receive. The other methods are
-// safe for concurrent use, and only WaitWritable blocks on the peer.
+// safe for concurrent use, and only WaitWritable and SendLarge block on the peer.
 type Conn struct {
 	// Peer is the handshake of the other side.
 	Peer *pb.Hello
@@ -42,6 +42,9 @@ type Conn struct {
 	reader  frameReader
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	large   largeLane
+	// onFrame, if not nil, is called by Receive for each frame that it reads.
+	onFrame func()
 
 	mutex      sync.Mutex
 	pending    []byte
@@ -66,29 +69,57 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // SetReadDeadline makes Receive fail, and close the connection, at deadline.
 func (c *Conn) SetReadDeadline(deadline time.Time) { _ = c.socket.SetReadDeadline(deadline) }
 
-// Receive returns the next frame, answering pings on the way. An error closes the connection.
+// Receive returns the next frame of the service, and handles those of the link on the way. An error
+// closes the connection.
 func (c *Conn) Receive() (Frame, error) {
 	for {
 		frame, err := c.reader.readFrame(MaxFrameBytes)
 		if err == errWouldBlock { //nolint:errorlint // TLS and bufio return it unwrapped.
 			return frame, err
 		}
-		if err == nil && frame.Type == TypeCompressed {
-			frame, err = decompressFrame(frame.Body)
+		isComplete := false
+		if err == nil {
+			frame, isComplete, err = c.unwrapFrame(frame)
 		}
 		if err != nil {
 			c.closeWithError(err)
 			return frame, context.Cause(c.ctx)
 		}
-		if frame.Type != TypePing {
+		if isComplete {
 			return frame, nil
 		}
-		c.Send(Frame{Type: TypeReply, RequestID: frame.RequestID}, nil)
 	}
 }
 
-// HasBufferedInput reports whether bytes of a further frame have been read from the socket.
-func (c *Conn) HasBufferedInput() bool { return c.reader.Buffered() > 0 }
+// unwrapFrame returns the frame of the service that outer is, contains or completes, if any.
+func (c *Conn) unwrapFrame(outer Frame) (frame Frame, isComplete bool, err error) {
+	if c.onFrame != nil {
+		c.onFrame()
+	}
+	switch outer.Type {
+	case TypePing:
+		c.Reply(outer, nil, nil)
+	case TypeCompressed:
+		frame, err = decompressFrame(outer.Body)
+		return frame, true, err
+	case TypeFragment:
+		c.Send(Frame{Type: TypeAcknowledgement}, nil)
+		return c.large.receiveFragment(outer.Body)
+	case TypeAcknowledgement:
+		err = c.large.receiveAcknowledgement()
+	case TypeReserve:
+		go c.serveReservation(outer, c.large.gate)
+	default:
+		return outer, true, nil
+	}
+	return frame, false, err
+}
+
+// HasBufferedInput reports whether the start of a further frame of the service has been read from the socket.
+func (c *Conn) HasBufferedInput() bool {
+	header, _ := c.reader.Peek(min(c.reader.Buffered(), headerBytes))
+	return len(header) == headerBytes && Type(header[4]) >= FirstServiceType
+}
 
 // HasLargeInputSince reports whether a part of a large frame has arrived after instant. Other frames
 // then wait behind it, although the peer is alive.

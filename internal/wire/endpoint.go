@@ -93,7 +93,11 @@ func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
 func newConn(socket *socket, stream net.Conn) *Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	return &Conn{socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)}, ctx: ctx, cancel: cancel}
+	return &Conn{
+		socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)},
+		ctx: ctx, cancel: cancel,
+		large: largeLane{turn: make(chan struct{}, 1), reservations: make(map[uint64]*reservation)},
+	}
 }
 
 func (c *Conn) receiveHello(local *pb.Hello) error {

@@ -38,6 +38,12 @@ const (
 	// TypeCompressed has another frame as one S2 block, from protocol version 4. Conn.Receive returns
 	// that frame.
 	TypeCompressed
+	// TypeFragment has the next bytes of a large frame, and is answered with TypeAcknowledgement.
+	// TypeReserve has the request ID and the size of a large request, and is answered once that may be
+	// sent. All three require protocol version 4, and are handled by Conn.Receive.
+	TypeFragment
+	TypeAcknowledgement
+	TypeReserve
 
 	FirstServiceType Type = 16
 )
@@ -65,6 +71,8 @@ type Frame struct {
 	RequestID uint64
 	IDs       []txn.ID
 	Body      []byte
+
+	reservation *reservation
 }
 
 // Message is a protobuf message with generated marshalling code.
@@ -148,6 +156,11 @@ func (f Frame) splitIDs(idCount int) Frame {
 	return f
 }
 
+// growBuffer returns a copy of buffer with more capacity, up to length.
+func growBuffer(buffer []byte, length int) []byte {
+	return append(make([]byte, 0, min(length, len(buffer)+max(allocationStep, 4*len(buffer)))), buffer...)
+}
+
 func (r *frameReader) readHeader(maxBytes int) error {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
@@ -170,7 +183,7 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 	for payload := &r.frame.Body; len(*payload) < r.length; {
 		start := len(*payload)
 		if start == cap(*payload) {
-			*payload = append(make([]byte, 0, min(r.length, start+max(allocationStep, 3*start))), *payload...)
+			*payload = growBuffer(*payload, r.length)
 		}
 		count, err := r.Read((*payload)[start:cap(*payload)])
 		if count > 0 && r.length > allocationStep {

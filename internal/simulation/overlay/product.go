@@ -23,12 +23,17 @@ var initialVersionPatch = Patch{
 }
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and
-// truncate the log. Each Original is the name of a constant, and each Replacement its value.
+// truncate the log, and send its larger requests in fragments.
+// Each Original is the name of a constant, and each Replacement its value.
 var reducedConstants = []Patch{
 	{"internal/store", "defaultCheckpointInterval", "2 * time.Second"},
 	{"internal/store", "defaultTruncationPointBytes", "16 << 10"},
 	{"internal/store/bundled", "maxSegmentBytes", "128 << 10"},
 	{"internal/store/bundled", "zeroFillStepBytes", "64 << 10"},
+	{"internal/lane", "MaxSmallBytes", "256"},
+	{"internal/lane", "MaxMediumBytes", "8 << 10"},
+	{"internal/lane", "minFragmentBytes", "64"},
+	{"internal/lane", "initialWindowBytes", "256"},
 }
 
 func (o *Overlay) setConstant(constant Patch) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
@@ -34,6 +35,8 @@ type Backend struct {
 
 	monitorSignal, placementSignal chan struct{}
 
+	// gate admits the large entries that peers forward.
+	gate       *lane.Gate
 	directory  *datadir.Directory
 	clock      *clustertime.Clock
 	cluster    *membership.Tracker
@@ -83,6 +86,7 @@ func Open(config Config) (*Backend, error) {
 // createParts creates each part after those that it depends on. It starts no goroutine.
 func (b *Backend) createParts() {
 	config := &b.config
+	b.gate = lane.NewGate()
 	wakeMonitor := func() { wakeup.Notify(b.monitorSignal) }
 	b.cluster = membership.NewTracker(membership.Config{
 		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers, Clock: b.clock,

@@ -1,13 +1,19 @@
 package bundled
 
 import (
+	"crypto/rand"
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -18,15 +24,28 @@ func (c *testCluster) setClusterVersion(version uint32) {
 	}
 }
 
-// measureLog returns the size of the records of partition 0 on its leader.
-func (c *testCluster) measureLog() (byteCount int) {
+// readLog returns the records of partition 0 on its leader.
+func (c *testCluster) readLog() []consensus.Entry {
 	log := c.findLeader(0).replicas.GetReplica(0).Log
 	entries, err := log.ReadEntries(log.GetStatus().SnapshotIndex+1, math.MaxUint64, math.MaxInt)
 	require.NoError(c.t, err)
-	for _, entry := range entries {
+	return entries
+}
+
+func (c *testCluster) measureLog() (byteCount int) {
+	for _, entry := range c.readLog() {
 		byteCount += len(entry.Data)
 	}
 	return byteCount
+}
+
+// restartProcesses makes no checkpoint, so storage reads the records again from the log files.
+func (c *testCluster) restartProcesses() {
+	for _, process := range c.processes {
+		c.stop(process)
+		c.start(process)
+	}
+	c.waitUntilSettled(1)
 }
 
 func TestEntriesAreCompressedFromClusterVersion4(t *testing.T) {
@@ -42,11 +61,34 @@ func TestEntriesAreCompressedFromClusterVersion4(t *testing.T) {
 		growth := c.measureLog() - before
 		require.Equal(t, version == wire.ClusterVersion4, growth < len(document), "log grew by %d bytes", growth)
 	}
-	// Without a checkpoint, storage reads the records from the log files.
-	for _, process := range c.processes {
-		c.stop(process)
-		c.start(process)
-	}
-	c.waitUntilSettled(1)
+	c.restartProcesses()
 	w.checkAll()
+}
+
+// newLargeWinner returns a transaction of about 1 MiB that does not compress.
+func (w *workload) newLargeWinner() *storetest.Decision {
+	var mutations []txn.Mutation
+	for index := range 4 {
+		value := make([]byte, txn.MaxValueBytes)
+		_, _ = rand.Read(value)
+		mutations = append(mutations, storetest.Put(fmt.Sprint("large", index), string(value)))
+	}
+	return w.NewWinner(mutations...)
+}
+
+func TestLargeEntriesAreFragmentedFromClusterVersion4(t *testing.T) {
+	c := startCluster(t, defaultLayout)
+	w := c.startWorkload()
+	for _, version := range []uint32{3, wire.ClusterVersion4} {
+		c.setClusterVersion(version)
+		start := len(c.readLog())
+		w.Apply(w.newLargeWinner(), w.NewWinner(storetest.Put("small", "value")), w.newLargeWinner(), w.newLargeWinner())
+		hasLargeRecord := slices.ContainsFunc(c.readLog()[start:], func(entry consensus.Entry) bool {
+			return len(entry.Data) > lane.MaxMediumBytes
+		})
+		require.Equal(t, version < wire.ClusterVersion4, hasLargeRecord)
+	}
+	c.restartProcesses()
+	w.Backends = c.getBackends()
+	w.CheckContent()
 }

@@ -10,6 +10,7 @@ import (
 // by itself, and one that blocks has the connection to itself.
 func (b *Backend) serveConnection(conn *wire.Conn) {
 	defer b.cluster.Unsubscribe(conn)
+	conn.SetGate(b.gate)
 	for {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -44,6 +45,7 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = conn.ReportMalformed(frame, txn.ErrMalformed.Withf("unknown frame type"))
 		}
 		if err != nil {
+			frame.Release()
 			conn.Reply(frame, nil, err)
 		}
 	}

@@ -49,10 +49,6 @@ func startStore(t *testing.T, latency time.Duration, isAvoided bool) string {
 func serveEndpoint(t *testing.T, endpoint *wire.Endpoint) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	return serveListener(t, endpoint, listener)
-}
-
-func serveListener(t *testing.T, endpoint *wire.Endpoint, listener net.Listener) string {
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { endpoint.Serve(ctx, listener) })
@@ -86,15 +82,8 @@ func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
 	require.Equal(t, congested, client.home.Load().address)
 }
 
-// slowListener accepts connections that send about 4 MiB/s.
-type slowListener struct{ net.Listener }
-
+// slowConn sends about 4 MiB/s.
 type slowConn struct{ net.Conn }
-
-func (l slowListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return slowConn{conn}, err
-}
 
 func (c slowConn) Write(data []byte) (int, error) {
 	for part := range slices.Chunk(data, 16<<10) {
@@ -106,31 +95,46 @@ func (c slowConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// startSlowStore returns the address of a store of the given protocol version that answers each read
+// with replyBytes.
+func startSlowStore(t *testing.T, version uint8, replyBytes int) string {
+	serve := func(conn *wire.Conn) {
+		defer conn.Close()
+		conn.Version = version
+		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
+			switch {
+			case frame.Type == wire.TypeHello:
+				conn.Send(wire.Frame{Type: wire.TypeHello}, &pb.Hello{ClusterId: "cluster", MaxVersion: uint32(version)})
+			case frame.Type == store.TypeRead:
+				reply := wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}
+				go conn.SendLarge(reply, &pb.ReadResult{Values: make([]byte, replyBytes)})
+			case frame.RequestID != 0:
+				conn.Reply(frame, &pb.View{State: &pb.State{}}, nil)
+			}
+		}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go serve(wire.Adopt(slowConn{conn}, store.Service, "node"))
+		}
+	}()
+	return listener.Addr().String()
+}
+
 func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
 	const replyBytes = 6 << 20
-	var addresses []string
-	for range 2 {
-		endpoint := &wire.Endpoint{Name: "store"}
-		endpoint.SetClusterID("cluster")
-		endpoint.Handle(store.Service, func(conn *wire.Conn) {
-			for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
-				if frame.Type == store.TypeRead {
-					conn.Reply(frame, &pb.ReadResult{Values: make([]byte, replyBytes)}, nil)
-				} else if frame.RequestID != 0 {
-					conn.Reply(frame, &pb.View{State: &pb.State{}}, nil)
-				}
-			}
-		})
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+	for version := uint8(wire.MinVersion); version <= wire.MaxVersion; version++ {
+		addresses := []string{startSlowStore(t, version, replyBytes), startSlowStore(t, version, replyBytes)}
+		client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
 		require.NoError(t, err)
-		addresses = append(addresses, serveListener(t, endpoint, slowListener{listener}))
+		defer client.Close()
+		result, err := client.Read(t.Context(), &pb.ReadRequest{})
+		require.NoError(t, err, "protocol version %d", version)
+		require.Len(t, result.Values, replyBytes)
 	}
-	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
-	require.NoError(t, err)
-	defer client.Close()
-	result, err := client.Read(t.Context(), &pb.ReadRequest{})
-	require.NoError(t, err)
-	require.Len(t, result.Values, replyBytes)
 }
 
 func TestCommitRouteTriesEveryAddress(t *testing.T) {

@@ -57,6 +57,9 @@ type link struct {
 	isRelaying atomic.Bool
 }
 
+// hasLanes is false for a store process of protocol version 3, where heartbeats wait behind large frames.
+func (l *link) hasLanes() bool { return l.Version >= wire.ClusterVersion4 }
+
 // dialMember connects to a store process that belongs to a cluster. Only the handshake compares
 // cluster IDs, so a connection to an empty store could later lead into any cluster.
 func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, error) {
@@ -138,7 +141,8 @@ func (c *Client) maintainHome() {
 		}
 		// After an election every process passes at about the same time. Staying avoids resends.
 		// So does staying on a link whose heartbeat waits behind a large reply.
-		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
+		isBusy := !current.hasLanes() && current.HasLargeInputSince(start) &&
+			current.Context().Err() == nil && !current.isLeaving.Load()
 		if home != current && (isBusy || (current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil)) {
 			home.Close()
 			home = current
@@ -150,7 +154,7 @@ func (c *Client) maintainHome() {
 		} else if current.isLeaving.Load() {
 			time.AfterFunc(retireDelay, current.Close)
 		} else {
-			if current.Context().Err() == nil {
+			if current.Context().Err() == nil && !current.hasLanes() {
 				c.backoff.recordMove()
 			}
 			// Closing makes every pending request start again on the new link.

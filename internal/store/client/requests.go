@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -44,9 +45,14 @@ func (c *Client) GetLinkTimeout() time.Duration {
 	return min(c.readLatency.GetTimeout(probeTimeout)<<c.backoff.doublingCount.Load(), probeTimeout)
 }
 
-func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Frame, error)) Request {
+func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done func(wire.Frame, error)) Request {
 	home := c.home.Load()
-	request := Request{client: c, link: home, id: home.Start(frame, message, done)}
+	request := Request{client: c, link: home}
+	if isLarge {
+		request.id = home.StartLarge(frame, message, done)
+	} else {
+		request.id = home.Start(frame, message, done)
+	}
 	// In a busy node, other goroutines are probably about to send too. Letting them run first
 	// shares one system call among them. An idle node sends at once.
 	if now := int64(time.Since(c.start)); now-c.lastSend.Swap(now) < int64(busySendInterval) {
@@ -59,7 +65,7 @@ func (c *Client) send(frame wire.Frame, message wire.Message, done func(wire.Fra
 // Enqueue sends entry once. done is called only if that fails, and must not block. The caller
 // calls Forget when it has the verdict.
 func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {
-	return c.send(wire.Frame{Type: store.TypeEnqueue, Body: entry}, nil, done)
+	return c.send(wire.Frame{Type: store.TypeEnqueue, Body: entry}, nil, len(entry) > lane.MaxSmallBytes, done)
 }
 
 // RequestRetry returns a channel that is closed when the failed request r should be sent again:
@@ -124,8 +130,8 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 	call := pendingCalls.Get().(*pendingCall)
 	call.timer.Reset(c.GetLinkTimeout())
 	start := time.Now()
-	frame := wire.Frame{Type: store.TypeRead}
-	sent := c.send(frame, request, call.deliver)
+	frame, isLarge := wire.Frame{Type: store.TypeRead}, request.SizeVT() > lane.MaxSmallBytes
+	sent := c.send(frame, request, isLarge, call.deliver)
 	var retry <-chan struct{}
 	var lastErr error
 	for {
@@ -136,14 +142,15 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				// Only here is it certain that no callback is pending, so other exits drop the call.
 				call.timer.Stop()
 				pendingCalls.Put(call)
-				if lastErr == nil {
+				// The wait in the large lane says nothing about the link.
+				if lastErr == nil && err == nil && !isLarge && len(answer.frame.Body) <= lane.MaxSmallBytes {
 					c.readLatency.Observe(time.Since(start))
 				}
 				return result, err
 			}
 			lastErr, retry = err, c.RequestRetry(sent)
 		case <-retry:
-			retry, sent = nil, c.send(frame, request, call.deliver)
+			retry, sent = nil, c.send(frame, request, isLarge, call.deliver)
 		case <-call.timer.C:
 			age := time.Since(start)
 			if age >= CallTimeout || c.IsClosed() {

@@ -82,7 +82,7 @@ func (b *backup) emitChunk(dump *pb.Dump) error {
 
 func (b *backup) emitRows(ctx context.Context) error {
 	for start := []byte(nil); ; {
-		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, Limit: backupChunkRows})
+		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, Limit: backupChunkRows}, txn.MaxScanBytes)
 		for !s.isDone() {
 			current := s.getNextPage()
 			queryContext, cancel := context.WithTimeout(ctx, backupQueryTimeout)

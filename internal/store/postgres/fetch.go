@@ -50,9 +50,9 @@ type outcomeLookup struct {
 
 // page is a part of a scan of the rows table.
 type page struct {
-	start, end string
-	limit      int
-	reverse    bool
+	start, end      string
+	limit, maxBytes int
+	reverse         bool
 
 	rows []*pb.Row
 	// isCut reports that the range may have more rows.
@@ -244,7 +244,7 @@ func (p *page) queueQuery(batch *pgx.Batch) {
 	if p.reverse {
 		query = reverseScanQuery
 	}
-	batch.Queue(query, append([]byte{}, p.start...), []byte(p.end), p.limit, txn.MaxScanBytes).Query(func(rows pgx.Rows) error {
+	batch.Queue(query, append([]byte{}, p.start...), []byte(p.end), p.limit, p.maxBytes).Query(func(rows pgx.Rows) error {
 		var data arena
 		valueBytes := 0
 		for rows.Next() {
@@ -252,7 +252,7 @@ func (p *page) queueQuery(batch *pgx.Batch) {
 			p.rows = append(p.rows, &pb.Row{Key: data.clone(columns[0]), Value: data.clone(columns[1]), Version: binary.BigEndian.Uint64(columns[2])})
 			valueBytes += len(columns[1])
 		}
-		p.isCut = len(p.rows) == p.limit || valueBytes > txn.MaxScanBytes
+		p.isCut = len(p.rows) == p.limit || valueBytes > p.maxBytes
 		return rows.Err()
 	})
 }

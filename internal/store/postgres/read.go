@@ -122,7 +122,8 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 		return errRestoring
 	}
 	if r.request.Scan != nil {
-		if r.scanner = newScanner(r.snapshot, r.request.Scan); !r.scanner.isDone() {
+		r.scanner = newScanner(r.snapshot, r.request.Scan, store.GetByteLimit(r.request, txn.MaxScanBytes))
+		if !r.scanner.isDone() {
 			r.lookup.page = r.scanner.getNextPage()
 		}
 	}

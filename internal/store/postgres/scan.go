@@ -18,10 +18,10 @@ const minPageRows = 256
 type scanner struct {
 	snapshot *snapshot
 	// start and end bound the keys that remain.
-	start, end string
-	limit      int
-	reverse    bool
-	pageCount  int
+	start, end      string
+	limit, maxBytes int
+	reverse         bool
+	pageCount       int
 
 	rows      []*pb.Row
 	byteCount int
@@ -29,8 +29,11 @@ type scanner struct {
 	hasMore bool
 }
 
-func newScanner(s *snapshot, scan *pb.ScanRange) *scanner {
-	result := &scanner{snapshot: s, start: string(scan.Start), end: string(scan.End), limit: max(1, int(scan.Limit)), reverse: scan.Reverse}
+func newScanner(s *snapshot, scan *pb.ScanRange, maxBytes int) *scanner {
+	result := &scanner{
+		snapshot: s, start: string(scan.Start), end: string(scan.End), reverse: scan.Reverse,
+		limit: max(1, int(scan.Limit)), maxBytes: maxBytes,
+	}
 	if result.end == "" {
 		result.end = maxBound
 	}
@@ -49,7 +52,7 @@ func (s *scanner) compare(a, b string) int {
 
 // getNextPage returns the page to fetch for mergePage. It skips stored rows that a range delete hides.
 func (s *scanner) getNextPage() *page {
-	p := &page{start: s.start, end: s.end, limit: s.limit - len(s.rows) + 1, reverse: s.reverse}
+	p := &page{start: s.start, end: s.end, limit: s.limit - len(s.rows) + 1, maxBytes: s.maxBytes, reverse: s.reverse}
 	if s.pageCount++; s.pageCount == 1 {
 		return p
 	}
@@ -127,7 +130,7 @@ func (s *scanner) mergePage(p *page) {
 
 func (s *scanner) addRow(row *pb.Row) bool {
 	s.byteCount += len(row.Key) + len(row.Value)
-	if s.hasMore = len(s.rows) == s.limit || (len(s.rows) > 0 && s.byteCount > txn.MaxScanBytes); !s.hasMore {
+	if s.hasMore = len(s.rows) == s.limit || (len(s.rows) > 0 && s.byteCount > s.maxBytes); !s.hasMore {
 		s.rows = append(s.rows, row)
 	}
 	return !s.hasMore

@@ -59,6 +59,7 @@ func (s *session) handleRead(frame wire.Frame) error {
 			return s.server.backend.Read(ctx, []*pb.ReadRequest{request})[0], nil
 		})
 	}
+	limitToSmallLane(request)
 	if s.loop != nil && s.loop.add(s, frame.RequestID, request) {
 		return nil
 	}
@@ -171,8 +172,7 @@ func (q *readQueue) serveReads() {
 		results := server.read(conn.Context(), requests)
 		var bufferedBytes, totalBytes, totalCost int64
 		for index, result := range results {
-			conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestIDs[index]}, result)
-			size := int64(result.SizeVT())
+			size := q.session.writeResult(&q.session.tasks, requestIDs[index], requests[index], result)
 			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
 			if bufferedBytes += size; bufferedBytes >= flushBytes || index == len(results)-1 {
 				conn.Flush()

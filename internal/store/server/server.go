@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -38,6 +39,9 @@ type Server struct {
 	// isCutOff says that the last freshness barrier of watchBarrier failed.
 	isCutOff atomic.Bool
 
+	// requestGate admits large requests, and readGate reads with large results.
+	requestGate, readGate *lane.Gate
+
 	relay     *verdict.Relay
 	loops     []*receiveLoop
 	joinCount atomic.Uint64
@@ -66,6 +70,7 @@ type LocalNode interface {
 func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 	s := &Server{
 		endpoint: endpoint, backend: backend, start: time.Now(), relay: verdict.NewRelay(),
+		requestGate: lane.NewGate(), readGate: lane.NewGate(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
 	s.loops = newReceiveLoops(s)

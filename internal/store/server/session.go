@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -26,6 +27,7 @@ type session struct {
 	server    *Server
 	conn      *wire.Conn
 	reads     readQueue
+	readGate  *lane.Gate
 	tasks     sync.WaitGroup
 	taskSlots chan struct{}
 	candidate *pb.Candidate // Guarded by server.mutex.
@@ -46,7 +48,8 @@ type session struct {
 }
 
 func (s *Server) serveConnection(conn *wire.Conn) {
-	session := &session{server: s, conn: conn, taskSlots: make(chan struct{}, maxSessionTasks)}
+	session := &session{server: s, conn: conn, readGate: lane.NewGate(), taskSlots: make(chan struct{}, maxSessionTasks)}
+	conn.SetGate(s.requestGate)
 	session.reads.initialize(session)
 	s.addSession(session)
 	for {
@@ -74,8 +77,12 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 }
 
 func (s *session) receiveFrame(frame wire.Frame) {
-	if err := s.handleFrame(frame); err != nil {
+	err := s.handleFrame(frame)
+	if err != nil {
 		s.conn.Reply(frame, nil, err)
+	}
+	if err != nil || frame.Type != store.TypeEnqueue {
+		frame.Release()
 	}
 	if !s.conn.HasBufferedInput() || s.loop != nil {
 		s.reads.dispatch()
@@ -196,10 +203,11 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 	if s.subscribeToRelay(); store.IsRelayed(s.server.view.Load()) && s.origin != 0 {
 		txn.Entry(frame.Body).SetOrigin(s.origin)
 	}
-	requestID := frame.RequestID
-	s.server.backend.Enqueue(frame.Body, func(err error) {
-		if err != nil {
-			s.conn.Reply(wire.Frame{RequestID: requestID}, nil, err)
+	entry := frame.Body
+	frame.Body = nil
+	s.server.backend.Enqueue(entry, func(err error) {
+		if frame.Release(); err != nil {
+			s.conn.Reply(frame, nil, err)
 		}
 	})
 	return nil

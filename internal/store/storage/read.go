@@ -102,18 +102,20 @@ func validateRequest(request *pb.ReadRequest) error {
 
 func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error) {
 	if len(request.Keys) > 0 {
+		r.maxValueBytes = store.GetByteLimit(request, txn.MaxReadBytes)
 		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
 			return err
 		}
 	}
 	if len(request.OutcomeIds) > 0 {
+		r.maxValueBytes = store.MaxOutcomeBytes
 		if result.Outcomes, err = r.readOutcomes(request.OutcomeIds); err != nil {
 			return err
 		}
 	}
 	if scan, s := request.Scan, &r.scanner; scan != nil {
 		s.table, s.stamp, s.reverse, s.isCached = r.engine.rows, r.snapshot.stamp, scan.Reverse, true
-		s.maxRows, s.maxBytes = int(scan.Limit), txn.MaxScanBytes
+		s.maxRows, s.maxBytes = int(scan.Limit), store.GetByteLimit(request, txn.MaxScanBytes)
 		r.prefetcher.add(scan.Start)
 		r.prefetcher.run(s.table)
 		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
@@ -141,9 +143,6 @@ func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
 // readValues returns one store.AppendValue record per key, in new memory.
 func (r *reader) readValues(t *table, keys [][]byte, summarize bool) ([]byte, error) {
 	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
-	if r.maxValueBytes = txn.MaxReadBytes; t.keyspace == outcomeKeyspace {
-		r.maxValueBytes = store.MaxOutcomeBytes
-	}
 	for remaining := keys; len(remaining) > 0 && !r.isTooLarge(); {
 		count := 0
 		for count < len(remaining) && r.prefetcher.add(remaining[count]) {

@@ -83,7 +83,11 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 		default:
 			return waitlist.ErrTimeout
 		}
-		conn.Send(wire.Frame{Type: wire.TypeReply}, chunk)
+		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+			conn.SendCompressed(wire.Frame{Type: wire.TypeReply}, chunk)
+		} else {
+			conn.Send(wire.Frame{Type: wire.TypeReply}, chunk)
+		}
 		if err := conn.WaitWritable(f.ctx); err != nil {
 			return err
 		}

@@ -29,8 +29,12 @@ func (r record) compress() record {
 	return compressed
 }
 
-// getExpandedBytes returns the size of the result of expand, or 0 if r is malformed.
+// getExpandedBytes returns the size of the result of Replica.expandRecord, or 0 if r is malformed.
 func (r record) getExpandedBytes() int {
+	if r.getKind() == recordAssembly {
+		size, _ := r.parseAssembly()
+		return size
+	}
 	if r.getKind() != recordCompressedEntries {
 		return len(r)
 	}
@@ -99,8 +103,11 @@ func (c *expansionCache) add(logIndex uint64, expanded record) {
 
 // expandRecord returns the elements of data, the committed record at logIndex, in uncompressed form.
 func (r *Replica) expandRecord(logIndex uint64, data record) (record, error) {
-	if data.getKind() != recordCompressedEntries {
+	expand := data.expand
+	if data.getKind() == recordAssembly {
+		expand = func() (record, error) { return r.readAssembly(data) }
+	} else if data.getKind() != recordCompressedEntries {
 		return data, nil
 	}
-	return r.expansions.load(logIndex, data.getExpandedBytes(), data.expand)
+	return r.expansions.load(logIndex, data.getExpandedBytes(), expand)
 }

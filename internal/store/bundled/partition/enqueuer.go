@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
@@ -37,16 +39,18 @@ func (b *block) isFull() bool {
 
 // Enqueuer coalesces the entries of this process into records. It has no goroutine and no timer.
 type Enqueuer struct {
-	proposer        proposer
-	endpoint        *wire.Endpoint
-	maxPendingBytes int
-	admission       atomic.Pointer[Admission]
+	// Large entries have their own proposer, because the others may pass them.
+	proposer, largeProposer proposer
+	endpoint                *wire.Endpoint
+	maxPendingBytes         int
+	admission               atomic.Pointer[Admission]
 
 	mutex sync.Mutex
 	// waiting are the blocks that are not sent yet. All but the last are full.
 	waiting       []*block
 	inFlightCount int
-	pendingBytes  int
+	// maxPendingBytes applies to each of these.
+	pendingBytes, largePendingBytes int
 	// The size of the last block sent predicts that of the next.
 	lastBytes, lastCount int
 }
@@ -57,6 +61,7 @@ func NewEnqueuer(endpoint *wire.Endpoint, getView func() *membership.View, repli
 	selectLeader := func() membership.Leader { return getView().QueueLeader }
 	e := &Enqueuer{
 		proposer:        proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
+		largeProposer:   proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
 		endpoint:        endpoint,
 		maxPendingBytes: maxPendingBytes,
 	}
@@ -75,33 +80,42 @@ func (e *Enqueuer) UpdateAdmission(view *membership.View) {
 func (e *Enqueuer) GetAdmission() *Admission { return e.admission.Load() }
 
 // Tick follows a change of the leader and fails the entries that have timed out. Call it after each view.
-func (e *Enqueuer) Tick(now time.Time) { e.proposer.tick(now) }
+func (e *Enqueuer) Tick(now time.Time) {
+	e.proposer.tick(now)
+	e.largeProposer.tick(now)
+}
 
 // Close fails all current and future entries.
-func (e *Enqueuer) Close() { e.proposer.close() }
+func (e *Enqueuer) Close() {
+	e.proposer.close()
+	e.largeProposer.close()
+}
 
 // Enqueue calls done once entry is durable, refused or in doubt. It does not block.
 func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 	decision := e.GetAdmission()
-	limit, refusal := e.maxPendingBytes, decision.TransactionRefusal
+	limit, refusal, pendingBytes := e.maxPendingBytes, decision.TransactionRefusal, &e.pendingBytes
+	isLarge := len(entry) > lane.MaxSmallBytes
 	if entry.IsQuery() {
 		limit, refusal = limit+queryAllowanceBytes, decision.queryRefusal
+	} else if isLarge {
+		pendingBytes = &e.largePendingBytes
+	}
+	e.mutex.Lock()
+	if refusal == nil && *pendingBytes >= limit {
+		refusal = txn.ErrOverloaded.Withf(
+			"store has reached its limit of %d bytes that wait for the log; the request was not enqueued", limit)
 	}
 	if refusal != nil {
+		e.mutex.Unlock()
 		refusedEnqueues.Inc()
 		done(refusal)
 		return
 	}
-	e.mutex.Lock()
-	if e.pendingBytes >= limit {
+	if isLarge {
+		e.largePendingBytes += len(entry)
 		e.mutex.Unlock()
-		refusedEnqueues.Inc()
-		done(
-			txn.ErrOverloaded.Withf(
-				"store has reached its limit of %d bytes that wait for the log; the request was not enqueued",
-				limit,
-			),
-		)
+		go e.sendLargeEntry(entry, done)
 		return
 	}
 	if len(e.waiting) == 0 || e.waiting[len(e.waiting)-1].isFull() {
@@ -139,31 +153,44 @@ func (e *Enqueuer) sendAndUnlock() {
 	}
 	e.mutex.Unlock()
 	for _, next := range sendable {
-		e.sendBlock(next)
+		e.sendBlock(&e.proposer, next, func() {
+			e.mutex.Lock()
+			e.inFlightCount--
+			e.pendingBytes -= len(next.data)
+			e.sendAndUnlock()
+		})
 	}
 }
 
-func (e *Enqueuer) sendBlock(next *block) {
+// sendLargeEntry sends entry as a block of its own.
+func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
+	data := newRecord(recordEntries, len(entry)+binary.MaxVarintLen32).appendElement(entry)
+	next := &block{data: data, callbacks: []func(error){done}, deadline: time.Now().Add(proposalTimeout)}
+	byteCount := len(entry)
+	e.sendBlock(&e.largeProposer, next, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.largePendingBytes -= byteCount
+	})
+}
+
+// sendBlock compresses and proposes next. When that has ended, it calls release and then the callbacks.
+func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 	data := next.data
 	if e.endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
 		data = data.compress()
 	}
 	entryBytes.Add(float64(len(next.data)))
 	compressedEntryBytes.Add(float64(len(data)))
-	e.proposer.add(data, next.deadline, func(_ *pb.State, err error) { e.complete(next, err) })
-	e.proposer.dispatch()
-}
-
-func (e *Enqueuer) complete(finished *block, err error) {
-	e.mutex.Lock()
-	e.inFlightCount--
-	e.pendingBytes -= len(finished.data)
-	e.sendAndUnlock()
-	if err == nil {
-		enqueuedEntries.Add(float64(len(finished.callbacks)))
-		enqueueDuration.Observe((proposalTimeout - time.Until(finished.deadline)).Seconds())
-	}
-	for _, done := range finished.callbacks {
-		done(err)
-	}
+	p.add(data, next.deadline, func(_ *pb.State, err error) {
+		release()
+		if err == nil {
+			enqueuedEntries.Add(float64(len(next.callbacks)))
+			enqueueDuration.Observe((proposalTimeout - time.Until(next.deadline)).Seconds())
+		}
+		for _, done := range next.callbacks {
+			done(err)
+		}
+	})
+	p.dispatch()
 }

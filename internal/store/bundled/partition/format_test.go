@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -23,6 +24,8 @@ func newSampleRecords(t testing.TB) map[string]record {
 			recordBatch,
 			&pb.Batch{Epoch: 1, Sequence: 2, Spans: []*pb.Span{{Start: 3, Count: 1}}, Results: []byte{1}},
 		),
+		"fragment": newSeriesRecord(recordFragment, 0, 2, []byte("part")),
+		"assembly": newSeriesRecord(recordAssembly, 0, 2, []byte{100, 5, 7}),
 		"update":   newMessageRecord(recordUpdate, &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: 4}),
 		"topology": newMessageRecord(recordTopology, topologytest.NewSampleTopology(t)),
 	}
@@ -60,7 +63,7 @@ func FuzzRecord(f *testing.F) {
 			return
 		}
 		r := &Replica{state: &pb.State{}}
-		_, _ = r.applyRecord(1, data, message)
+		_, _ = r.applyRecord(consensus.Entry{Index: 1, Term: 1, Data: data}, message)
 		require.LessOrEqual(t, r.entries.end+r.batches.end, uint64(record(data).getExpandedBytes()))
 		if _, err := record(data).expand(); err != nil {
 			require.ErrorIs(t, err, txn.ErrMalformed)

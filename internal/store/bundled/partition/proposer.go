@@ -99,7 +99,11 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 	case caller != nil:
 		item.sendCount++
 		request := &clusterpb.ProposeRequest{Partition: p.leader.Partition, Record: item.data}
-		caller.Start(wire.Frame{Type: transport.TypePropose}, request, func(frame wire.Frame, err error) {
+		start := caller.Start
+		if item.data.isLarge() {
+			start = caller.StartLarge
+		}
+		start(wire.Frame{Type: transport.TypePropose}, request, func(frame wire.Frame, err error) {
 			var result clusterpb.ProposeResult
 			if err == nil {
 				err = caller.Parse(frame, &result)
@@ -193,6 +197,7 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 		return err
 	}
 	err = local.propose(request.Record, func(state *pb.State, err error) {
+		frame.Release()
 		conn.Reply(frame, &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}, nil)
 	})
 	if errors.Is(err, txn.ErrMalformed) {

@@ -15,7 +15,7 @@ import (
 //	format (1) | kind (1) | cluster time (8) | element count (4) | length-prefixed elements
 //
 // The elements of recordEntries are queue entries, and recordCompressedEntries has them as one S2
-// block. The other kinds have one protobuf message.
+// block. fragments.go describes recordFragment and recordAssembly. The other kinds have one protobuf message.
 type record []byte
 
 type recordKind byte
@@ -25,8 +25,10 @@ const (
 	recordBatch
 	recordUpdate
 	recordTopology
-	// recordCompressedEntries requires cluster version 4.
+	// The following kinds require cluster version 4.
 	recordCompressedEntries
+	recordFragment
+	recordAssembly
 
 	recordHeaderBytes = 14
 )
@@ -80,6 +82,11 @@ func (r record) decode() (wire.Unmarshaler, error) {
 				r.getCount(), maxExpandedBytes)
 		}
 		return nil, nil
+	case recordFragment, recordAssembly:
+		elements.ReadBytes()
+		if r.getCount() != 1 || r.getExpandedBytes() == 0 {
+			return nil, txn.ErrMalformed.Withf("log record of kind %d and %d bytes is malformed", r.getKind(), len(r))
+		}
 	case recordBatch:
 		message = &pb.Batch{}
 	case recordUpdate:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -61,6 +62,9 @@ type Replica struct {
 	lastCurrent atomic.Pointer[time.Time]
 
 	expansions expansionCache
+	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
+	window     lane.Window
+	seriesTurn chan struct{}
 
 	mutex            sync.Mutex
 	entries, batches recordIndex
@@ -72,6 +76,8 @@ type Replica struct {
 	lastApplied uint64
 	// earlyEnd is the position after the last entry that an early drain can read.
 	earlyEnd waitlist.List
+	// openSeriesTerm is the term of the last applied fragment, or zero if its assembly has followed.
+	openSeriesTerm uint64
 	// logBytes is the total weight of the applied records, from an arbitrary origin.
 	logBytes uint64
 	// truncationPoints are in log order. The log starts at the first.
@@ -101,7 +107,7 @@ func (r *Replica) Restore(logIndex uint64, data []byte) error {
 	r.entries.reset(snapshot.EntryCount)
 	r.batches.reset(r.state.Sequence)
 	r.truncationPoints = []truncationPoint{r.newTruncationPoint(logIndex)}
-	r.lastApplied = logIndex
+	r.lastApplied, r.openSeriesTerm = logIndex, 0
 	r.publishEarlyEnd()
 	r.mutex.Unlock()
 	r.publish(logIndex)
@@ -123,7 +129,12 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 				r.mutex.Unlock()
 				return fmt.Errorf("partition %d, index %d: %w", r.partition, entry.Index, err)
 			}
-			state, refusal = r.applyRecord(entry.Index, entry.Data, message)
+			state, refusal = r.applyRecord(entry, message)
+		}
+		// A truncation must not separate an assembly from its fragments.
+		if last := &r.truncationPoints[len(r.truncationPoints)-1]; r.openSeriesTerm != entry.Term &&
+			r.logBytes-last.logBytes >= r.config.TruncationPointBytes {
+			r.truncationPoints = append(r.truncationPoints, r.newTruncationPoint(entry.Index))
 		}
 		for ; completedCount < len(r.proposed) && r.proposed[completedCount].logIndex <= entry.Index; completedCount++ {
 			proposed := &r.proposed[completedCount]
@@ -137,9 +148,6 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 		}
 	}
 	logIndex := entries[len(entries)-1].Index
-	if r.logBytes-r.truncationPoints[len(r.truncationPoints)-1].logBytes >= r.config.TruncationPointBytes {
-		r.truncationPoints = append(r.truncationPoints, r.newTruncationPoint(logIndex))
-	}
 	completed := r.proposed[:completedCount]
 	r.proposed, r.lastApplied = r.proposed[completedCount:], logIndex
 	r.publishEarlyEnd()
@@ -166,7 +174,8 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 }
 
 // applyRecord returns the result for the proposer. A refused record stays in the log unindexed.
-func (r *Replica) applyRecord(logIndex uint64, data record, message any) (*pb.State, error) {
+func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, error) {
+	logIndex, data := entry.Index, record(entry.Data)
 	r.time = max(r.time, data.getTime())
 	r.logBytes += uint64(len(data)) + recordOverheadBytes
 	switch message := message.(type) {
@@ -186,6 +195,9 @@ func (r *Replica) applyRecord(logIndex uint64, data record, message any) (*pb.St
 			return nil, ErrTopologyChanged
 		}
 	default:
+		if data.isInSeries() {
+			return nil, r.applySeries(logIndex, entry.Term, data)
+		}
 		r.entries.add(logIndex, data, r.time, 0)
 	}
 	return nil, nil
@@ -225,16 +237,26 @@ func (r *Replica) failProposed(isLost func(*proposedRecord) bool) {
 // propose stamps data, which it then owns, and appends it. After an error nothing was appended and
 // done is not called. done never runs on the calling goroutine.
 func (r *Replica) propose(data record, done resultFunc) error {
-	now := r.config.Clock.Now()
-	if now == 0 {
-		return errClockNotRunning
-	}
 	// A record that does not decode would stop every replica.
 	message, err := data.decode()
 	if err != nil {
 		return err
 	}
-	data.setTime(now)
+	if data.isInSeries() {
+		return txn.ErrMalformed.Withf("only the leader creates log records of kind %d", data.getKind())
+	}
+	now := r.config.Clock.Now()
+	if now == 0 {
+		return errClockNotRunning
+	}
+	if data.setTime(now); data.isLarge() {
+		go func() {
+			if err := r.proposeLarge(data, done); err != nil {
+				done(nil, err)
+			}
+		}()
+		return nil
+	}
 	expanded, err := data.expand()
 	if err != nil {
 		return err
@@ -251,18 +273,37 @@ func (r *Replica) propose(data record, done resultFunc) error {
 	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
 	}
+	_, err = r.appendRecord(data, expanded, batch, propose, done)
+	return err
+}
+
+// proposeFunc is a method of consensus.Log that appends data.
+type proposeFunc func(data []byte) (logIndex, term uint64, err error)
+
+// appendRecord appends data, which is valid, with propose, and returns its log index. batch is
+// its message, or nil.
+func (r *Replica) appendRecord(
+	data, expanded record,
+	batch *pb.Batch,
+	propose proposeFunc,
+	done resultFunc,
+) (uint64, error) {
 	// The mutex keeps Apply from passing the index before it is registered.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkSpans(batch); err != nil {
-		return err
+		return 0, err
 	}
 	logIndex, term, err := propose(data)
-	if err == nil {
-		r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: expanded, done: done})
-		r.publishEarlyEnd()
+	if err != nil {
+		return 0, err
 	}
-	return err
+	if data.isInSeries() && !data.isEffectiveIn(term) {
+		expanded = data
+	}
+	r.proposed = append(r.proposed, proposedRecord{logIndex: logIndex, term: term, data: expanded, done: done})
+	r.publishEarlyEnd()
+	return logIndex, nil
 }
 
 // checkSpans refuses a batch, which may be nil, that consumes entries that the leader knows not to exist.

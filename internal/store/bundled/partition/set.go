@@ -156,7 +156,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		)
 		seeds = topology.GetAddresses(layout, topology.GetHolders(layout.Partitions[partition].Placement))
 	}
-	local := &Replica{config: &s.config, partition: partition}
+	local := &Replica{config: &s.config, partition: partition, seriesTurn: make(chan struct{}, 1)}
 	local.Log, err = consensus.Open(consensus.Config{
 		Group:        partition,
 		Name:         s.name,

@@ -145,7 +145,7 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 func (r *shardedRead) newPart(shardIndex int, hasVersion bool) *readPart {
 	part := &readPart{
 		shard:   shardIndex,
-		request: &pb.ReadRequest{MinSequence: &r.sequence, Summarize: r.request.Summarize},
+		request: &pb.ReadRequest{MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes},
 	}
 	if hasVersion {
 		part.request.Version = &r.version

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
@@ -35,7 +36,8 @@ func (f *forwarder) getLatency() time.Duration { return time.Duration(f.readLate
 func (call *partCall) canShareFrame() bool {
 	keyCount := 0
 	for _, request := range call.requests {
-		if keyCount += len(request.Keys); request.Scan != nil || request.Version == nil {
+		if keyCount += len(request.Keys); request.Scan != nil || request.Version == nil ||
+			request.MaxBytes > lane.MaxSmallBytes {
 			return false
 		}
 	}

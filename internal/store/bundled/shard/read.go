@@ -2,8 +2,10 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -90,6 +92,8 @@ func (m *Manager) ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*
 	return results
 }
 
+func isLargeRead(request *pb.ReadRequest) bool { return request.MaxBytes > lane.MaxSmallBytes }
+
 // ServeReads answers a peer's transport.TypeRead request on another goroutine.
 func (m *Manager) ServeReads(conn *wire.Conn, frame wire.Frame) error {
 	var reads clusterpb.ShardReads
@@ -103,7 +107,11 @@ func (m *Manager) ServeReads(conn *wire.Conn, frame wire.Frame) error {
 	go func() {
 		defer m.peerReadCount.Add(-1)
 		results := &clusterpb.ShardResults{Results: m.ReadParts(conn.Context(), reads.Requests)}
-		conn.SendCompressed(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, results)
+		send := conn.SendCompressed
+		if slices.ContainsFunc(reads.Requests, isLargeRead) {
+			send = conn.SendLarge
+		}
+		send(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, results)
 	}()
 	return nil
 }

@@ -1,0 +1,12 @@
+// Package lane keeps large messages from delaying small ones. A small message is sent at once. A
+// large one first passes the Gate of the process that will hold it, and then moves in fragments that
+// a Window paces, so that a small message waits for a few milliseconds of them at most.
+// See journal/lanes.md.
+package lane
+
+const (
+	// MaxSmallBytes is the largest message that is sent at once. A link of 300 Mbit/s carries it in 2 ms.
+	MaxSmallBytes = 64 << 10
+	// MaxMediumBytes separates the two classes of large messages, which a Gate admits separately.
+	MaxMediumBytes = 512 << 10
+)
