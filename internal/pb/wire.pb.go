@@ -139,6 +139,59 @@ func (Update_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
 }
 
+type SnapshotRequest_Kind int32
+
+const (
+	SnapshotRequest_KIND_UNSPECIFIED SnapshotRequest_Kind = 0
+	SnapshotRequest_KIND_CREATE      SnapshotRequest_Kind = 1
+	SnapshotRequest_KIND_RELEASE     SnapshotRequest_Kind = 2
+	// Between store processes: restarts the idle timeout.
+	SnapshotRequest_KIND_RENEW SnapshotRequest_Kind = 3
+)
+
+// Enum value maps for SnapshotRequest_Kind.
+var (
+	SnapshotRequest_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_CREATE",
+		2: "KIND_RELEASE",
+		3: "KIND_RENEW",
+	}
+	SnapshotRequest_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_CREATE":      1,
+		"KIND_RELEASE":     2,
+		"KIND_RENEW":       3,
+	}
+)
+
+func (x SnapshotRequest_Kind) Enum() *SnapshotRequest_Kind {
+	p := new(SnapshotRequest_Kind)
+	*p = x
+	return p
+}
+
+func (x SnapshotRequest_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_seqkv_wire_v1_wire_proto_enumTypes[2].Descriptor()
+}
+
+func (SnapshotRequest_Kind) Type() protoreflect.EnumType {
+	return &file_seqkv_wire_v1_wire_proto_enumTypes[2]
+}
+
+func (x SnapshotRequest_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotRequest_Kind.Descriptor instead.
+func (SnapshotRequest_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
+}
+
 // Hello is the first frame in each direction. Its fields are frozen.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1156,8 +1209,12 @@ type Dump struct {
 	Last bool `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
 	// Estimated size of all chunks, for progress reports.
 	EstimatedBytes uint64 `protobuf:"varint,8,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a restore, from cluster version 4: they apply before rows.
+	Deletions []*Deletion `protobuf:"bytes,20,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// In the answer to a PageRequest: if set, everything below this key or ID has been sent.
+	ResumeKey     []byte `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dump) Reset() {
@@ -1246,6 +1303,252 @@ func (x *Dump) GetEstimatedBytes() uint64 {
 	return 0
 }
 
+func (x *Dump) GetDeletions() []*Deletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *Dump) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+// Deletion removes key, or the keys from key up to but excluding end if end is not empty.
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Deletion) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Deletion) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// PageRequest asks for the rows or the unexpired outcomes of a range. Each page is from a snapshot of its own,
+// which has every commit that was acknowledged before the request.
+type PageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range is of transaction IDs instead of keys.
+	HasOutcomes bool   `protobuf:"varint,1,opt,name=has_outcomes,json=hasOutcomes,proto3" json:"has_outcomes,omitempty"`
+	Start       []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means unbounded.
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageRequest) Reset() {
+	*x = PageRequest{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageRequest) ProtoMessage() {}
+
+func (x *PageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
+func (*PageRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PageRequest) GetHasOutcomes() bool {
+	if x != nil {
+		return x.HasOutcomes
+	}
+	return false
+}
+
+func (x *PageRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *PageRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// SnapshotRequest manages a long snapshot.
+type SnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  SnapshotRequest_Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=seqkv.wire.v1.SnapshotRequest_Kind" json:"kind,omitempty"`
+	// A client sets none for KIND_CREATE.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Between store processes: the last batch in the snapshot.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SnapshotRequest) GetKind() SnapshotRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return SnapshotRequest_KIND_UNSPECIFIED
+}
+
+func (x *SnapshotRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type SnapshotResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotResult) Reset() {
+	*x = SnapshotResult{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotResult) ProtoMessage() {}
+
+func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
+func (*SnapshotResult) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SnapshotResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SnapshotResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type DrainRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1260,7 +1563,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1575,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1588,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -1338,7 +1641,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1653,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1666,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -1418,7 +1721,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1733,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1746,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -1467,6 +1770,8 @@ type ReadRequest struct {
 	MinSequence *uint64 `protobuf:"varint,5,opt,name=min_sequence,json=minSequence,proto3,oneof" json:"min_sequence,omitempty"`
 	// Return txn.AppendValueSummary of each value in keys instead of the value.
 	Summarize bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
+	// Read from this long snapshot, whose version must be given too.
+	SnapshotId uint64 `protobuf:"fixed64,20,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// If not zero, lowers the limits on the values of keys and on the rows of scan. A store may ignore it.
 	MaxBytes      uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1475,7 +1780,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1792,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1805,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -1545,6 +1850,13 @@ func (x *ReadRequest) GetSummarize() bool {
 	return false
 }
 
+func (x *ReadRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
 func (x *ReadRequest) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
@@ -1566,7 +1878,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1890,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1903,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -1642,7 +1954,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1966,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1979,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -1738,7 +2050,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2062,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2075,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetName() string {
@@ -1833,7 +2145,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2157,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2170,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -1928,7 +2240,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2252,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2265,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -1986,7 +2298,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2310,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2323,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -2055,7 +2367,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2379,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2392,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -2107,7 +2419,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2431,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2444,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -2152,7 +2464,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2476,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2489,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Subscription) GetOrigin() uint64 {
@@ -2198,7 +2510,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2522,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2535,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -2251,7 +2563,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2575,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2588,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -2310,7 +2622,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2634,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2647,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -2459,7 +2771,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xfa\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd0\x02\n" +
 	"\x04Dump\x12&\n" +
 	"\x04rows\x18\x01 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x18\n" +
@@ -2468,7 +2780,30 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\ahorizon\x18\x05 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x06 \x01(\x03R\vrestoreTime\x12\x12\n" +
 	"\x04last\x18\a \x01(\bR\x04last\x12'\n" +
-	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\"\x89\x01\n" +
+	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\x125\n" +
+	"\tdeletions\x18\x14 \x03(\v2\x17.seqkv.wire.v1.DeletionR\tdeletions\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x15 \x01(\fR\tresumeKey\".\n" +
+	"\bDeletion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"X\n" +
+	"\vPageRequest\x12!\n" +
+	"\fhas_outcomes\x18\x01 \x01(\bR\vhasOutcomes\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xc7\x01\n" +
+	"\x0fSnapshotRequest\x127\n" +
+	"\x04kind\x18\x01 \x01(\x0e2#.seqkv.wire.v1.SnapshotRequest.KindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"O\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_CREATE\x10\x01\x12\x10\n" +
+	"\fKIND_RELEASE\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_RENEW\x10\x03\":\n" +
+	"\x0eSnapshotResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x89\x01\n" +
 	"\fDrainRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
@@ -2483,7 +2818,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x8f\x02\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xb0\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -2491,7 +2826,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"outcomeIds\x12\x1d\n" +
 	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12&\n" +
 	"\fmin_sequence\x18\x05 \x01(\x04H\x01R\vminSequence\x88\x01\x01\x12\x1c\n" +
-	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12\x1b\n" +
+	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12\x1f\n" +
+	"\vsnapshot_id\x18\x14 \x01(\x06R\n" +
+	"snapshotId\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytesB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
@@ -2572,74 +2909,81 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_seqkv_wire_v1_wire_proto_rawDescData
 }
 
-var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
-	(*Hello)(nil),                   // 2: seqkv.wire.v1.Hello
-	(*Error)(nil),                   // 3: seqkv.wire.v1.Error
-	(*Candidate)(nil),               // 4: seqkv.wire.v1.Candidate
-	(*Slot)(nil),                    // 5: seqkv.wire.v1.Slot
-	(*State)(nil),                   // 6: seqkv.wire.v1.State
-	(*Update)(nil),                  // 7: seqkv.wire.v1.Update
-	(*View)(nil),                    // 8: seqkv.wire.v1.View
-	(*Span)(nil),                    // 9: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 10: seqkv.wire.v1.Batch
-	(*Guard)(nil),                   // 11: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 12: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 13: seqkv.wire.v1.Dump
-	(*DrainRequest)(nil),            // 14: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 15: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 16: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 17: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 18: seqkv.wire.v1.ScanRange
-	(*ReadResult)(nil),              // 19: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 20: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 21: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 22: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 23: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 24: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 25: seqkv.wire.v1.RelayState
-	(*Subscription)(nil),            // 26: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 27: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 28: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 29: seqkv.wire.v1.SequencerStatus.HotKey
+	(SnapshotRequest_Kind)(0),       // 2: seqkv.wire.v1.SnapshotRequest.Kind
+	(*Hello)(nil),                   // 3: seqkv.wire.v1.Hello
+	(*Error)(nil),                   // 4: seqkv.wire.v1.Error
+	(*Candidate)(nil),               // 5: seqkv.wire.v1.Candidate
+	(*Slot)(nil),                    // 6: seqkv.wire.v1.Slot
+	(*State)(nil),                   // 7: seqkv.wire.v1.State
+	(*Update)(nil),                  // 8: seqkv.wire.v1.Update
+	(*View)(nil),                    // 9: seqkv.wire.v1.View
+	(*Span)(nil),                    // 10: seqkv.wire.v1.Span
+	(*Batch)(nil),                   // 11: seqkv.wire.v1.Batch
+	(*Guard)(nil),                   // 12: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 13: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 14: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                // 15: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),             // 16: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),         // 17: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),          // 18: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),            // 19: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 20: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 21: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 22: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 23: seqkv.wire.v1.ScanRange
+	(*ReadResult)(nil),              // 24: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 25: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 26: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 27: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 28: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 29: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 30: seqkv.wire.v1.RelayState
+	(*Subscription)(nil),            // 31: seqkv.wire.v1.Subscription
+	(*UpdateResult)(nil),            // 32: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 33: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 34: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
-	4,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
-	5,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
-	5,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	11, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	5,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
+	6,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
+	6,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
+	12, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
 	1,  // 5: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	4,  // 6: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	6,  // 7: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	11, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	9,  // 9: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	13, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	11, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	12, // 12: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	11, // 13: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	11, // 14: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	11, // 15: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	18, // 16: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	3,  // 17: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	12, // 18: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	6,  // 19: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	20, // 20: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	22, // 21: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	28, // 22: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	29, // 23: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	22, // 24: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	28, // 25: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	6,  // 26: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	3,  // 27: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 6: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	7,  // 7: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	12, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	10, // 9: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	14, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	12, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	13, // 12: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	15, // 13: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 14: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	12, // 15: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	12, // 16: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	12, // 17: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	23, // 18: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	4,  // 19: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	13, // 20: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 21: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	25, // 22: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	27, // 23: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	33, // 24: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	34, // 25: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	27, // 26: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	33, // 27: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	7,  // 28: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 29: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -2647,14 +2991,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[15].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   28,
+			NumEnums:      3,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

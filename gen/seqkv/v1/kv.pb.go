@@ -139,7 +139,7 @@ func (x Conflict_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Reason.Descriptor instead.
 func (Conflict_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{15, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Failure_Reason int32
@@ -212,7 +212,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{16, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // The keys from start up to but excluding end. An empty end means no upper bound.
@@ -341,7 +341,9 @@ type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// A version that an earlier read returned. Without it, the read sees every acknowledged commit.
-	ReadVersion   *uint64 `protobuf:"varint,2,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	ReadVersion *uint64 `protobuf:"varint,2,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	// Read from a snapshot that CreateSnapshot returned.
+	SnapshotId    string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *ReadRequest) GetReadVersion() uint64 {
 		return *x.ReadVersion
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
 }
 
 type ReadResponse struct {
@@ -460,9 +469,11 @@ type ScanRequest struct {
 	// Exclusive. Empty means no upper bound.
 	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Maximum row count, up to 10,000. Zero means 10,000.
-	Limit         int32   `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Reverse       bool    `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	ReadVersion   *uint64 `protobuf:"varint,6,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	Limit       int32   `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse     bool    `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	ReadVersion *uint64 `protobuf:"varint,6,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	// Read from a snapshot that CreateSnapshot returned.
+	SnapshotId    string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +550,182 @@ func (x *ScanRequest) GetReadVersion() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+type CreateSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotRequest) Reset() {
+	*x = CreateSnapshotRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{5}
+}
+
+type CreateSnapshotResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The last commit in the snapshot.
+	ReadVersion   uint64 `protobuf:"varint,2,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotResponse) Reset() {
+	*x = CreateSnapshotResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CreateSnapshotResponse) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *CreateSnapshotResponse) GetReadVersion() uint64 {
+	if x != nil {
+		return x.ReadVersion
+	}
+	return 0
+}
+
+type ReleaseSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId    string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseSnapshotRequest) Reset() {
+	*x = ReleaseSnapshotRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseSnapshotRequest) ProtoMessage() {}
+
+func (x *ReleaseSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReleaseSnapshotRequest) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+type ReleaseSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseSnapshotResponse) Reset() {
+	*x = ReleaseSnapshotResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseSnapshotResponse) ProtoMessage() {}
+
+func (x *ReleaseSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{8}
+}
+
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadVersion   uint64                 `protobuf:"varint,1,opt,name=read_version,json=readVersion,proto3" json:"read_version,omitempty"`
@@ -556,7 +743,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[5]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +755,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[5]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +768,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanResponse) GetReadVersion() uint64 {
@@ -642,7 +829,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[6]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +841,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[6]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +854,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -744,7 +931,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[7]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +943,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[7]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +956,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Put) GetKey() []byte {
@@ -795,7 +982,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[8]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +994,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[8]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +1007,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -846,7 +1033,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[9]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1045,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[9]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1058,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Add) GetKey() []byte {
@@ -924,7 +1111,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[10]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1123,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[10]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1136,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mutation) GetOperation() isMutation_Operation {
@@ -1045,7 +1232,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[11]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1244,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[11]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1257,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1131,7 +1318,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[12]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1330,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[12]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1343,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1186,7 +1373,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1385,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1398,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1274,7 +1461,7 @@ type AddResult struct {
 
 func (x *AddResult) Reset() {
 	*x = AddResult{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1473,7 @@ func (x *AddResult) String() string {
 func (*AddResult) ProtoMessage() {}
 
 func (x *AddResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1486,7 @@ func (x *AddResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResult.ProtoReflect.Descriptor instead.
 func (*AddResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddResult) GetIndex() uint32 {
@@ -1331,7 +1518,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1530,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1543,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Conflict) GetReason() Conflict_Reason {
@@ -1409,7 +1596,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1608,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1621,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1481,7 +1668,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1680,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1693,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1525,7 +1712,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1724,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1737,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -1569,7 +1756,7 @@ type LookupOutcomeRequest struct {
 
 func (x *LookupOutcomeRequest) Reset() {
 	*x = LookupOutcomeRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1768,7 @@ func (x *LookupOutcomeRequest) String() string {
 func (*LookupOutcomeRequest) ProtoMessage() {}
 
 func (x *LookupOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1781,7 @@ func (x *LookupOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*LookupOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupOutcomeRequest) GetTransactionId() string {
@@ -1614,7 +1801,7 @@ type LookupOutcomeResponse struct {
 
 func (x *LookupOutcomeResponse) Reset() {
 	*x = LookupOutcomeResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1813,7 @@ func (x *LookupOutcomeResponse) String() string {
 func (*LookupOutcomeResponse) ProtoMessage() {}
 
 func (x *LookupOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1826,7 @@ func (x *LookupOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*LookupOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupOutcomeResponse) GetOutcome() *Outcome {
@@ -1657,7 +1844,7 @@ type NewTransactionIDRequest struct {
 
 func (x *NewTransactionIDRequest) Reset() {
 	*x = NewTransactionIDRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1856,7 @@ func (x *NewTransactionIDRequest) String() string {
 func (*NewTransactionIDRequest) ProtoMessage() {}
 
 func (x *NewTransactionIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1869,7 @@ func (x *NewTransactionIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIDRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIDRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 type NewTransactionIDResponse struct {
@@ -1694,7 +1881,7 @@ type NewTransactionIDResponse struct {
 
 func (x *NewTransactionIDResponse) Reset() {
 	*x = NewTransactionIDResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1893,7 @@ func (x *NewTransactionIDResponse) String() string {
 func (*NewTransactionIDResponse) ProtoMessage() {}
 
 func (x *NewTransactionIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1906,7 @@ func (x *NewTransactionIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIDResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIDResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NewTransactionIDResponse) GetTransactionId() string {
@@ -1737,7 +1924,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1936,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1949,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 type GetStatusResponse struct {
@@ -1774,7 +1961,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1973,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1986,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatusResponse) GetStatus() *ClusterStatus {
@@ -1836,7 +2023,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2035,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2048,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1974,7 +2161,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2173,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2186,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -2033,7 +2220,7 @@ type ClusterStatus_Store struct {
 
 func (x *ClusterStatus_Store) Reset() {
 	*x = ClusterStatus_Store{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2232,7 @@ func (x *ClusterStatus_Store) String() string {
 func (*ClusterStatus_Store) ProtoMessage() {}
 
 func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2245,7 @@ func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_Store.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_Store) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *ClusterStatus_Store) GetName() string {
@@ -2121,7 +2308,7 @@ type ClusterStatus_NodeVersion struct {
 
 func (x *ClusterStatus_NodeVersion) Reset() {
 	*x = ClusterStatus_NodeVersion{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2320,7 @@ func (x *ClusterStatus_NodeVersion) String() string {
 func (*ClusterStatus_NodeVersion) ProtoMessage() {}
 
 func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2333,7 @@ func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_NodeVersion.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_NodeVersion) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25, 1}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *ClusterStatus_NodeVersion) GetBuild() string {
@@ -2180,7 +2367,7 @@ type ClusterStatus_HotKey struct {
 
 func (x *ClusterStatus_HotKey) Reset() {
 	*x = ClusterStatus_HotKey{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2379,7 @@ func (x *ClusterStatus_HotKey) String() string {
 func (*ClusterStatus_HotKey) ProtoMessage() {}
 
 func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2392,7 @@ func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25, 2}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *ClusterStatus_HotKey) GetKey() []byte {
@@ -2234,23 +2421,38 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06exists\x18\x04 \x01(\bR\x06exists\"Z\n" +
+	"\x06exists\x18\x04 \x01(\bR\x06exists\"{\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12&\n" +
-	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
+	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1f\n" +
+	"\vsnapshot_id\x18\n" +
+	" \x01(\tR\n" +
+	"snapshotIdB\x0f\n" +
 	"\r_read_version\"\x83\x01\n" +
 	"\fReadResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
-	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\"\xb6\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\"\xd7\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x05R\x05limit\x12\x18\n" +
 	"\areverse\x18\x05 \x01(\bR\areverse\x12&\n" +
-	"\fread_version\x18\x06 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
-	"\r_read_version\"\xe5\x01\n" +
+	"\fread_version\x18\x06 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1f\n" +
+	"\vsnapshot_id\x18\n" +
+	" \x01(\tR\n" +
+	"snapshotIdB\x0f\n" +
+	"\r_read_version\"\x17\n" +
+	"\x15CreateSnapshotRequest\"\\\n" +
+	"\x16CreateSnapshotResponse\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\x12!\n" +
+	"\fread_version\x18\x02 \x01(\x04R\vreadVersion\"9\n" +
+	"\x16ReleaseSnapshotRequest\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\"\x19\n" +
+	"\x17ReleaseSnapshotResponse\"\xe5\x01\n" +
 	"\fScanResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
@@ -2399,10 +2601,12 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fSTATUS_CONFLICT\x10\x02\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x03\x12\x14\n" +
 	"\x10STATUS_DUPLICATE\x10\x04\x12\x12\n" +
-	"\x0eSTATUS_ABORTED\x10\x052\xf2\x03\n" +
+	"\x0eSTATUS_ABORTED\x10\x052\x9f\x05\n" +
 	"\tKVService\x125\n" +
 	"\x04Read\x12\x15.seqkv.v1.ReadRequest\x1a\x16.seqkv.v1.ReadResponse\x125\n" +
-	"\x04Scan\x12\x15.seqkv.v1.ScanRequest\x1a\x16.seqkv.v1.ScanResponse\x12;\n" +
+	"\x04Scan\x12\x15.seqkv.v1.ScanRequest\x1a\x16.seqkv.v1.ScanResponse\x12S\n" +
+	"\x0eCreateSnapshot\x12\x1f.seqkv.v1.CreateSnapshotRequest\x1a .seqkv.v1.CreateSnapshotResponse\x12V\n" +
+	"\x0fReleaseSnapshot\x12 .seqkv.v1.ReleaseSnapshotRequest\x1a!.seqkv.v1.ReleaseSnapshotResponse\x12;\n" +
 	"\x06Commit\x12\x17.seqkv.v1.CommitRequest\x1a\x18.seqkv.v1.CommitResponse\x12G\n" +
 	"\n" +
 	"GetOutcome\x12\x1b.seqkv.v1.GetOutcomeRequest\x1a\x1c.seqkv.v1.GetOutcomeResponse\x12P\n" +
@@ -2423,7 +2627,7 @@ func file_seqkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_seqkv_v1_kv_proto_goTypes = []any{
 	(Status)(0),                       // 0: seqkv.v1.Status
 	(Conflict_Reason)(0),              // 1: seqkv.v1.Conflict.Reason
@@ -2433,75 +2637,83 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*ReadRequest)(nil),               // 5: seqkv.v1.ReadRequest
 	(*ReadResponse)(nil),              // 6: seqkv.v1.ReadResponse
 	(*ScanRequest)(nil),               // 7: seqkv.v1.ScanRequest
-	(*ScanResponse)(nil),              // 8: seqkv.v1.ScanResponse
-	(*Condition)(nil),                 // 9: seqkv.v1.Condition
-	(*Put)(nil),                       // 10: seqkv.v1.Put
-	(*Delete)(nil),                    // 11: seqkv.v1.Delete
-	(*Add)(nil),                       // 12: seqkv.v1.Add
-	(*Mutation)(nil),                  // 13: seqkv.v1.Mutation
-	(*CommitRequest)(nil),             // 14: seqkv.v1.CommitRequest
-	(*CommitResponse)(nil),            // 15: seqkv.v1.CommitResponse
-	(*Outcome)(nil),                   // 16: seqkv.v1.Outcome
-	(*AddResult)(nil),                 // 17: seqkv.v1.AddResult
-	(*Conflict)(nil),                  // 18: seqkv.v1.Conflict
-	(*Failure)(nil),                   // 19: seqkv.v1.Failure
-	(*GetOutcomeRequest)(nil),         // 20: seqkv.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),        // 21: seqkv.v1.GetOutcomeResponse
-	(*LookupOutcomeRequest)(nil),      // 22: seqkv.v1.LookupOutcomeRequest
-	(*LookupOutcomeResponse)(nil),     // 23: seqkv.v1.LookupOutcomeResponse
-	(*NewTransactionIDRequest)(nil),   // 24: seqkv.v1.NewTransactionIDRequest
-	(*NewTransactionIDResponse)(nil),  // 25: seqkv.v1.NewTransactionIDResponse
-	(*GetStatusRequest)(nil),          // 26: seqkv.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 27: seqkv.v1.GetStatusResponse
-	(*ClusterStatus)(nil),             // 28: seqkv.v1.ClusterStatus
-	(*ErrorDetail)(nil),               // 29: seqkv.v1.ErrorDetail
-	(*ClusterStatus_Store)(nil),       // 30: seqkv.v1.ClusterStatus.Store
-	(*ClusterStatus_NodeVersion)(nil), // 31: seqkv.v1.ClusterStatus.NodeVersion
-	(*ClusterStatus_HotKey)(nil),      // 32: seqkv.v1.ClusterStatus.HotKey
-	(*timestamppb.Timestamp)(nil),     // 33: google.protobuf.Timestamp
+	(*CreateSnapshotRequest)(nil),     // 8: seqkv.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),    // 9: seqkv.v1.CreateSnapshotResponse
+	(*ReleaseSnapshotRequest)(nil),    // 10: seqkv.v1.ReleaseSnapshotRequest
+	(*ReleaseSnapshotResponse)(nil),   // 11: seqkv.v1.ReleaseSnapshotResponse
+	(*ScanResponse)(nil),              // 12: seqkv.v1.ScanResponse
+	(*Condition)(nil),                 // 13: seqkv.v1.Condition
+	(*Put)(nil),                       // 14: seqkv.v1.Put
+	(*Delete)(nil),                    // 15: seqkv.v1.Delete
+	(*Add)(nil),                       // 16: seqkv.v1.Add
+	(*Mutation)(nil),                  // 17: seqkv.v1.Mutation
+	(*CommitRequest)(nil),             // 18: seqkv.v1.CommitRequest
+	(*CommitResponse)(nil),            // 19: seqkv.v1.CommitResponse
+	(*Outcome)(nil),                   // 20: seqkv.v1.Outcome
+	(*AddResult)(nil),                 // 21: seqkv.v1.AddResult
+	(*Conflict)(nil),                  // 22: seqkv.v1.Conflict
+	(*Failure)(nil),                   // 23: seqkv.v1.Failure
+	(*GetOutcomeRequest)(nil),         // 24: seqkv.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),        // 25: seqkv.v1.GetOutcomeResponse
+	(*LookupOutcomeRequest)(nil),      // 26: seqkv.v1.LookupOutcomeRequest
+	(*LookupOutcomeResponse)(nil),     // 27: seqkv.v1.LookupOutcomeResponse
+	(*NewTransactionIDRequest)(nil),   // 28: seqkv.v1.NewTransactionIDRequest
+	(*NewTransactionIDResponse)(nil),  // 29: seqkv.v1.NewTransactionIDResponse
+	(*GetStatusRequest)(nil),          // 30: seqkv.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 31: seqkv.v1.GetStatusResponse
+	(*ClusterStatus)(nil),             // 32: seqkv.v1.ClusterStatus
+	(*ErrorDetail)(nil),               // 33: seqkv.v1.ErrorDetail
+	(*ClusterStatus_Store)(nil),       // 34: seqkv.v1.ClusterStatus.Store
+	(*ClusterStatus_NodeVersion)(nil), // 35: seqkv.v1.ClusterStatus.NodeVersion
+	(*ClusterStatus_HotKey)(nil),      // 36: seqkv.v1.ClusterStatus.HotKey
+	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
 	4,  // 1: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
 	3,  // 2: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	10, // 3: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
-	11, // 4: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
+	14, // 3: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
+	15, // 4: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
 	3,  // 5: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
-	12, // 6: seqkv.v1.Mutation.add:type_name -> seqkv.v1.Add
+	16, // 6: seqkv.v1.Mutation.add:type_name -> seqkv.v1.Add
 	3,  // 7: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
-	9,  // 8: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
-	13, // 9: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	16, // 10: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
+	13, // 8: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
+	17, // 9: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
+	20, // 10: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
 	0,  // 11: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	33, // 12: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
-	17, // 13: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
-	18, // 14: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
-	19, // 15: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
+	37, // 12: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	21, // 13: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
+	22, // 14: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
+	23, // 15: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
 	1,  // 16: seqkv.v1.Conflict.reason:type_name -> seqkv.v1.Conflict.Reason
 	3,  // 17: seqkv.v1.Conflict.range:type_name -> seqkv.v1.Range
 	2,  // 18: seqkv.v1.Failure.reason:type_name -> seqkv.v1.Failure.Reason
-	16, // 19: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	16, // 20: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	28, // 21: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	30, // 22: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	31, // 23: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	32, // 24: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	20, // 19: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	20, // 20: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	32, // 21: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
+	34, // 22: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	35, // 23: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	36, // 24: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
 	5,  // 25: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
 	7,  // 26: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	14, // 27: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	20, // 28: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	22, // 29: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	24, // 30: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	26, // 31: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	6,  // 32: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	8,  // 33: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	15, // 34: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	21, // 35: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	23, // 36: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	25, // 37: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	27, // 38: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
+	8,  // 27: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 28: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	18, // 29: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	24, // 30: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	26, // 31: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	28, // 32: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	30, // 33: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	6,  // 34: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 35: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 36: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 37: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	19, // 38: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	25, // 39: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	27, // 40: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	29, // 41: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	31, // 42: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	34, // [34:43] is the sub-list for method output_type
+	25, // [25:34] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2514,26 +2726,26 @@ func file_seqkv_v1_kv_proto_init() {
 	}
 	file_seqkv_v1_kv_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seqkv_v1_kv_proto_msgTypes[4].OneofWrappers = []any{}
-	file_seqkv_v1_kv_proto_msgTypes[6].OneofWrappers = []any{
+	file_seqkv_v1_kv_proto_msgTypes[10].OneofWrappers = []any{
 		(*Condition_Version)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_Value)(nil),
 	}
-	file_seqkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
-	file_seqkv_v1_kv_proto_msgTypes[10].OneofWrappers = []any{
+	file_seqkv_v1_kv_proto_msgTypes[13].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[14].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_DeleteRange)(nil),
 		(*Mutation_Add)(nil),
 	}
-	file_seqkv_v1_kv_proto_msgTypes[11].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_v1_kv_proto_rawDesc), len(file_seqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,12 @@ const (
 	KVServiceReadProcedure = "/seqkv.v1.KVService/Read"
 	// KVServiceScanProcedure is the fully-qualified name of the KVService's Scan RPC.
 	KVServiceScanProcedure = "/seqkv.v1.KVService/Scan"
+	// KVServiceCreateSnapshotProcedure is the fully-qualified name of the KVService's CreateSnapshot
+	// RPC.
+	KVServiceCreateSnapshotProcedure = "/seqkv.v1.KVService/CreateSnapshot"
+	// KVServiceReleaseSnapshotProcedure is the fully-qualified name of the KVService's ReleaseSnapshot
+	// RPC.
+	KVServiceReleaseSnapshotProcedure = "/seqkv.v1.KVService/ReleaseSnapshot"
 	// KVServiceCommitProcedure is the fully-qualified name of the KVService's Commit RPC.
 	KVServiceCommitProcedure = "/seqkv.v1.KVService/Commit"
 	// KVServiceGetOutcomeProcedure is the fully-qualified name of the KVService's GetOutcome RPC.
@@ -59,6 +65,11 @@ type KVServiceClient interface {
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// Reads one page of a key range from one snapshot.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
+	// Pins the current state for reads that take longer than 5 s. It lasts until ReleaseSnapshot, until
+	// 5 minutes pass without a read, or for 24 hours. FAILED_PRECONDITION means that the cluster has none.
+	CreateSnapshot(context.Context, *connect.Request[v1.CreateSnapshotRequest]) (*connect.Response[v1.CreateSnapshotResponse], error)
+	// Ends a snapshot. It succeeds also if the snapshot is gone.
+	ReleaseSnapshot(context.Context, *connect.Request[v1.ReleaseSnapshotRequest]) (*connect.Response[v1.ReleaseSnapshotResponse], error)
 	// Decides a transaction. After UNAVAILABLE or DEADLINE_EXCEEDED the outcome is unknown: resend
 	// the same request to any node, or call GetOutcome.
 	Commit(context.Context, *connect.Request[v1.CommitRequest]) (*connect.Response[v1.CommitResponse], error)
@@ -93,6 +104,18 @@ func NewKVServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			httpClient,
 			baseURL+KVServiceScanProcedure,
 			connect.WithSchema(kVServiceMethods.ByName("Scan")),
+			connect.WithClientOptions(opts...),
+		),
+		createSnapshot: connect.NewClient[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse](
+			httpClient,
+			baseURL+KVServiceCreateSnapshotProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("CreateSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseSnapshot: connect.NewClient[v1.ReleaseSnapshotRequest, v1.ReleaseSnapshotResponse](
+			httpClient,
+			baseURL+KVServiceReleaseSnapshotProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("ReleaseSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
 		commit: connect.NewClient[v1.CommitRequest, v1.CommitResponse](
@@ -132,6 +155,8 @@ func NewKVServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 type kVServiceClient struct {
 	read             *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	scan             *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	createSnapshot   *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
+	releaseSnapshot  *connect.Client[v1.ReleaseSnapshotRequest, v1.ReleaseSnapshotResponse]
 	commit           *connect.Client[v1.CommitRequest, v1.CommitResponse]
 	getOutcome       *connect.Client[v1.GetOutcomeRequest, v1.GetOutcomeResponse]
 	lookupOutcome    *connect.Client[v1.LookupOutcomeRequest, v1.LookupOutcomeResponse]
@@ -147,6 +172,16 @@ func (c *kVServiceClient) Read(ctx context.Context, req *connect.Request[v1.Read
 // Scan calls seqkv.v1.KVService.Scan.
 func (c *kVServiceClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
 	return c.scan.CallUnary(ctx, req)
+}
+
+// CreateSnapshot calls seqkv.v1.KVService.CreateSnapshot.
+func (c *kVServiceClient) CreateSnapshot(ctx context.Context, req *connect.Request[v1.CreateSnapshotRequest]) (*connect.Response[v1.CreateSnapshotResponse], error) {
+	return c.createSnapshot.CallUnary(ctx, req)
+}
+
+// ReleaseSnapshot calls seqkv.v1.KVService.ReleaseSnapshot.
+func (c *kVServiceClient) ReleaseSnapshot(ctx context.Context, req *connect.Request[v1.ReleaseSnapshotRequest]) (*connect.Response[v1.ReleaseSnapshotResponse], error) {
+	return c.releaseSnapshot.CallUnary(ctx, req)
 }
 
 // Commit calls seqkv.v1.KVService.Commit.
@@ -180,6 +215,11 @@ type KVServiceHandler interface {
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// Reads one page of a key range from one snapshot.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
+	// Pins the current state for reads that take longer than 5 s. It lasts until ReleaseSnapshot, until
+	// 5 minutes pass without a read, or for 24 hours. FAILED_PRECONDITION means that the cluster has none.
+	CreateSnapshot(context.Context, *connect.Request[v1.CreateSnapshotRequest]) (*connect.Response[v1.CreateSnapshotResponse], error)
+	// Ends a snapshot. It succeeds also if the snapshot is gone.
+	ReleaseSnapshot(context.Context, *connect.Request[v1.ReleaseSnapshotRequest]) (*connect.Response[v1.ReleaseSnapshotResponse], error)
 	// Decides a transaction. After UNAVAILABLE or DEADLINE_EXCEEDED the outcome is unknown: resend
 	// the same request to any node, or call GetOutcome.
 	Commit(context.Context, *connect.Request[v1.CommitRequest]) (*connect.Response[v1.CommitResponse], error)
@@ -210,6 +250,18 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 		KVServiceScanProcedure,
 		svc.Scan,
 		connect.WithSchema(kVServiceMethods.ByName("Scan")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceCreateSnapshotHandler := connect.NewUnaryHandler(
+		KVServiceCreateSnapshotProcedure,
+		svc.CreateSnapshot,
+		connect.WithSchema(kVServiceMethods.ByName("CreateSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceReleaseSnapshotHandler := connect.NewUnaryHandler(
+		KVServiceReleaseSnapshotProcedure,
+		svc.ReleaseSnapshot,
+		connect.WithSchema(kVServiceMethods.ByName("ReleaseSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	kVServiceCommitHandler := connect.NewUnaryHandler(
@@ -248,6 +300,10 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 			kVServiceReadHandler.ServeHTTP(w, r)
 		case KVServiceScanProcedure:
 			kVServiceScanHandler.ServeHTTP(w, r)
+		case KVServiceCreateSnapshotProcedure:
+			kVServiceCreateSnapshotHandler.ServeHTTP(w, r)
+		case KVServiceReleaseSnapshotProcedure:
+			kVServiceReleaseSnapshotHandler.ServeHTTP(w, r)
 		case KVServiceCommitProcedure:
 			kVServiceCommitHandler.ServeHTTP(w, r)
 		case KVServiceGetOutcomeProcedure:
@@ -273,6 +329,14 @@ func (UnimplementedKVServiceHandler) Read(context.Context, *connect.Request[v1.R
 
 func (UnimplementedKVServiceHandler) Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.Scan is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) CreateSnapshot(context.Context, *connect.Request[v1.CreateSnapshotRequest]) (*connect.Response[v1.CreateSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.CreateSnapshot is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) ReleaseSnapshot(context.Context, *connect.Request[v1.ReleaseSnapshotRequest]) (*connect.Response[v1.ReleaseSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.ReleaseSnapshot is not implemented"))
 }
 
 func (UnimplementedKVServiceHandler) Commit(context.Context, *connect.Request[v1.CommitRequest]) (*connect.Response[v1.CommitResponse], error) {

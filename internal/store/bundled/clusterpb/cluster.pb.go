@@ -2079,6 +2079,51 @@ func (x *ExportRequest) GetMaxVersion() uint64 {
 	return 0
 }
 
+// PinnedExtents answers a SnapshotRequest with the extents that the process has pinned.
+type PinnedExtents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedExtents) Reset() {
+	*x = PinnedExtents{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedExtents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedExtents) ProtoMessage() {}
+
+func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
+func (*PinnedExtents) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *PinnedExtents) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 type InitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Addresses      []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -2094,7 +2139,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2151,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2164,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -2174,7 +2219,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2231,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2244,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -2227,7 +2272,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2284,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2297,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -2317,7 +2362,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2374,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2387,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -2540,7 +2585,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +
 	"\tKIND_ROWS\x10\x02\x12\x11\n" +
 	"\rKIND_OUTCOMES\x10\x03B\x0e\n" +
-	"\f_max_version\"\xe1\x01\n" +
+	"\f_max_version\"C\n" +
+	"\rPinnedExtents\x122\n" +
+	"\aextents\x18\x01 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xe1\x01\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12'\n" +
@@ -2580,7 +2627,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(StreamRequest_Kind)(0), // 0: seqkv.cluster.v1.StreamRequest.Kind
 	(ExportRequest_Kind)(0), // 1: seqkv.cluster.v1.ExportRequest.Kind
@@ -2610,14 +2657,15 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ShardResults)(nil),    // 25: seqkv.cluster.v1.ShardResults
 	(*StreamRequest)(nil),   // 26: seqkv.cluster.v1.StreamRequest
 	(*ExportRequest)(nil),   // 27: seqkv.cluster.v1.ExportRequest
-	(*InitRequest)(nil),     // 28: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 29: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 30: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 31: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 32: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 33: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 34: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 35: seqkv.wire.v1.ReadResult
+	(*PinnedExtents)(nil),   // 28: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 29: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 30: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 31: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 32: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 33: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 34: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 35: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 36: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -2627,7 +2675,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	6,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	7,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	32, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	33, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	7,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	5,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	5,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -2640,30 +2688,31 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	12, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
 	5,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	7,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	32, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	33, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	14, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	5,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	15, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
 	13, // 24: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
 	12, // 25: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	18, // 26: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	33, // 27: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	32, // 28: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	34, // 27: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	33, // 28: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
 	22, // 29: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	34, // 30: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	35, // 31: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	35, // 30: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	36, // 31: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
 	0,  // 32: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
 	5,  // 33: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
 	1,  // 34: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
 	5,  // 35: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
 	5,  // 36: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	7,  // 37: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	16, // 38: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 37: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	7,  // 38: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	16, // 39: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2673,14 +2722,14 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
