@@ -189,7 +189,7 @@ func (x SnapshotRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Kind.Descriptor instead.
 func (SnapshotRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Hello is the first frame in each direction. Its fields are frozen.
@@ -521,8 +521,12 @@ type State struct {
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Per queue partition, the last Span.committed. A missing element is empty.
 	CommittedRecords []*Guard `protobuf:"bytes,20,rep,name=committed_records,json=committedRecords,proto3" json:"committed_records,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No key has a deadline at or before expired_through.
+	ExpiredThrough int64 `protobuf:"varint,30,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	// Upper bound of the deadlines of all keys.
+	MaxExpireTime int64 `protobuf:"varint,31,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -644,6 +648,20 @@ func (x *State) GetCommittedRecords() []*Guard {
 		return x.CommittedRecords
 	}
 	return nil
+}
+
+func (x *State) GetExpiredThrough() int64 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *State) GetMaxExpireTime() int64 {
+	if x != nil {
+		return x.MaxExpireTime
+	}
+	return 0
 }
 
 // Update is a conditional change to State. See store.ApplyUpdate.
@@ -960,7 +978,14 @@ type Batch struct {
 	// The batch is refused unless it follows this record in the log.
 	Guard *Guard `protobuf:"bytes,11,opt,name=guard,proto3" json:"guard,omitempty"`
 	// A store.WriteFilter of the keys that the winners write. It is optional, and set if View.is_sharded.
-	WriteFilter   []byte `protobuf:"bytes,12,opt,name=write_filter,json=writeFilter,proto3" json:"write_filter,omitempty"`
+	WriteFilter []byte `protobuf:"bytes,12,opt,name=write_filter,json=writeFilter,proto3" json:"write_filter,omitempty"`
+	// Keys whose deadline has passed. If there are any, first_version deletes them, and has no outcome.
+	ExpiredKeys [][]byte `protobuf:"bytes,30,rep,name=expired_keys,json=expiredKeys,proto3" json:"expired_keys,omitempty"`
+	// State.expired_through and State.max_expire_time after the batch. Zero until a key has a deadline.
+	ExpiredThrough int64 `protobuf:"varint,31,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	MaxExpireTime  int64 `protobuf:"varint,32,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
+	// The adds of winners whose key keeps a deadline, in execution order.
+	AddExpiries   []*AddExpiry `protobuf:"bytes,33,rep,name=add_expiries,json=addExpiries,proto3" json:"add_expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1104,96 @@ func (x *Batch) GetWriteFilter() []byte {
 	return nil
 }
 
+func (x *Batch) GetExpiredKeys() [][]byte {
+	if x != nil {
+		return x.ExpiredKeys
+	}
+	return nil
+}
+
+func (x *Batch) GetExpiredThrough() int64 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *Batch) GetMaxExpireTime() int64 {
+	if x != nil {
+		return x.MaxExpireTime
+	}
+	return 0
+}
+
+func (x *Batch) GetAddExpiries() []*AddExpiry {
+	if x != nil {
+		return x.AddExpiries
+	}
+	return nil
+}
+
+// AddExpiry is the deadline of the result of an add.
+type AddExpiry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Index of the add in the mutations of its transaction.
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	ExpireTime    int64  `protobuf:"varint,3,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddExpiry) Reset() {
+	*x = AddExpiry{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddExpiry) ProtoMessage() {}
+
+func (x *AddExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddExpiry.ProtoReflect.Descriptor instead.
+func (*AddExpiry) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AddExpiry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AddExpiry) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AddExpiry) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return 0
+}
+
 // Guard identifies a record of partition 0 that was drained before it was durable. A log that has
 // the record also has every entry that was drained before it.
 type Guard struct {
@@ -1091,7 +1206,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1218,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1231,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Guard) GetIndex() uint64 {
@@ -1135,17 +1250,19 @@ func (x *Guard) GetTerm() uint64 {
 
 // Row is a key with its value and the version that wrote it.
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Zero if the key does not expire.
+	ExpireTime    int64 `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1274,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1287,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1190,6 +1307,13 @@ func (x *Row) GetValue() []byte {
 func (x *Row) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Row) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
 	}
 	return 0
 }
@@ -1219,7 +1343,7 @@ type Dump struct {
 
 func (x *Dump) Reset() {
 	*x = Dump{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1355,7 @@ func (x *Dump) String() string {
 func (*Dump) ProtoMessage() {}
 
 func (x *Dump) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1368,7 @@ func (x *Dump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dump.ProtoReflect.Descriptor instead.
 func (*Dump) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Dump) GetRows() []*Row {
@@ -1328,7 +1452,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1464,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1477,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Deletion) GetKey() []byte {
@@ -1385,7 +1509,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1521,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1534,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PageRequest) GetHasOutcomes() bool {
@@ -1448,7 +1572,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1584,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1597,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRequest) GetKind() SnapshotRequest_Kind {
@@ -1507,7 +1631,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1643,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1656,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotResult) GetId() uint64 {
@@ -1563,7 +1687,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1699,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1712,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -1641,7 +1765,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1777,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1790,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -1721,7 +1845,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1857,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1870,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -1773,14 +1897,16 @@ type ReadRequest struct {
 	// Read from this long snapshot, whose version must be given too.
 	SnapshotId uint64 `protobuf:"fixed64,20,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// If not zero, lowers the limits on the values of keys and on the rows of scan. A store may ignore it.
-	MaxBytes      uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Not valid with keys, scan, outcome_ids or version.
+	ExpiryScan    *ExpiryScan `protobuf:"bytes,30,opt,name=expiry_scan,json=expiryScan,proto3" json:"expiry_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1918,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1931,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -1864,6 +1990,13 @@ func (x *ReadRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetExpiryScan() *ExpiryScan {
+	if x != nil {
+		return x.ExpiryScan
+	}
+	return nil
+}
+
 type ScanRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1878,7 +2011,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2023,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2036,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -1934,6 +2067,87 @@ func (x *ScanRange) GetReverse() bool {
 	return false
 }
 
+// ExpiryScan reads the expiry index, whose entries are those of store.AppendExpiryEntry. The index has
+// an entry for each key with a deadline, and may have obsolete ones.
+type ExpiryScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries from start up to but excluding end.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// From 1 to txn.MaxScanRows.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the entries of these keys. An empty key_end means no upper bound.
+	KeyStart      []byte `protobuf:"bytes,4,opt,name=key_start,json=keyStart,proto3" json:"key_start,omitempty"`
+	KeyEnd        []byte `protobuf:"bytes,5,opt,name=key_end,json=keyEnd,proto3" json:"key_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryScan) Reset() {
+	*x = ExpiryScan{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryScan) ProtoMessage() {}
+
+func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryScan.ProtoReflect.Descriptor instead.
+func (*ExpiryScan) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ExpiryScan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ExpiryScan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ExpiryScan) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ExpiryScan) GetKeyStart() []byte {
+	if x != nil {
+		return x.KeyStart
+	}
+	return nil
+}
+
+func (x *ExpiryScan) GetKeyEnd() []byte {
+	if x != nil {
+		return x.KeyEnd
+	}
+	return nil
+}
+
 type ReadResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Error   *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1947,14 +2161,17 @@ type ReadResult struct {
 	// The range may have rows after the last one returned. Never set with no rows.
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// Per requested ID: its outcome record, a txn.StatusExpired record, or empty if undecided.
-	Outcomes      [][]byte `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes [][]byte `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// All selected entries from ExpiryScan.start up to but excluding expiry_end, in order.
+	ExpiryEntries [][]byte `protobuf:"bytes,30,rep,name=expiry_entries,json=expiryEntries,proto3" json:"expiry_entries,omitempty"`
+	ExpiryEnd     []byte   `protobuf:"bytes,31,opt,name=expiry_end,json=expiryEnd,proto3" json:"expiry_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2183,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2196,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -2031,6 +2248,20 @@ func (x *ReadResult) GetOutcomes() [][]byte {
 	return nil
 }
 
+func (x *ReadResult) GetExpiryEntries() [][]byte {
+	if x != nil {
+		return x.ExpiryEntries
+	}
+	return nil
+}
+
+func (x *ReadResult) GetExpiryEnd() []byte {
+	if x != nil {
+		return x.ExpiryEnd
+	}
+	return nil
+}
+
 // Member is one store process as seen in a status report.
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2050,7 +2281,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2293,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2306,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetName() string {
@@ -2145,7 +2376,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2388,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2401,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -2240,7 +2471,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2483,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2496,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -2298,7 +2529,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2541,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2554,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -2367,7 +2598,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2610,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2623,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -2419,7 +2650,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2662,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2675,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -2464,7 +2695,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2707,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2720,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Subscription) GetOrigin() uint64 {
@@ -2510,7 +2741,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2753,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2766,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -2563,7 +2794,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2806,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2819,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -2622,7 +2853,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2865,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2878,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -2698,7 +2929,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\xd3\x03\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xa4\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -2713,7 +2944,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	" \x01(\x03R\vrestoreTime\x12\x1c\n" +
 	"\trestoring\x18\v \x01(\bR\trestoring\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12A\n" +
-	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\"\x8e\x03\n" +
+	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\x12'\n" +
+	"\x0fexpired_through\x18\x1e \x01(\x03R\x0eexpiredThrough\x12&\n" +
+	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\"\x8e\x03\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -2750,7 +2983,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x92\x03\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xc3\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -2764,14 +2997,25 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x13.seqkv.wire.v1.DumpR\arestore\x12*\n" +
 	"\x05guard\x18\v \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x12!\n" +
-	"\fwrite_filter\x18\f \x01(\fR\vwriteFilter\"1\n" +
+	"\fwrite_filter\x18\f \x01(\fR\vwriteFilter\x12!\n" +
+	"\fexpired_keys\x18\x1e \x03(\fR\vexpiredKeys\x12'\n" +
+	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
+	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTime\x12;\n" +
+	"\fadd_expiries\x18! \x03(\v2\x18.seqkv.wire.v1.AddExpiryR\vaddExpiries\"\\\n" +
+	"\tAddExpiry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
+	"\vexpire_time\x18\x03 \x01(\x03R\n" +
+	"expireTime\"1\n" +
 	"\x05Guard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"G\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"h\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd0\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vexpire_time\x18\x04 \x01(\x03R\n" +
+	"expireTime\"\xd0\x02\n" +
 	"\x04Dump\x12&\n" +
 	"\x04rows\x18\x01 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x18\n" +
@@ -2818,7 +3062,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xb0\x02\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xec\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -2829,7 +3073,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12\x1f\n" +
 	"\vsnapshot_id\x18\x14 \x01(\x06R\n" +
 	"snapshotId\x12\x1b\n" +
-	"\tmax_bytes\x18\a \x01(\rR\bmaxBytesB\n" +
+	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12:\n" +
+	"\vexpiry_scan\x18\x1e \x01(\v2\x19.seqkv.wire.v1.ExpiryScanR\n" +
+	"expiryScanB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +
@@ -2837,7 +3083,14 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"\xde\x01\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\"\x80\x01\n" +
+	"\n" +
+	"ExpiryScan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tkey_start\x18\x04 \x01(\fR\bkeyStart\x12\x17\n" +
+	"\akey_end\x18\x05 \x01(\fR\x06keyEnd\"\xa4\x02\n" +
 	"\n" +
 	"ReadResult\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05error\x12\x18\n" +
@@ -2846,7 +3099,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x06values\x18\x04 \x01(\fR\x06values\x12&\n" +
 	"\x04rows\x18\x05 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1a\n" +
-	"\boutcomes\x18\a \x03(\fR\boutcomes\"\xb5\x01\n" +
+	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
+	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
+	"\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xb5\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2910,7 +3166,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
@@ -2924,66 +3180,70 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*View)(nil),                    // 9: seqkv.wire.v1.View
 	(*Span)(nil),                    // 10: seqkv.wire.v1.Span
 	(*Batch)(nil),                   // 11: seqkv.wire.v1.Batch
-	(*Guard)(nil),                   // 12: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 13: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 14: seqkv.wire.v1.Dump
-	(*Deletion)(nil),                // 15: seqkv.wire.v1.Deletion
-	(*PageRequest)(nil),             // 16: seqkv.wire.v1.PageRequest
-	(*SnapshotRequest)(nil),         // 17: seqkv.wire.v1.SnapshotRequest
-	(*SnapshotResult)(nil),          // 18: seqkv.wire.v1.SnapshotResult
-	(*DrainRequest)(nil),            // 19: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 20: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 21: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 22: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 23: seqkv.wire.v1.ScanRange
-	(*ReadResult)(nil),              // 24: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 25: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 26: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 27: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 28: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 29: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 30: seqkv.wire.v1.RelayState
-	(*Subscription)(nil),            // 31: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 32: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 33: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 34: seqkv.wire.v1.SequencerStatus.HotKey
+	(*AddExpiry)(nil),               // 12: seqkv.wire.v1.AddExpiry
+	(*Guard)(nil),                   // 13: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 14: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 15: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                // 16: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),             // 17: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),         // 18: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),          // 19: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),            // 20: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 21: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 22: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 23: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 24: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),              // 25: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),              // 26: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 27: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 28: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 29: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 30: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 31: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 32: seqkv.wire.v1.RelayState
+	(*Subscription)(nil),            // 33: seqkv.wire.v1.Subscription
+	(*UpdateResult)(nil),            // 34: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 35: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 36: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
 	5,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
 	6,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
 	6,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	12, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	13, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
 	1,  // 5: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
 	5,  // 6: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
 	7,  // 7: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	12, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	13, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
 	10, // 9: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	14, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	12, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	13, // 12: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	15, // 13: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 14: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	12, // 15: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	12, // 16: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	12, // 17: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	23, // 18: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	4,  // 19: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	13, // 20: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 21: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	25, // 22: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	27, // 23: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	33, // 24: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	34, // 25: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	27, // 26: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	33, // 27: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	7,  // 28: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 29: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	15, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	13, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	12, // 12: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	14, // 13: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	16, // 14: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 15: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	13, // 16: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	13, // 17: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	13, // 18: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	24, // 19: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	25, // 20: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	4,  // 21: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	14, // 22: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 23: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	27, // 24: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	29, // 25: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	35, // 26: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	36, // 27: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	29, // 28: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	35, // 29: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	7,  // 30: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 31: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -2991,14 +3251,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[19].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

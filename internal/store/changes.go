@@ -36,19 +36,23 @@ type Write struct {
 	// Value is the value of a put or the exclusive end of a range delete.
 	Value   []byte
 	Version uint64
-	Kind    txn.MutationKind
+	// ExpireTime is the deadline of a put, or 0.
+	ExpireTime int64
+	Kind       txn.MutationKind
 }
 
 // Changes is the effect of one batch. The zero value is ready for Expand.
 type Changes struct {
 	Batch *pb.Batch
-	// Writes are in version order and then in mutation order. A later write to a key wins.
+	// Writes are in version order and then in mutation order. A later write to a key wins. The
+	// deletes of Batch.ExpiredKeys come first, and their version has no outcome.
 	Writes   []Write
 	Outcomes []txn.Record
 
 	decoder     txn.Decoder
 	transaction txn.Transaction
 	buffer      []byte
+	addExpiries AddExpiries
 }
 
 // Expand replaces the content of c with the effect of batch, reusing its memory. entries are the
@@ -59,7 +63,9 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	c.decoder.Reset()
 	if batch.Restore != nil {
 		for _, row := range batch.Restore.Rows {
-			c.Writes = append(c.Writes, Write{Kind: txn.MutationPut, Key: row.Key, Value: row.Value, Version: row.Version})
+			c.Writes = append(c.Writes, Write{
+				Kind: txn.MutationPut, Key: row.Key, Value: row.Value, Version: row.Version, ExpireTime: row.ExpireTime,
+			})
 		}
 		for _, record := range batch.Restore.Outcomes {
 			c.Outcomes = append(c.Outcomes, record)
@@ -67,7 +73,11 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 		return nil
 	}
 	results := txn.NewReader(batch.Results)
-	version := batch.FirstVersion - 1
+	for _, key := range batch.ExpiredKeys {
+		c.Writes = append(c.Writes, Write{Kind: txn.MutationDelete, Key: key, Version: batch.FirstVersion})
+	}
+	version := GetFirstWinnerVersion(batch) - 1
+	c.addExpiries = batch.AddExpiries
 	for _, entry := range entries {
 		status, detail := ReadResult(&results)
 		if status == txn.StatusCommitted {
@@ -110,11 +120,14 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 		mutation := &t.Mutations[index]
 		write := Write{Kind: mutation.Kind, Key: mutation.Key, Value: mutation.Value, Version: version}
 		switch mutation.Kind {
+		case txn.MutationPut:
+			write.ExpireTime = GetExpireTime(c.Batch, mutation.TTL, mutation.ExpireTime)
 		case txn.MutationDeleteRange:
 			write.Value = mutation.End
 		case txn.MutationAdd:
-			write.Kind = txn.MutationPut
-			write.Value = c.extendBuffer(strconv.AppendInt(c.buffer, addResults.ReadAddResult().Number, 10))
+			result := addResults.ReadAddResult()
+			write.Kind, write.ExpireTime = txn.MutationPut, c.addExpiries.TakeExpireTime(version, result.Index)
+			write.Value = c.extendBuffer(strconv.AppendInt(c.buffer, result.Number, 10))
 		}
 		c.Writes = append(c.Writes, write)
 	}
@@ -124,7 +137,10 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 	}
 	if len(t.IdempotencyKey) > 0 {
 		value := c.extendBuffer(append(c.buffer, t.ID.String()...))
-		c.Writes = append(c.Writes, Write{Kind: txn.MutationPut, Key: t.IdempotencyKey, Value: value, Version: version})
+		c.Writes = append(c.Writes, Write{
+			Kind: txn.MutationPut, Key: t.IdempotencyKey, Value: value, Version: version,
+			ExpireTime: GetExpireTime(c.Batch, t.IdempotencyTTL, 0),
+		})
 	}
 	return nil
 }

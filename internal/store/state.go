@@ -30,6 +30,8 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	}
 	state.Sequence, state.Version = batch.Sequence, batch.LastVersion
 	state.Horizon, state.MaxIdTime = max(state.Horizon, batch.Horizon), max(state.MaxIdTime, batch.MaxIdTime)
+	state.ExpiredThrough = max(state.ExpiredThrough, batch.ExpiredThrough)
+	state.MaxExpireTime = max(state.MaxExpireTime, batch.MaxExpireTime)
 	for _, span := range batch.Spans {
 		for len(state.Cursors) <= int(span.Partition) {
 			state.Cursors = append(state.Cursors, 0)
@@ -44,6 +46,9 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	}
 	if batch.Restore != nil {
 		state.RestoreTime, state.Restoring = batch.Restore.RestoreTime, !batch.Restore.Last
+		for _, row := range batch.Restore.Rows {
+			state.MaxExpireTime = max(state.MaxExpireTime, row.ExpireTime)
+		}
 	}
 	return true, nil
 }

@@ -39,6 +39,11 @@ func validateResults(batch *pb.Batch) error {
 	for _, span := range batch.Spans {
 		entryCount += uint64(span.Count)
 	}
+	for index, key := range batch.ExpiredKeys {
+		if len(key) == 0 || len(key) > txn.MaxKeyBytes {
+			return fmt.Errorf("expired key %d has %d bytes, expected 1 to %d", index, len(key), txn.MaxKeyBytes)
+		}
+	}
 	var record txn.Record
 	for results := txn.NewReader(batch.Results); results.Len() > 0; resultCount++ {
 		status, detail := ReadResult(&results)
@@ -59,7 +64,7 @@ func validateResults(batch *pb.Batch) error {
 	if resultCount != entryCount {
 		return fmt.Errorf("it has %d results for %d entries", resultCount, entryCount)
 	}
-	if batch.FirstVersion+winnerCount != batch.LastVersion+1 {
+	if GetFirstWinnerVersion(batch)+winnerCount != batch.LastVersion+1 {
 		return fmt.Errorf("it has %d winners for versions %d to %d", winnerCount, batch.FirstVersion, batch.LastVersion)
 	}
 	return nil
@@ -67,6 +72,9 @@ func validateResults(batch *pb.Batch) error {
 
 func validateRestore(batch *pb.Batch) error {
 	for index, row := range batch.Restore.Rows {
+		if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {
+			return fmt.Errorf("row %d has expire_time %d, expected 0 to %d", index, row.ExpireTime, txn.MaxExpireTime)
+		}
 		isKeyValid := len(row.Key) > 0 && len(row.Key) <= txn.MaxKeyBytes
 		if !isKeyValid || len(row.Value) > txn.MaxValueBytes || row.Version == 0 || row.Version > batch.LastVersion {
 			return fmt.Errorf("row %d has a key of %d bytes, a value of %d bytes and version %d; "+

@@ -10,6 +10,7 @@ import (
 )
 
 // AppendValue appends the result for one key to ReadResult.Values. Version 0 means absent.
+// version and value are in packed form (PackValue).
 func AppendValue(values []byte, version uint64, value []byte) []byte {
 	values = binary.AppendUvarint(values, version)
 	if version == 0 {

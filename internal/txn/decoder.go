@@ -1,5 +1,7 @@
 package txn
 
+import "time"
+
 // Decoder decodes entries into reusable slabs, so that decoding does not allocate in the steady
 // state. Decoded transactions stay valid until Reset, and their values alias the entries.
 // The zero Decoder is ready to use. It is not safe for concurrent use.
@@ -53,7 +55,7 @@ func (d *Decoder) Decode(entry Entry, t *Transaction) error {
 
 func (d *Decoder) readBody(t *Transaction) {
 	flags := d.reader.ReadUint8()
-	if flags&^(flagReadVersion|flagIdempotencyKey) != 0 {
+	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL) != 0 {
 		d.reader.fail()
 	}
 	if t.HasReadVersion = flags&flagReadVersion != 0; t.HasReadVersion {
@@ -61,6 +63,9 @@ func (d *Decoder) readBody(t *Transaction) {
 	}
 	if flags&flagIdempotencyKey != 0 {
 		t.IdempotencyKey = d.readKey()
+	}
+	if flags&flagIdempotencyTTL != 0 {
+		t.IdempotencyTTL = time.Duration(d.reader.ReadVarint())
 	}
 	t.ReadKeys = allocate(&d.keys, d.reader.readCount())
 	for index := range t.ReadKeys {
@@ -137,6 +142,8 @@ func (d *Decoder) readMutation(m *Mutation) {
 	switch MutationKind(tag &^ (flagMin | flagMax | flagClamp)) {
 	case MutationPut:
 		m.Value = d.reader.ReadBytes()
+	case MutationPut | flagExpiry:
+		m.Value, m.TTL, m.ExpireTime = d.reader.ReadBytes(), time.Duration(d.reader.ReadVarint()), d.reader.ReadVarint()
 	case MutationDelete:
 	case MutationDeleteRange:
 		m.End = d.readKey()

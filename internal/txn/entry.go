@@ -23,11 +23,14 @@ const (
 
 	flagReadVersion    = 1 << 0
 	flagIdempotencyKey = 1 << 1
+	flagIdempotencyTTL = 1 << 2
 
 	mutationKindMask = 0x0f
 	flagMin          = 1 << 4
 	flagMax          = 1 << 5
 	flagClamp        = 1 << 6
+	// flagExpiry marks a put whose value is followed by its TTL and its ExpireTime.
+	flagExpiry = 1 << 7
 )
 
 // CheckHeader returns ErrMalformed unless e has a complete header of a known format.
@@ -109,12 +112,16 @@ func selectFlag(isSet bool, flag byte) byte {
 
 func appendBody(buffer []byte, t *Transaction) []byte {
 	flags := selectFlag(t.HasReadVersion, flagReadVersion) | selectFlag(len(t.IdempotencyKey) > 0, flagIdempotencyKey)
+	flags |= selectFlag(t.IdempotencyTTL != 0, flagIdempotencyTTL)
 	e := bodyEncoder{buffer: append(buffer, flags)}
 	if t.HasReadVersion {
 		e.writeUvarint(t.ReadVersion)
 	}
 	if len(t.IdempotencyKey) > 0 {
 		e.writeKey(t.IdempotencyKey)
+	}
+	if t.IdempotencyTTL != 0 {
+		e.writeVarint(int64(t.IdempotencyTTL))
 	}
 	e.writeUvarint(uint64(len(t.ReadKeys)))
 	for _, key := range t.ReadKeys {
@@ -148,7 +155,7 @@ func (e *bodyEncoder) writeCondition(condition *Condition) {
 }
 
 func (e *bodyEncoder) writeMutation(m *Mutation) {
-	tag := byte(m.Kind)
+	tag := byte(m.Kind) | selectFlag(m.HasExpiry(), flagExpiry)
 	if m.Kind == MutationAdd {
 		tag |= selectFlag(m.HasMin, flagMin) | selectFlag(m.HasMax, flagMax) | selectFlag(m.Clamp, flagClamp)
 	}
@@ -157,6 +164,10 @@ func (e *bodyEncoder) writeMutation(m *Mutation) {
 	switch m.Kind {
 	case MutationPut:
 		e.buffer = AppendBytes(e.buffer, m.Value)
+		if m.HasExpiry() {
+			e.writeVarint(int64(m.TTL))
+			e.writeVarint(m.ExpireTime)
+		}
 	case MutationDeleteRange:
 		e.writeKey(m.End)
 	case MutationAdd:

@@ -22,6 +22,11 @@ const (
 	RefusalDelay = 2 * time.Second
 	// MaxIDLead is how far ahead of cluster time an ID may be dated.
 	MaxIDLead = 5 * time.Minute
+
+	MinTTL = time.Millisecond
+	MaxTTL = 100 * 365 * 24 * time.Hour
+	// MaxExpireTime is the end of the year 9999, in Unix microseconds.
+	MaxExpireTime = 253_402_300_799_999_999
 )
 
 // maxBoundBytes allows a range bound to be the successor of the longest key.

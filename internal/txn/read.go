@@ -14,6 +14,8 @@ type Item struct {
 	Key, Value []byte
 	Version    uint64
 	Exists     bool
+	// ExpireTime is the deadline of the key in Unix microseconds of cluster time, or 0 if it has none.
+	ExpireTime int64
 }
 
 // ReadResponse is the result of a ReadRequest.

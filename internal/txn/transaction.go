@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"strconv"
+	"time"
 )
 
 // Transaction is a self-contained commit request.
@@ -12,6 +13,8 @@ type Transaction struct {
 	// IdempotencyKey, if not nil, is a key that must be absent. The commit writes ID there. It must
 	// not be empty, and Mutations must not write it.
 	IdempotencyKey []byte
+	// IdempotencyTTL, if not zero, is the time from the commit until IdempotencyKey expires.
+	IdempotencyTTL time.Duration
 	// ReadVersion is the snapshot of ReadKeys and ReadRanges. It is valid if HasReadVersion is set.
 	ReadVersion    uint64
 	HasReadVersion bool
@@ -89,6 +92,11 @@ type Mutation struct {
 	Key   []byte
 	Value []byte
 	End   []byte
+	// TTL, if not zero, is the time from the commit until the key of a put expires. ExpireTime is the
+	// alternative, in Unix microseconds of cluster time. A put with neither removes the key's deadline,
+	// and an add keeps it.
+	TTL        time.Duration
+	ExpireTime int64
 	// Delta, Min, Max, HasMin, HasMax and Clamp are the operands of MutationAdd.
 	Delta, Min, Max       int64
 	HasMin, HasMax, Clamp bool

@@ -23,6 +23,9 @@ func (t *Transaction) Validate() error {
 			return err
 		}
 	}
+	if err := t.validateIdempotencyTTL(); err != nil {
+		return err
+	}
 	for index, key := range t.ReadKeys {
 		if err := checkKey(key); err != nil {
 			return ErrInvalidArgument.Withf("read_keys[%d]: %w", index, err)
@@ -112,6 +115,11 @@ func (c *Condition) validate() error {
 }
 
 func (m *Mutation) validate() error {
+	if m.HasExpiry() {
+		if err := m.validateExpiry(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case m.Kind < MutationPut || m.Kind > MutationAdd:
 		return fmt.Errorf("kind %d is not one of put, delete, delete_range or add", m.Kind)

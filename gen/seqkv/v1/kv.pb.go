@@ -12,6 +12,7 @@ package seqkvv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -273,8 +274,10 @@ type Entry struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The commit that last wrote the key, or 0 if the key is absent.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Exists        bool   `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Exists  bool   `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`
+	// The deadline of the key. Absent if it has none.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +338,13 @@ func (x *Entry) GetExists() bool {
 		return x.Exists
 	}
 	return false
+}
+
+func (x *Entry) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -922,9 +932,14 @@ func (*Condition_Exists) isCondition_Expected() {}
 func (*Condition_Value) isCondition_Expected() {}
 
 type Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The key expires this long after the commit: 1 ms to 100 years. A put without ttl and expire_time
+	// removes the deadline of its key.
+	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// The key expires at this cluster time. Excludes ttl.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +988,20 @@ func (x *Put) GetValue() []byte {
 	return nil
 }
 
+func (x *Put) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *Put) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1017,7 +1046,7 @@ func (x *Delete) GetKey() []byte {
 	return nil
 }
 
-// Adds delta to a decimal int64. An absent key counts as 0.
+// Adds delta to a decimal int64. An absent key counts as 0. The key keeps its deadline.
 type Add struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1225,9 +1254,11 @@ type CommitRequest struct {
 	ReadRanges  []*Range     `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
 	Conditions  []*Condition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Applied in order.
-	Mutations     []*Mutation `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mutations []*Mutation `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// The idempotency key expires this long after the commit.
+	IdempotencyTtl *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_ttl,json=idempotencyTtl,proto3" json:"idempotency_ttl,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1305,6 +1336,13 @@ func (x *CommitRequest) GetConditions() []*Condition {
 func (x *CommitRequest) GetMutations() []*Mutation {
 	if x != nil {
 		return x.Mutations
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetIdempotencyTtl() *durationpb.Duration {
+	if x != nil {
+		return x.IdempotencyTtl
 	}
 	return nil
 }
@@ -2413,15 +2451,17 @@ var File_seqkv_v1_kv_proto protoreflect.FileDescriptor
 
 const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x11seqkv/v1/kv.proto\x12\bseqkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"/\n" +
+	"\x11seqkv/v1/kv.proto\x12\bseqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"a\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x9e\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06exists\x18\x04 \x01(\bR\x06exists\"{\n" +
+	"\x06exists\x18\x04 \x01(\bR\x06exists\x12;\n" +
+	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\"{\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12&\n" +
 	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1f\n" +
@@ -2466,10 +2506,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x12\x16\n" +
 	"\x05value\x18\x04 \x01(\fH\x00R\x05valueB\n" +
 	"\n" +
-	"\bexpected\"-\n" +
+	"\bexpected\"\x97\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x1a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12+\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12;\n" +
+	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\"\x1a\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x81\x01\n" +
 	"\x03Add\x12\x10\n" +
@@ -2485,7 +2528,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x06delete\x18\x02 \x01(\v2\x10.seqkv.v1.DeleteH\x00R\x06delete\x124\n" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03addB\v\n" +
-	"\toperation\"\xe7\x02\n" +
+	"\toperation\"\xab\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
@@ -2496,7 +2539,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x06 \x03(\v2\x13.seqkv.v1.ConditionR\n" +
 	"conditions\x120\n" +
-	"\tmutations\x18\a \x03(\v2\x12.seqkv.v1.MutationR\tmutationsB\x12\n" +
+	"\tmutations\x18\a \x03(\v2\x12.seqkv.v1.MutationR\tmutations\x12B\n" +
+	"\x0fidempotency_ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eidempotencyTtlB\x12\n" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +
@@ -2667,56 +2711,61 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*ClusterStatus_NodeVersion)(nil), // 35: seqkv.v1.ClusterStatus.NodeVersion
 	(*ClusterStatus_HotKey)(nil),      // 36: seqkv.v1.ClusterStatus.HotKey
 	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 38: google.protobuf.Duration
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
-	4,  // 0: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
-	4,  // 1: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
-	3,  // 2: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	14, // 3: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
-	15, // 4: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
-	3,  // 5: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
-	16, // 6: seqkv.v1.Mutation.add:type_name -> seqkv.v1.Add
-	3,  // 7: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
-	13, // 8: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
-	17, // 9: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	20, // 10: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
-	0,  // 11: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	37, // 12: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
-	21, // 13: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
-	22, // 14: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
-	23, // 15: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
-	1,  // 16: seqkv.v1.Conflict.reason:type_name -> seqkv.v1.Conflict.Reason
-	3,  // 17: seqkv.v1.Conflict.range:type_name -> seqkv.v1.Range
-	2,  // 18: seqkv.v1.Failure.reason:type_name -> seqkv.v1.Failure.Reason
-	20, // 19: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	20, // 20: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	32, // 21: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	34, // 22: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	35, // 23: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	36, // 24: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
-	5,  // 25: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
-	7,  // 26: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	8,  // 27: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
-	10, // 28: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
-	18, // 29: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	24, // 30: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	26, // 31: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	28, // 32: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	30, // 33: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	6,  // 34: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	12, // 35: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	9,  // 36: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
-	11, // 37: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
-	19, // 38: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	25, // 39: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	27, // 40: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	29, // 41: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	31, // 42: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	34, // [34:43] is the sub-list for method output_type
-	25, // [25:34] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	37, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
+	4,  // 1: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
+	4,  // 2: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
+	3,  // 3: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
+	38, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
+	37, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	14, // 6: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
+	15, // 7: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
+	3,  // 8: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
+	16, // 9: seqkv.v1.Mutation.add:type_name -> seqkv.v1.Add
+	3,  // 10: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
+	13, // 11: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
+	17, // 12: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
+	38, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
+	20, // 14: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
+	0,  // 15: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
+	37, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	21, // 17: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
+	22, // 18: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
+	23, // 19: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
+	1,  // 20: seqkv.v1.Conflict.reason:type_name -> seqkv.v1.Conflict.Reason
+	3,  // 21: seqkv.v1.Conflict.range:type_name -> seqkv.v1.Range
+	2,  // 22: seqkv.v1.Failure.reason:type_name -> seqkv.v1.Failure.Reason
+	20, // 23: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	20, // 24: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	32, // 25: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
+	34, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	35, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	36, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	5,  // 29: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
+	7,  // 30: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
+	8,  // 31: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 32: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	18, // 33: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	24, // 34: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	26, // 35: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	28, // 36: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	30, // 37: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	6,  // 38: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 39: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 40: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 41: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	19, // 42: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	25, // 43: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	27, // 44: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	29, // 45: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	31, // 46: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	38, // [38:47] is the sub-list for method output_type
+	29, // [29:38] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_v1_kv_proto_init() }

@@ -91,6 +91,7 @@ func EncodeTransaction(transaction *txn.Transaction) *seqkvv1.CommitRequest {
 	return &seqkvv1.CommitRequest{
 		TransactionId:  transaction.ID.String(),
 		IdempotencyKey: transaction.IdempotencyKey,
+		IdempotencyTtl: encodeTTL(transaction.IdempotencyTTL),
 		ReadVersion:    encodeOptional(transaction.ReadVersion, transaction.HasReadVersion),
 		ReadKeys:       transaction.ReadKeys,
 		ReadRanges:     mapSlice(transaction.ReadRanges, encodeRange),
@@ -106,9 +107,13 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := checkExpiries(message); err != nil {
+		return nil, err
+	}
 	return &txn.Transaction{
 		ID:             id,
 		IdempotencyKey: message.IdempotencyKey,
+		IdempotencyTTL: message.IdempotencyTtl.AsDuration(),
 		ReadVersion:    message.GetReadVersion(),
 		HasReadVersion: message.ReadVersion != nil,
 		ReadKeys:       message.ReadKeys,
@@ -151,7 +156,10 @@ func encodeMutation(mutation txn.Mutation) *seqkvv1.Mutation {
 	message := &seqkvv1.Mutation{}
 	switch mutation.Kind {
 	case txn.MutationPut:
-		message.Operation = &seqkvv1.Mutation_Put{Put: &seqkvv1.Put{Key: mutation.Key, Value: mutation.Value}}
+		message.Operation = &seqkvv1.Mutation_Put{Put: &seqkvv1.Put{
+			Key: mutation.Key, Value: mutation.Value,
+			Ttl: encodeTTL(mutation.TTL), ExpireTime: encodeExpireTime(mutation.ExpireTime),
+		}}
 	case txn.MutationDelete:
 		message.Operation = &seqkvv1.Mutation_Delete{Delete: &seqkvv1.Delete{Key: mutation.Key}}
 	case txn.MutationDeleteRange:
@@ -169,7 +177,10 @@ func encodeMutation(mutation txn.Mutation) *seqkvv1.Mutation {
 
 func decodeMutation(message *seqkvv1.Mutation) txn.Mutation {
 	if put := message.GetPut(); put != nil {
-		return txn.Mutation{Kind: txn.MutationPut, Key: put.Key, Value: put.Value}
+		return txn.Mutation{
+			Kind: txn.MutationPut, Key: put.Key, Value: put.Value,
+			TTL: put.Ttl.AsDuration(), ExpireTime: decodeExpireTime(put.ExpireTime),
+		}
 	}
 	if deletion := message.GetDelete(); deletion != nil {
 		return txn.Mutation{Kind: txn.MutationDelete, Key: deletion.Key}

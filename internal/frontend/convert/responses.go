@@ -15,6 +15,7 @@ func encodeItems(items []txn.Item) []*seqkvv1.Entry {
 	for index, item := range items {
 		entry := &entries[index]
 		entry.Key, entry.Value, entry.Version, entry.Exists = item.Key, item.Value, item.Version, item.Exists
+		entry.ExpireTime = encodeExpireTime(item.ExpireTime)
 		pointers[index] = entry
 	}
 	return pointers
@@ -23,10 +24,11 @@ func encodeItems(items []txn.Item) []*seqkvv1.Entry {
 // decodeItem clips the slices, so that an append by the caller cannot overwrite the next entry.
 func decodeItem(entry *seqkvv1.Entry) txn.Item {
 	return txn.Item{
-		Key:     slices.Clip(entry.Key),
-		Value:   slices.Clip(entry.Value),
-		Version: entry.Version,
-		Exists:  entry.Exists,
+		Key:        slices.Clip(entry.Key),
+		Value:      slices.Clip(entry.Value),
+		Version:    entry.Version,
+		Exists:     entry.Exists,
+		ExpireTime: decodeExpireTime(entry.ExpireTime),
 	}
 }
 
