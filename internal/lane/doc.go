@@ -5,8 +5,8 @@
 package lane
 
 const (
-	// MaxSmallBytes is the largest message that is sent at once. A link of 300 Mbit/s carries it in 2 ms.
-	MaxSmallBytes = 64 << 10
+	// MaxSmallBytes is the largest message that is sent at once. A link of 300 Mbit/s carries it in 1 ms.
+	MaxSmallBytes = 32 << 10
 	// MaxMediumBytes separates the two classes of large messages, which a Gate admits separately.
 	MaxMediumBytes = 512 << 10
 )

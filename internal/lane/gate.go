@@ -19,7 +19,7 @@ const (
 )
 
 var refusals = metrics.NewCounter("seqkv_store_refused_large_requests_total",
-	"Commits and reads of more than 64 KiB that were refused because too many were in progress.")
+	"Commits and reads of more than 32 KiB that were refused because too many were in progress.")
 
 // Gate limits the large messages in progress, and admits the others in arrival order.
 type Gate struct {

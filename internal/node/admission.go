@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -18,10 +19,9 @@ const (
 	// The window of small requests is between minWindowBytes and maxWindowBytes.
 	minWindowBytes = 16 * requestBytes
 	maxWindowBytes = 64 << 20
-	// Requests from largeRequestBytes share a fixed window of their own. They are slow by themselves,
+	// Requests above lane.MaxSmallBytes share a fixed window of their own. They are slow by themselves,
 	// so their latency says nothing about congestion.
-	largeRequestBytes = 32 << 10
-	largeWindowBytes  = 16 << 20
+	largeWindowBytes = 16 << 20
 
 	// A queue that has lasted for minOverloadDuration is an overload if it has more than minOverloadCount waiters
 	// and more than are admitted in maxQueueDelay. The newest are then admitted first, so that latency is
@@ -91,7 +91,7 @@ func MarkContinuation(ctx context.Context) context.Context {
 // admit returns a ticket, which must be released, or txn.ErrOverloaded. size is that of the request.
 func (c *admissionController) admit(ctx context.Context, size int, isContinuation bool) (ticket, error) {
 	t := ticket{window: &c.small, chargedBytes: requestBytes + size, start: time.Now()}
-	if size >= largeRequestBytes {
+	if size > lane.MaxSmallBytes {
 		t.window = &c.large
 	}
 	w := t.window

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -178,7 +179,7 @@ func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := cluster.admit(ctx, largeRequestBytes, true)
+		_, err := cluster.admit(ctx, lane.MaxSmallBytes+1, true)
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -16,6 +17,8 @@ const (
 	// The last-resort timer looks up and resends an entry that has no verdict although no failure
 	// was noticed. It waits minFallbackDelay longer than verdicts currently take.
 	minFallbackDelay = time.Second
+	// largeFallbackDelay replaces it for a large entry, which may wait at two gates.
+	largeFallbackDelay = 3500 * time.Millisecond
 	// fallbackResendRate limits those resends per second. The store reports a failed enqueue, so
 	// many late entries mean a backlog, which their copies would lengthen.
 	fallbackResendRate = 32
@@ -160,6 +163,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	var lastErr error
 	var retry <-chan struct{}
 	var isRefused bool
+	isLarge := len(entry) > lane.MaxSmallBytes
 	for w.timer.Reset(n.commitLatency.GetTimeout(maxCommitTimeout)); ; {
 		select {
 		case event := <-w.events:
@@ -167,7 +171,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				// The sequencer may have withheld a conflict.
-				if lastErr == nil && lastExplainedAge == 0 && event.result.Outcome.Status != txn.StatusConflict {
+				if lastErr == nil && lastExplainedAge == 0 && !isLarge && event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
 				}
 				return event.result, nil
@@ -202,6 +206,9 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			}
 			// While a link is down, waitOnStore or the pending retry covers the delay.
 			fallbackDelay := minFallbackDelay + n.commitLatency.GetTimeout(maxCommitTimeout)
+			if isLarge {
+				fallbackDelay = largeFallbackDelay
+			}
 			if !n.isLinked() || retry != nil {
 				lastExplainedAge = age
 			} else if age-lastExplainedAge >= fallbackDelay {

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -23,14 +26,23 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 	}
 	ctx, cancel := admitted.limitContext(ctx)
 	defer cancel()
+	request.MaxBytes = lane.MaxSmallBytes
 	result, err := n.store.Read(ctx, request)
+	if errors.Is(err, store.ErrLargeResult) {
+		// The wait for the store's large lane must not hold the window of the small requests.
+		n.admission.release(admitted)
+		ctx, cancel := context.WithDeadline(ctx, admitted.start.Add(client.CallTimeout))
+		defer cancel()
+		request.MaxBytes = txn.MaxReadBytes
+		return n.store.Read(ctx, request)
+	}
 	if err != nil {
 		n.admission.releaseFailed(admitted, err)
 		return nil, err
 	}
 	latency := time.Since(admitted.start)
 	readSeconds.Observe(latency.Seconds())
-	if result.SizeVT() < largeRequestBytes {
+	if result.SizeVT() <= lane.MaxSmallBytes {
 		n.admission.releaseAnswered(admitted, stageRead, latency)
 	} else {
 		n.admission.release(admitted)

@@ -30,6 +30,11 @@ func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
 // ErrReadTooLarge is the error of a read whose values exceed txn.MaxReadBytes, or whose outcomes are too large.
 var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes)
 
+// ErrLargeResult answers a node's read that exceeds its max_bytes. The node sends it again with more.
+var ErrLargeResult = &txn.Error{
+	Code: txn.CodeOutOfRange, Reason: "LARGE_RESULT", Message: "result exceeds max_bytes",
+}
+
 // MaxOutcomeBytes limits the outcomes that one copy returns for one read. It exceeds the largest
 // outcome. Above it the read fails with ErrReadTooLarge, early enough to waste little work.
 const MaxOutcomeBytes = 2 * txn.MaxTransactionBytes

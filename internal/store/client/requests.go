@@ -143,7 +143,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				call.timer.Stop()
 				pendingCalls.Put(call)
 				// The wait in the large lane says nothing about the link.
-				if lastErr == nil && err == nil && !isLarge && len(answer.frame.Body) <= lane.MaxSmallBytes {
+				if lastErr == nil && !isLarge && request.MaxBytes <= lane.MaxSmallBytes {
 					c.readLatency.Observe(time.Since(start))
 				}
 				return result, err

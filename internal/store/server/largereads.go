@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
@@ -12,33 +11,20 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// A request does not show the size of its result. So each read first runs with the limit of the small
-// lane. If it exceeds that, it waits for a slot of the next size class and runs again.
+// A request does not show the size of its result. So a node first reads with the limit of the small
+// lane, and then again without it. Such a read waits for a slot of each larger size class in turn. The
+// reads of the commit path, and those of protocol version 3, have no limit and are served at once.
 
 // largeReadTimeout limits the wait for slots, and leaves the rest of a call's 5 s for the transfer.
 const largeReadTimeout = 3 * time.Second
 
-// limitToSmallLane leaves the reads of the commit path, which are for outcomes or summaries, unlimited.
-func limitToSmallLane(request *pb.ReadRequest) {
-	if request.MaxBytes = 0; !request.Summarize && len(request.OutcomeIds) == 0 {
-		request.MaxBytes = lane.MaxSmallBytes
-	}
-}
-
-// writeResult buffers result, or starts a task that repeats request if that has exceeded its limit. It
-// returns the size of result.
-func (s *session) writeResult(
-	tasks *sync.WaitGroup,
-	requestID uint64,
-	request *pb.ReadRequest,
-	result *pb.ReadResult,
-) int64 {
-	reply, byteCount := wire.Frame{Type: wire.TypeReply, RequestID: requestID}, result.SizeVT()
+// writeResult buffers the reply to request, and returns the size of result.
+func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result *pb.ReadResult) int64 {
+	byteCount := result.SizeVT()
 	if store.ExceedsMaxBytes(request, result, byteCount) {
-		tasks.Go(func() { s.serveLargeRead(reply, request) })
-	} else {
-		s.conn.Write(reply, result)
+		result = store.NewFailedResult(store.ErrLargeResult)
 	}
+	s.conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestID}, result)
 	return int64(byteCount)
 }
 
@@ -46,9 +32,8 @@ func (s *session) serveLargeRead(reply wire.Frame, request *pb.ReadRequest) {
 	deadline, cancel := context.WithTimeout(context.Background(), largeReadTimeout)
 	defer cancel()
 	for _, maxBytes := range []uint32{lane.MaxMediumBytes, txn.MaxReadBytes} {
-		// A copy that has not answered may still be using the previous request.
-		attempt := &pb.ReadRequest{Keys: request.Keys, Scan: request.Scan, Version: request.Version, MaxBytes: maxBytes}
-		isAnswered, err := s.attemptLargeRead(deadline, reply, attempt)
+		request.MaxBytes = maxBytes
+		isAnswered, err := s.attemptLargeRead(deadline, reply, request)
 		if err != nil {
 			s.conn.Reply(reply, nil, err)
 		}

@@ -30,8 +30,6 @@ const (
 type receiveLoop struct {
 	server *Server
 	poller *wire.Poller
-	// tasks has the workers, and the large reads that they have started.
-	tasks sync.WaitGroup
 	// open is the group of the current round, or nil.
 	open *readGroup
 	// groups passes each group to a worker, and has room for all that can be in progress.
@@ -65,8 +63,9 @@ func newReceiveLoops(server *Server) (loops []*receiveLoop) {
 }
 
 func (l *receiveLoop) run(ctx context.Context) {
+	var workers sync.WaitGroup
 	for range maxSharedGroups {
-		l.tasks.Go(func() {
+		workers.Go(func() {
 			for group := range l.groups {
 				l.serveGroup(ctx, group)
 			}
@@ -74,7 +73,7 @@ func (l *receiveLoop) run(ctx context.Context) {
 	}
 	l.poller.Run(ctx)
 	close(l.groups)
-	l.tasks.Wait()
+	workers.Wait()
 }
 
 // add adds request to the open group. It returns false if the reply might have to wait for the
@@ -113,7 +112,7 @@ func (l *receiveLoop) serveGroup(ctx context.Context, group *readGroup) {
 	unavailableCount := 0
 	for index, result := range results {
 		s := group.sessions[index]
-		byteCount += s.writeResult(&l.tasks, group.requestIDs[index], group.requests[index], result)
+		byteCount += s.writeResult(group.requestIDs[index], group.requests[index], result)
 		cost += getCost(group.requests[index])
 		// The reads of one connection are consecutive.
 		if index == len(results)-1 || group.sessions[index+1] != s {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -59,7 +60,11 @@ func (s *session) handleRead(frame wire.Frame) error {
 			return s.server.backend.Read(ctx, []*pb.ReadRequest{request})[0], nil
 		})
 	}
-	limitToSmallLane(request)
+	if request.MaxBytes > lane.MaxSmallBytes {
+		reply := wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}
+		s.tasks.Go(func() { s.serveLargeRead(reply, request) })
+		return nil
+	}
 	if s.loop != nil && s.loop.add(s, frame.RequestID, request) {
 		return nil
 	}
@@ -172,7 +177,7 @@ func (q *readQueue) serveReads() {
 		results := server.read(conn.Context(), requests)
 		var bufferedBytes, totalBytes, totalCost int64
 		for index, result := range results {
-			size := q.session.writeResult(&q.session.tasks, requestIDs[index], requests[index], result)
+			size := q.session.writeResult(requestIDs[index], requests[index], result)
 			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
 			if bufferedBytes += size; bufferedBytes >= flushBytes || index == len(results)-1 {
 				conn.Flush()
