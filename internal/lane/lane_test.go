@@ -25,7 +25,7 @@ func (p simulatedPath) run(t *testing.T) (utilization float64, longestQueue time
 	idleTime, byteCount := start, 0
 	for time.Since(start) < 10*time.Second {
 		size := window.GetFragmentBytes()
-		fragment, err := window.Reserve(t.Context(), size)
+		fragment, err := window.Reserve(t.Context(), size, new(Activity))
 		require.NoError(t, err)
 		queue := max(time.Until(idleTime), 0) + time.Duration(float64(size)/p.bytesPerSecond*float64(time.Second))
 		idleTime = time.Now().Add(queue)

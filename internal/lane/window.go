@@ -67,8 +67,9 @@ func (w *Window) getLimit() int {
 	return w.limitBytes
 }
 
-// Reserve waits until byteCount more bytes may be in flight. The caller passes the result to Acknowledge.
-func (w *Window) Reserve(ctx context.Context, byteCount int) (Fragment, error) {
+// Reserve waits until byteCount more bytes may be in flight, and records a wait in activity. The caller
+// passes the result to Acknowledge.
+func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity) (Fragment, error) {
 	if delay := w.advancePace(byteCount); delay > minPacingDelay && !wakeup.Sleep(ctx, delay) {
 		return Fragment{}, context.Cause(ctx)
 	}
@@ -77,6 +78,7 @@ func (w *Window) Reserve(ctx context.Context, byteCount int) (Fragment, error) {
 		if acknowledged == nil {
 			return fragment, nil
 		}
+		activity.lastFull.Store(new(time.Now()))
 		select {
 		case <-acknowledged:
 		case <-ctx.Done():

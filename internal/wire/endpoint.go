@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -39,6 +40,8 @@ type Endpoint struct {
 	Name string
 	// ClientTLS and ServerTLS, if set, secure dialed and accepted connections.
 	ClientTLS, ServerTLS *tls.Config
+	// LaneActivity is shared by the windows of the process.
+	LaneActivity lane.Activity
 
 	clusterID      atomic.Pointer[string]
 	clusterVersion atomic.Uint32
@@ -96,7 +99,9 @@ func newConn(socket *socket, stream net.Conn) *Conn {
 	return &Conn{
 		socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)},
 		ctx: ctx, cancel: cancel,
-		large: largeLane{turn: make(chan struct{}, 1), reservations: make(map[uint64]*reservation)},
+		large: largeLane{
+			turn: make(chan struct{}, 1), activity: new(lane.Activity), reservations: make(map[uint64]*reservation),
+		},
 	}
 }
 
@@ -134,7 +139,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, er
 		stream = tls.Client(socket, config)
 	}
 	conn := newConn(socket, stream)
-	conn.service = service
+	conn.service, conn.large.activity = service, &e.LaneActivity
 	stop := context.AfterFunc(ctx, conn.Close)
 	local := e.newHello(service)
 	conn.Send(Frame{Type: TypeHello}, local)
@@ -209,7 +214,7 @@ func (e *Endpoint) acceptHello(conn *Conn) (func(*Conn), error) {
 	if err := conn.receiveHello(local); err != nil {
 		return nil, err
 	}
-	conn.service = conn.Peer.Service
+	conn.service, conn.large.activity = conn.Peer.Service, &e.LaneActivity
 	if err := e.authorizeService(conn); err != nil {
 		return nil, err
 	}

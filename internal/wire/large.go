@@ -29,8 +29,9 @@ const (
 // largeLane is the state of the fragments of one connection, in both directions.
 type largeLane struct {
 	// turn admits one outgoing frame at a time, in arrival order.
-	turn   chan struct{}
-	window lane.Window
+	turn     chan struct{}
+	window   lane.Window
+	activity *lane.Activity
 	// progressCount counts the received fragments and acknowledgements.
 	progressCount atomic.Uint64
 
@@ -80,7 +81,7 @@ func (c *Conn) sendFragments(encoded []byte) {
 	defer func() { <-l.turn }()
 	for len(encoded) > 0 {
 		size := min(len(encoded), l.window.GetFragmentBytes())
-		fragment, err := l.window.Reserve(c.ctx, size)
+		fragment, err := l.window.Reserve(c.ctx, size, l.activity)
 		if err != nil {
 			return
 		}

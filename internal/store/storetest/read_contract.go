@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -287,6 +288,17 @@ func testSizeLimits(t *testing.T, d *Driver) {
 
 	_, err := d.TryRead(d.Backends[0], NewKeyRequest(slices.Repeat([]string{expected[0].Key}, txn.MaxReadBytes/txn.MaxValueBytes+1)...))
 	require.ErrorIs(t, err, txn.ErrInvalidArgument)
+
+	// A result that max_bytes has cut must not pass for a whole one.
+	for _, request := range []*pb.ReadRequest{{Scan: scan}, NewKeyRequest(expected[0].Key, expected[1].Key)} {
+		request.MaxBytes = txn.MaxValueBytes * 3 / 2
+		result, err := d.TryRead(d.GetBackend(1), request)
+		if err != nil {
+			result = store.NewFailedResult(err)
+		}
+		require.True(t, store.ExceedsMaxBytes(request, result, result.SizeVT()))
+		require.LessOrEqual(t, len(result.Rows), 1)
+	}
 
 	puts := make([]txn.Mutation, txn.MaxOperations)
 	for index := range puts {

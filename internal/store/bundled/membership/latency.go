@@ -105,7 +105,8 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	}
 	report.Latency = getLowerMedian(measured)
 	cluster := getLowerMedian(append(reported, report.Latency))
-	t.penalty.update(now, time.Duration(report.Latency)*time.Microsecond, time.Duration(cluster)*time.Microsecond)
+	local := time.Duration(report.Latency)*time.Microsecond - t.config.Endpoint.LaneActivity.GetQueueDelay()
+	t.penalty.update(now, local, time.Duration(cluster)*time.Microsecond)
 	report.Penalty = uint32(t.penalty.value * MaxPenalty)
 	penaltyGauge.Set(float64(report.Penalty))
 }

@@ -122,7 +122,7 @@ func (r *Replica) proposeLarge(data record, done resultFunc) error {
 
 // appendPaced is appendRecord, but first waits for the window.
 func (r *Replica) appendPaced(data, expanded record, propose proposeFunc, done resultFunc) (uint64, error) {
-	fragment, err := r.window.Reserve(r.Log.Context(), len(data))
+	fragment, err := r.window.Reserve(r.Log.Context(), len(data), &r.config.Endpoint.LaneActivity)
 	if err != nil {
 		return 0, errLeadershipLost
 	}

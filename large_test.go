@@ -1,0 +1,45 @@
+package seqkv_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+)
+
+// Each size takes another lane, or is split in the log.
+func TestEverySizeClassIsWrittenAndReadWhole(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, db, other *seqkv.DB) {
+		const valueBytes = 10_000
+		for _, rowCount := range []int{3, 4, 50, 60, 400} {
+			prefix, content := fmt.Appendf(nil, "%03d/", rowCount), make([]byte, rowCount*valueBytes)
+			_, _ = rand.Read(content)
+			expected := slices.Collect(slices.Chunk(content, valueBytes))
+			var keys [][]byte
+			for index := range expected {
+				keys = append(keys, fmt.Appendf(slices.Clone(prefix), "%03d", index))
+			}
+			_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+				for index, key := range keys {
+					tx.Put(key, expected[index])
+				}
+				return nil
+			})
+			require.NoError(t, err)
+
+			read, err := other.Read(t.Context(), seqkv.ReadRequest{Keys: keys})
+			require.NoError(t, err)
+			page, err := db.Scan(t.Context(), seqkv.ScanRequest{Prefix: prefix})
+			require.NoError(t, err)
+			require.False(t, page.More)
+			for _, items := range [][]seqkv.Item{read.Entries, page.Entries} {
+				isEqual := func(item seqkv.Item, value []byte) bool { return slices.Equal(item.Value, value) }
+				require.True(t, slices.EqualFunc(items, expected, isEqual), "%d rows differ", rowCount)
+			}
+		}
+	})
+}
