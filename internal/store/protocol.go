@@ -52,6 +52,17 @@ const (
 	TypeVerdict
 	// TypeRelayState pushes a pb.RelayState. Verdicts may have been missed before it.
 	TypeRelayState
+
+	// TypeChanges is a pb.FollowRequest, answered with a stream of pb.ChangeBatch.
+	TypeChanges
+	// TypeWatch is a pb.WatchRequest. Its request ID names the watch, which ends with an error reply.
+	TypeWatch
+	// TypeWatchCredit is a pb.WatchCredit for the watch that its request ID names.
+	TypeWatchCredit
+	// TypeWatchCancel ends the watch that its request ID names.
+	TypeWatchCancel
+	// TypeEvents pushes pairs of a watch ID (uvarint) and an encoded txn.Event (txn.AppendBytes).
+	TypeEvents
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

@@ -55,6 +55,7 @@ type Log interface {
 // Backend is a backing database as seen by the server of one store process.
 type Backend interface {
 	Log
+	History
 
 	// Enqueue durably appends entry, which is valid, to some partition. It does not block. done is
 	// called exactly once, within a few seconds, and must not block. The backend retries across

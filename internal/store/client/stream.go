@@ -75,7 +75,8 @@ func followStream[T any, M interface {
 			finalErr = emit(message)
 			return finalErr
 		})
-		if errors.Is(err, txn.ErrTruncated) {
+		if errors.Is(err, txn.ErrTruncated) || errors.Is(err, txn.ErrHistoryTruncated) ||
+			errors.Is(err, txn.ErrPermissionDenied) {
 			finalErr = err
 		}
 		return finalErr != nil

@@ -121,7 +121,11 @@ func (r *replica) getBatch(sequence uint64) (*pb.Batch, error) {
 
 // trim forgets what the tables have, given a confirmed checkpoint.
 func (r *replica) trim(flushedSequence uint64) {
-	floor := r.overlay.dropSegments(flushedSequence)
+	r.forgetThrough(r.overlay.dropSegments(flushedSequence))
+}
+
+// forgetThrough drops the batches through floor, and their entries.
+func (r *replica) forgetThrough(floor *pb.State) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entryCount, batchCount := store.GetCursor(floor, 0)-r.entryStart, floor.Sequence+1-r.batchStart

@@ -160,6 +160,8 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return startRequestStream(s, frame, &pb.DrainRequest{}, backend.Drain)
 	case store.TypeFollow:
 		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
+	case store.TypeChanges:
+		return s.handleChanges(frame)
 	case store.TypeBackup:
 		if err := s.conn.AuthorizeAction("backup"); err != nil {
 			return err

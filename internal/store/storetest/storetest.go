@@ -18,6 +18,7 @@ func Run(t *testing.T, startCluster func(t *testing.T) []store.Backend) {
 		{"DrainOrder", testDrainOrder},
 		{"DrainSummaryForm", testDrainSummaryForm},
 		{"Follow", testFollow},
+		{"History", testHistory},
 		{"Updates", testUpdates},
 		{"ConcurrentAcquire", testConcurrentAcquire},
 		{"Fence", testFence},

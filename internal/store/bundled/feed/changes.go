@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// searchStepFactor is the growth of the distance between the probes of FindSequence.
+const searchStepFactor = 8
+
+// FollowChanges implements store.History.
+func (f *Feed) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*store.Changes) error) error {
+	reader, joiner := f.NewBatchReader(afterSequence), f.NewJoiner()
+	defer reader.Close()
+	defer joiner.Close()
+	everything := topology.ExtentSet{{SlotEnd: math.MaxUint64}}
+	for {
+		batches, err := reader.ReadBatches(ctx)
+		for index := 0; index < len(batches) && err == nil; index++ {
+			var changes *store.Changes
+			if changes, err = joiner.JoinBatch(ctx, &batches[index], everything); err == nil {
+				err = emit(changes)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// FindSequence implements store.History, given a committed batch head. Most versions are recent, so it
+// steps back from head until it has passed version, and then bisects.
+func (f *Feed) FindSequence(ctx context.Context, head partition.Head, version uint64) (uint64, error) {
+	if version >= head.Version {
+		return head.Sequence, nil
+	}
+	// Batch high ends above version. Batch low does not, or it is gone.
+	low, high := uint64(0), head.Sequence
+	for step := uint64(searchStepFactor); high-low > 1; step = min(step*searchStepFactor, high) {
+		probe := high - min(step, (high-low)/2)
+		reader := f.NewBatchReader(probe - 1)
+		batches, err := reader.ReadBatches(ctx)
+		reader.Close()
+		if errors.Is(err, txn.ErrTruncated) {
+			low = probe
+		} else if err != nil {
+			return 0, err
+		}
+		for index := range batches {
+			batch := &batches[index]
+			if batch.LastVersion <= version {
+				low = batch.Sequence
+				continue
+			}
+			if high = batch.Sequence; batch.FirstVersion <= version+1 {
+				low = high - 1
+			}
+			break
+		}
+	}
+	return low, nil
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"iter"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxChangeBatchBytes is the size of events after which a batch continues in another message.
+const maxChangeBatchBytes = 4 << 20
+
+// History is the retained part of the committed log. Its consumers pull, so none can delay a commit.
+type History interface {
+	// FollowChanges emits the changes of each batch after afterSequence, in order, as the batches
+	// commit, until ctx ends or emit fails. They are valid until emit returns. It returns
+	// txn.ErrTruncated if the next batch or its entries are gone.
+	FollowChanges(ctx context.Context, afterSequence uint64, emit func(*Changes) error) error
+
+	// FindSequence returns a batch at or shortly before the last one that ends at or below version.
+	// If that one is gone, it returns txn.ErrTruncated or a batch that is gone too.
+	FindSequence(ctx context.Context, version uint64) (uint64, error)
+}
+
+// ListEvents yields the transactions of c that have changes, in version order. An event is valid until
+// the next one. c must not belong to a restore, whose rows are no transactions.
+func (c *Changes) ListEvents() iter.Seq[*txn.Event] {
+	return func(yield func(*txn.Event) bool) {
+		event := &txn.Event{CommitTime: c.Batch.Time}
+		outcomes := c.Outcomes
+		for writes := c.Writes; len(writes) > 0; {
+			event.Version, event.Changes = writes[0].Version, event.Changes[:0]
+			for ; len(writes) > 0 && writes[0].Version == event.Version; writes = writes[1:] {
+				event.Changes = append(event.Changes, writes[0].convertToChange())
+			}
+			if event.ID, outcomes = findCommitID(outcomes, event.Version); !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Write) convertToChange() txn.Change {
+	if w.Kind == txn.MutationDeleteRange {
+		return txn.Change{Kind: w.Kind, Key: w.Key, End: w.Value}
+	}
+	return txn.Change{Kind: w.Kind, Key: w.Key, Value: w.Value}
+}
+
+// findCommitID returns the ID of the commit with version, or zero, and the outcomes after that version.
+func findCommitID(outcomes []txn.Record, version uint64) (txn.ID, []txn.Record) {
+	for index, record := range outcomes {
+		switch recordVersion, _, _ := record.Split(); {
+		case recordVersion == version:
+			return record.ID(), outcomes[index+1:]
+		case recordVersion > version:
+			return txn.ID{}, outcomes[index:]
+		}
+	}
+	return txn.ID{}, nil
+}
+
+// NewRestoredError returns the error for a feed whose position precedes batch, which belongs to a restore.
+func NewRestoredError(batch *pb.Batch) error {
+	return txn.ErrHistoryTruncated.Withf("the cluster was restored at version %d and has no earlier changes",
+		batch.LastVersion)
+}
+
+// StreamChangeBatches is History.FollowChanges in wire form. Each message is valid until emit returns.
+func StreamChangeBatches(
+	ctx context.Context, history History, afterSequence uint64, emit func(*pb.ChangeBatch) error,
+) error {
+	var events, outcomes [][]byte
+	var buffer []byte
+	return history.FollowChanges(ctx, afterSequence, func(changes *Changes) error {
+		batch := changes.Batch
+		if batch.Restore != nil {
+			return NewRestoredError(batch)
+		}
+		events, outcomes, buffer = events[:0], outcomes[:0], buffer[:0]
+		var offset uint32
+		for event := range changes.ListEvents() {
+			if len(buffer) > maxChangeBatchBytes {
+				if err := emit(&pb.ChangeBatch{Events: events, EventOffset: offset, IsPartial: true}); err != nil {
+					return err
+				}
+				events, buffer, offset = events[:0], buffer[:0], offset+uint32(len(events))
+			}
+			start := len(buffer)
+			buffer = txn.AppendEvent(buffer, event)
+			events = append(events, buffer[start:])
+		}
+		for _, record := range changes.Outcomes {
+			outcomes = append(outcomes, record)
+		}
+		return emit(&pb.ChangeBatch{
+			Sequence: batch.Sequence, FirstVersion: batch.FirstVersion, LastVersion: batch.LastVersion, Time: batch.Time,
+			Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime, Events: events, Outcomes: outcomes, EventOffset: offset,
+		})
+	})
+}

@@ -1,0 +1,41 @@
+package postgres
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/internal/store/storetest"
+)
+
+// A gateway that starts after a checkpoint has the earlier batches only in the log tables.
+func TestHistoryIsReadFromLogTables(t *testing.T) {
+	t.Parallel()
+	config := newConfig(pgtest.StartCluster(t))
+	config.timing = timing{
+		segmentDuration: 10 * time.Millisecond, flushDelay: 10 * time.Millisecond, rotationInterval: time.Hour,
+	}
+	d := storetest.NewDriver(t, openGateways(t, config, 1))
+	for index := range 30 {
+		key := fmt.Sprint("key/", index)
+		d.Apply(d.NewWinner(storetest.Put(key, "1")), d.NewLoser(), d.NewWinner(storetest.Delete(key)))
+	}
+	require.Eventually(t, func() bool {
+		return d.Backends[0].(*Gateway).membership.Load().checkpoint.state.GetSequence() == d.State.Sequence
+	}, storetest.Timeout, 5*time.Millisecond)
+	d.Apply(d.NewWinner(storetest.Put("last", "1")))
+
+	late := openGateway(t, config, "late")
+	_, err := late.replica.Load().getBatch(1)
+	require.Error(t, err)
+	events, outcomes, err := d.ReadChanges(late, 0)
+	require.NoError(t, err)
+	require.Len(t, events, int(d.State.Version))
+	require.Len(t, outcomes, len(d.Records))
+	for _, version := range []uint64{0, 1, 2, 31, d.State.Version - 1} {
+		d.CheckHistory(late, version, events)
+	}
+}

@@ -1,0 +1,22 @@
+package server
+
+import (
+	"context"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+func (s *session) handleChanges(frame wire.Frame) error {
+	request := &pb.FollowRequest{}
+	if err := s.conn.Parse(frame, request); err != nil {
+		return err
+	}
+	if err := s.conn.AuthorizeAction("archive", "after_sequence", request.AfterSequence); err != nil {
+		return err
+	}
+	return startStream(s, frame, func(ctx context.Context, emit func(*pb.ChangeBatch) error) error {
+		return store.StreamChangeBatches(ctx, s.server.backend, request.AfterSequence, emit)
+	})
+}
