@@ -42,34 +42,30 @@ const (
 	coldReaderCount, coldReadCount = 8, 40_000
 )
 
-// uncachedFS counts the reads of table files. With isCold it keeps them out of the page cache.
-type uncachedFS struct {
+// countingFS counts the reads of table files.
+type countingFS struct {
 	vfs.FS
-	isCold                          atomic.Bool
 	openCount, readCount, readBytes atomic.Int64
 }
 
-type uncachedFile struct {
+type countingFile struct {
 	vfs.File
-	fs *uncachedFS
+	fs *countingFS
 }
 
-func (f *uncachedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, options...)
 	if err != nil || !strings.HasSuffix(name, tableFileSuffix) {
 		return file, err
 	}
 	f.openCount.Add(1)
-	return &uncachedFile{File: file, fs: f}, nil
+	return &countingFile{File: file, fs: f}, nil
 }
 
-func (f *uncachedFile) ReadAt(data []byte, offset int64) (int, error) {
+func (f *countingFile) ReadAt(data []byte, offset int64) (int, error) {
 	length, err := f.File.ReadAt(data, offset)
 	f.fs.readCount.Add(1)
 	f.fs.readBytes.Add(int64(length))
-	if f.fs.isCold.Load() {
-		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
 	return length, err
 }
 
@@ -143,8 +139,19 @@ func generateStore(b *testing.B, options Options, playerCount int) {
 	require.NoError(b, e.Close())
 }
 
-// cloneStore links the tables of source into a new directory beside it, and evicts them from the
-// page cache.
+// evictTables removes the tables in directory from the page cache.
+func evictTables(b *testing.B, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"+tableFileSuffix))
+	require.NoError(b, err)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		require.NoError(b, err)
+		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, file.Close())
+	}
+}
+
+// cloneStore links the tables of source into a new directory beside it.
 func cloneStore(b *testing.B, source string) string {
 	target := source + "-run"
 	require.NoError(b, os.RemoveAll(target))
@@ -156,10 +163,6 @@ func cloneStore(b *testing.B, source string) string {
 		from, to := filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())
 		if strings.HasSuffix(from, tableFileSuffix) {
 			require.NoError(b, os.Link(from, to))
-			file, err := os.Open(to)
-			require.NoError(b, err)
-			require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-			require.NoError(b, file.Close())
 		} else if !entry.IsDir() {
 			require.NoError(b, vfs.Copy(vfs.Default, from, to))
 		}
@@ -224,7 +227,7 @@ func BenchmarkScale(b *testing.B) {
 		b.Run(size+"GB", func(b *testing.B) {
 			gigabytes, err := strconv.ParseFloat(size, 64)
 			require.NoError(b, err)
-			fs, directory := &uncachedFS{FS: vfs.Default}, *scaleDirectory
+			fs, directory := &countingFS{FS: vfs.Default}, *scaleDirectory
 			if directory == "" {
 				directory = b.TempDir()
 			}
@@ -242,8 +245,8 @@ func BenchmarkScale(b *testing.B) {
 	}
 }
 
-func measureStore(b *testing.B, options Options, fs *uncachedFS, playerCount int) {
-	fs.isCold.Store(true)
+func measureStore(b *testing.B, options Options, fs *countingFS, playerCount int) {
+	evictTables(b, options.Dir)
 	runtime.GC()
 	start := time.Now()
 	e := openEngine(b, options)
@@ -254,9 +257,10 @@ func measureStore(b *testing.B, options Options, fs *uncachedFS, playerCount int
 	b.ReportMetric(float64(sample.Total().TablesCount), "tables")
 	b.ReportMetric(float64(sample.Total().TablesSize)/1e9, "GB")
 
-	// The first round fills the caches.
+	// The first round fills the engine's caches.
 	measureColdReads(b, e, playerCount, 1)
 	for _, keyCount := range []int{1, itemsPerPlayer} {
+		evictTables(b, options.Dir)
 		openCount, readCount, readBytes := fs.openCount.Load(), fs.readCount.Load(), fs.readBytes.Load()
 		latencies, name := measureColdReads(b, e, playerCount, keyCount), fmt.Sprintf("%dkey-", keyCount)
 		b.ReportMetric(float64(latencies[coldReadCount*99/100].Microseconds()), name+"p99-µs")
@@ -266,7 +270,7 @@ func measureStore(b *testing.B, options Options, fs *uncachedFS, playerCount int
 	}
 	// Without cgo, the heap includes the block cache.
 	b.ReportMetric(float64(getUsedBytes(e)-e.pool.usedPages.Load()*pageBytes)/(1<<20), "heap-MiB")
-	if fs.isCold.Store(false); *scaleCheckpoints > 0 {
+	if *scaleCheckpoints > 0 {
 		b.ReportMetric(measureWriteAmplification(b, e, playerCount), "write-amplification")
 	}
 	b.ReportMetric(0, "ns/op")
