@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/seqkv/seqkv/internal/metrics"
@@ -20,6 +21,9 @@ import (
 
 // hotKeyInterval is the age after which the hot keys are copied again for GetHotKeys.
 const hotKeyInterval = 200 * time.Millisecond
+
+// maxConcurrentReads limits the requests of one machine.Environment.Read that are in progress.
+const maxConcurrentReads = 64
 
 var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "seqkv_sequencer_busy_seconds_total",
@@ -141,8 +145,26 @@ func (d *driver) Update(update *pb.Update) {
 
 func (d *driver) Read(sequence uint64, requests []*pb.ReadRequest) {
 	d.requests.Go(func() {
-		d.post(machine.ReadEvent{Sequence: sequence, Results: d.log.Read(d.ctx, requests)})
+		d.post(machine.ReadEvent{Sequence: sequence, Results: d.readConcurrently(requests)})
 	})
+}
+
+// readConcurrently is Log.Read, which serves the requests of one call in turn.
+func (d *driver) readConcurrently(requests []*pb.ReadRequest) []*pb.ReadResult {
+	if len(requests) == 1 {
+		return d.log.Read(d.ctx, requests)
+	}
+	results := make([]*pb.ReadResult, len(requests))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for index := range requests {
+		group.Go(func() error {
+			results[index] = d.log.Read(d.ctx, requests[index:index+1])[0]
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return results
 }
 
 func (d *driver) Commit(batch *pb.Batch) {

@@ -52,6 +52,14 @@ func getMessageBytes(contentBytes int) int {
 	return min(messageOverheadBytes+contentBytes, maxMessageBytes)
 }
 
+func getBatchBytes(batch *pb.Batch) int {
+	contentBytes := len(batch.Results)
+	for _, key := range batch.ExpiredKeys {
+		contentBytes += len(key)
+	}
+	return getMessageBytes(contentBytes)
+}
+
 // DeliverChunk decodes chunk, a message of stream, and passes each resulting event to deliver with
 // its size for flow control. It runs outside the Machine and is safe for concurrent use.
 func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size int) error) error {
@@ -74,7 +82,7 @@ func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size
 
 // DeliverBatch is DeliverChunk for a message of a Follow.
 func DeliverBatch(stream Stream, batch *pb.Batch, deliver func(event Event, size int) error) error {
-	return deliver(batchEvent{stream: stream, batch: batch}, getMessageBytes(len(batch.Results)))
+	return deliver(batchEvent{stream: stream, batch: batch}, getBatchBytes(batch))
 }
 
 // Event is an input of a Machine.
@@ -121,7 +129,7 @@ type StreamErrorEvent struct {
 	Err    error
 }
 
-// ReadEvent has the results of the prefetch for the batch with Sequence.
+// ReadEvent has the results of the prefetch for the batch with Sequence, or of a read of deadlines.
 type ReadEvent struct {
 	Sequence uint64
 	Results  []*pb.ReadResult

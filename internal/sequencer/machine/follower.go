@@ -101,7 +101,7 @@ func (m *Machine) advanceFollower() {
 func (m *Machine) replayNextBatch() (entryCount int, err error) {
 	write := m.followed[0]
 	m.followed[0], m.followed = nil, m.followed[1:]
-	m.followStream.Release(getMessageBytes(len(write.Results)))
+	m.followStream.Release(getBatchBytes(write))
 	b := m.resolver.NewBatch()
 	for _, span := range write.Spans {
 		p := m.queue.partitions[span.Partition]

@@ -85,6 +85,7 @@ type Machine struct {
 	logLeader
 	slowness
 	pipeline
+	expiry
 }
 
 // New returns a Machine that claims the standby slot. The caller must call Close.
@@ -178,6 +179,7 @@ func (m *Machine) discardState() {
 	if m.epoch != 0 {
 		queueDepth.Set(0)
 		windowBytes.Set(0)
+		expiryLag.Set(0)
 	}
 }
 

@@ -28,6 +28,16 @@ var (
 	windowBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "seqkv_sequencer_window_bytes", Help: "Size of the lease holder's conflict window.",
 	})
+	expiryLag = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "seqkv_sequencer_expiry_lag_seconds", Help: "Age of the oldest deadline whose key may not be deleted yet.",
+	})
+	expiredKeys = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_expired_keys_total", Help: "Keys that were deleted because their deadline had passed.",
+	})
+	expiryCheckedBatches = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_expiry_checked_batches_total",
+		Help: "Batches that read all their keys and ranges from the store, because expiry was behind.",
+	})
 	phaseChanges = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_phase_changes_total", Help: "Entries of this node into each phase of the lease life cycle.",
 	}, []string{"phase"})
@@ -62,6 +72,12 @@ var (
 func countEntries(b *resolver.Batch) {
 	for status, count := range b.Counts {
 		entriesByStatus[status].Add(float64(count))
+	}
+	if len(b.ExpiredKeys) > 0 {
+		expiredKeys.Add(float64(len(b.ExpiredKeys)))
+	}
+	if b.HasExpiryChecks {
+		expiryCheckedBatches.Inc()
 	}
 	withheldVerdicts.Add(float64(b.ReservationCounts.Withheld))
 	deferredEntries.Add(float64(b.ReservationCounts.Deferred))

@@ -82,6 +82,10 @@ func (m *Machine) isStuck() bool {
 }
 
 func (m *Machine) advancePipeline() {
+	if m.phase == PhaseHolding {
+		m.advanceExpiry()
+	}
+	m.resolver.ObserveTime(m.now.Cluster)
 	if m.phase == PhaseHolding && m.shouldCut() {
 		m.cutBatch()
 		m.requestStep()
@@ -110,7 +114,9 @@ func (m *Machine) advancePipeline() {
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
-		return len(m.batches) == 0 && m.hasReached(min(m.lastCut+idleBatchInterval, m.resolver.GetRetryDeadline()))
+		expiryTime := m.convertClusterTime(m.resolver.GetExpiryTime())
+		return len(m.batches) == 0 &&
+			m.hasReached(min(m.lastCut+idleBatchInterval, m.resolver.GetRetryDeadline(), expiryTime))
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
 	}
@@ -150,6 +156,10 @@ func (m *Machine) startPrefetch(index int, requests []*pb.ReadRequest) {
 }
 
 func (e ReadEvent) applyTo(m *Machine) {
+	if e.Sequence == deadlineSequence {
+		m.supplyDeadlines(e)
+		return
+	}
 	index := e.Sequence - m.acknowledgedSequence - 1
 	if index >= uint64(len(m.batches)) || m.batches[index].prefetch != prefetchPending {
 		return

@@ -36,7 +36,7 @@ func (m *Machine) startRewind(batchCount uint64) {
 }
 
 func (m *Machine) addRewoundBatch(batch *pb.Batch) {
-	m.followStream.Release(getMessageBytes(len(batch.Results)))
+	m.followStream.Release(getBatchBytes(batch))
 	if m.rewound = append(m.rewound, &pb.Batch{FirstVersion: batch.FirstVersion, Time: batch.Time, Spans: batch.Spans}); batch.Restore != nil {
 		m.rewound = nil
 	}

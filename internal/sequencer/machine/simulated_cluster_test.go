@@ -59,6 +59,7 @@ type simulation struct {
 	// clockOffset is the sum of the jumps of cluster time.
 	clockOffset time.Duration
 
+	hasDeadlines   bool
 	config         machine.Config
 	nodes          []*node
 	lastOrigin     uint64
@@ -146,6 +147,7 @@ func (s *simulation) findHolder() *node {
 // startLoad enqueues bursts of entries until end.
 func (s *simulation) startLoad(end time.Duration) {
 	generator := sequencertest.NewGenerator(s.random, s.store)
+	generator.HasDeadlines = s.hasDeadlines
 	s.repeat(60*time.Millisecond, end, func() {
 		for range 1 + s.random.IntN(5) {
 			s.schedule(max(s.now, s.storePausedUntil)+s.drawDuration(4*s.maxDelay), func() {

@@ -51,8 +51,9 @@ func (s *simulation) injectFault() {
 
 // runWithFaults returns an error if a safety check fails, or if the queue is not consumed within
 // recoveryTimeout of the last fault.
-func runWithFaults(seed uint64) (*simulation, error) {
+func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 	s := newSimulation(seed)
+	s.hasDeadlines = hasDeadlines
 	s.store.State.ClusterVersion = uint32(seed%2) * wire.MaxVersion
 	s.faultPercent = s.random.IntN(4)
 	s.repeat(2*time.Second, faultDuration, s.injectFault)
@@ -62,6 +63,9 @@ func runWithFaults(seed uint64) (*simulation, error) {
 	s.runUntil(faultDuration + 3*time.Second + recoveryTimeout)
 	if depth := s.store.GetQueueDepth(); depth > 0 || s.findHolder() == nil {
 		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout, depth, s.store.State))
+	}
+	if count := s.store.CountExpiredKeys(s.getClusterTime() - plannedStallLimit.Microseconds()); count > 0 {
+		s.fail(fmt.Errorf("%d keys exist %s after their deadline", count, plannedStallLimit))
 	}
 	s.close()
 	return s, s.err
@@ -75,7 +79,16 @@ func TestSimulationWithFaults(t *testing.T) {
 		"warm takeover", "cold takeover", machine.PhaseFinishing.String(), txn.StatusAborted.String(), "skipped expired=false",
 	}
 	sequencertest.RunSeeds(t, 100, expectedCases, func(seed uint64) (map[string]int, error) {
-		s, err := runWithFaults(seed)
+		s, err := runWithFaults(seed, false)
+		return s.store.Coverage, err
+	})
+}
+
+// Under the same faults no key expires early or is used after its deadline, and all expire in the end.
+func TestSimulationWithFaultsAndDeadlines(t *testing.T) {
+	expectedCases := []string{"expired key", "outcome during expiry backlog", "warm takeover", "cold takeover"}
+	sequencertest.RunSeeds(t, 100, expectedCases, func(seed uint64) (map[string]int, error) {
+		s, err := runWithFaults(seed, true)
 		return s.store.Coverage, err
 	})
 }
@@ -124,7 +137,7 @@ func TestSimulationWithHolderThatCannotReceive(t *testing.T) {
 
 func TestSimulationReplaysFromItsSeed(t *testing.T) {
 	hashLog := func(seed uint64) uint64 {
-		s, err := runWithFaults(seed)
+		s, err := runWithFaults(seed, false)
 		require.NoError(t, err)
 		hash := fnv.New64a()
 		for _, batch := range s.store.Batches {

@@ -18,6 +18,10 @@ type Batch struct {
 	Counts [txn.StatusExpired]int
 	// MalformedCount is the number of entries that could not be decoded. They have no effect.
 	MalformedCount int
+	// ExpiredKeys is set by Resolve.
+	ExpiredKeys [][]byte
+	// HasExpiryChecks says that all keys and ranges of the entries are prefetched.
+	HasExpiryChecks bool
 
 	maxEntries, maxBytes int
 	items                []*item
@@ -25,8 +29,10 @@ type Batch struct {
 	// finishedSegments has the segments whose last entry is in this batch. Earlier batches are
 	// released first, so this one releases them.
 	finishedSegments []*Segment
-	// operands has, per item, the idempotency key, the conditions and then the adds.
-	operands []operand
+	// operands has, per item, the idempotency key, the conditions and then the adds. With
+	// HasExpiryChecks, the other keys of all items follow.
+	operands    []operand
+	rangeChecks []rangeCheck
 	// earlierOutcomes has an element for each ID that is not known to be new: its outcome, or nil.
 	earlierOutcomes map[txn.ID]txn.Record
 	// requests is the outstanding prefetch.
@@ -53,6 +59,7 @@ func (b *Batch) reset() {
 	b.records, b.Verdicts, b.winners = b.records[:0], b.Verdicts[:0], b.winners[:0]
 	b.size, b.MalformedCount, b.Counts, b.requests = 0, 0, [txn.StatusExpired]int{}, nil
 	b.outcomes, b.isSupplied = b.outcomes[:0], false
+	b.ExpiredKeys, b.HasExpiryChecks, b.rangeChecks = nil, false, nil
 }
 
 // Len returns the number of entries.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -36,7 +38,11 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		}
 		return
 	}
-	outcome.Failures, outcome.AddResults = outcome.Failures[:0], outcome.AddResults[:0]
+	if it.hasUncheckedRange && r.isExpiryBehind {
+		outcome.Status = txn.StatusAborted
+		return
+	}
+	outcome.Failures, outcome.AddResults, r.addExpiries = outcome.Failures[:0], outcome.AddResults[:0], nil
 	for index := range t.Conditions {
 		condition, current := &t.Conditions[index], r.getCurrentValue(b, operandIndex+index)
 		if reason := evaluateCondition(condition, &current); reason != txn.FailureNone {
@@ -55,7 +61,11 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		return
 	}
 	outcome.Status = txn.StatusCommitted
-	r.window.commit(t, mutationHashes, outcome.AddResults)
+	r.write.AddExpiries = append(r.write.AddExpiries, r.addExpiries...)
+	r.window.commit(t, mutationHashes, outcome.AddResults, r.write, &r.addExpiries)
+	if it.hasExpiry {
+		r.trackDeadlines(t)
+	}
 }
 
 func evaluateCondition(condition *txn.Condition, current *value) txn.FailureReason {
@@ -87,7 +97,7 @@ func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, o
 	var buffer [maxSummaryBytes]byte
 	for index := range t.Mutations[:end] {
 		mutation := &t.Mutations[index]
-		summary := mutation.Value
+		summary, expireTime := mutation.Value, store.GetExpireTime(r.write, mutation.TTL, mutation.ExpireTime)
 		if mutation.Kind == txn.MutationAdd {
 			before := r.getCurrentValue(b, operandIndex)
 			operandIndex++
@@ -99,7 +109,11 @@ func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, o
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
 			summary = strconv.AppendInt(buffer[:0], number, 10)
+			if expireTime = current.expireTime; expireTime != 0 {
+				kept := &pb.AddExpiry{Version: r.window.version + 1, Index: uint32(index), ExpireTime: expireTime}
+				r.addExpiries = append(r.addExpiries, kept)
+			}
 		}
-		scratch.appendMutation(mutation, hashes[index], summary, r.window.version+1)
+		scratch.appendMutation(mutation, hashes[index], summary, r.window.version+1, expireTime)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxRequestElements limits the keys or the IDs of one prefetch request.
@@ -53,11 +52,14 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 // their outcomes are copied to b here or when they are resolved.
 func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	minSequence := r.sequence - uint64(len(r.unacknowledged))
+	if r.needsExpiryChecks(b) {
+		b.addExpiryChecks()
+	}
 	if b.isSupplied && !r.hasExpiredOperand(b) {
 		b.requests = []*pb.ReadRequest{b.planFullValueRead(minSequence)}
 		return b.requests
 	}
-	b.requests = nil
+	b.requests = b.planRangeChecks(minSequence)
 	for keys := range slices.Chunk(r.listMissingKeys(b), maxRequestElements) {
 		b.requests = append(b.requests, &pb.ReadRequest{Keys: keys, MinSequence: new(minSequence), Summarize: true})
 	}
@@ -120,14 +122,16 @@ func (r *Resolver) loadFromMemory(o *operand) bool {
 	if asOf < w.floor {
 		return false
 	}
-	o.value = w.overlay(o.hash, o.key, w.getPositionAfter(asOf), newValue(cached.getVersion(), summary))
+	o.value = w.overlay(o.hash, o.key, w.getPositionAfter(asOf), newValue(cached.getPackedVersion(), summary))
 	return true
 }
 
 // addToCache remembers a fetched value. It stays usable while the window covers o.asOf.
 func (r *Resolver) addToCache(o *operand) {
-	var buffer [8 + maxSummaryBytes]byte
-	r.cache.append(o.hash, o.key, append(binary.LittleEndian.AppendUint64(buffer[:0], o.asOf), o.value.getSummary()...), o.value.version, false)
+	var buffer [8 + store.ExpireTimeBytes + maxSummaryBytes]byte
+	version, summary := store.PackValue(&r.cache.packed, o.value.version, o.value.getSummary(), o.value.expireTime)
+	content := append(binary.LittleEndian.AppendUint64(buffer[:0], o.asOf), summary...)
+	r.cache.append(o.hash, o.key, content, version, false)
 	if limit := uint64(r.limits.CacheBytes); r.cache.end > limit {
 		r.cache.truncate(r.cache.end - limit)
 	}
@@ -170,17 +174,14 @@ func (b *Batch) rememberOutcome(record txn.Record) {
 // Supply passes the results of the reads that Prepare or PlanPrefetch returned for b. After an
 // error the caller calls PlanPrefetch again.
 func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) error {
-	if len(results) != len(b.requests) {
-		return txn.ErrMalformed.Withf("prefetch has %d results, expected %d", len(results), len(b.requests))
+	if err := checkResults(b.requests, results); err != nil {
+		return err
 	}
 	fetched := b.fetchedOperands
 	for index, request := range b.requests {
 		result := results[index]
-		if result.Error != nil {
-			return wire.DecodeError(result.Error)
-		}
-		if result.Sequence < *request.MinSequence {
-			return txn.ErrMalformed.Withf("prefetch result has sequence %d, min_sequence is %d", result.Sequence, *request.MinSequence)
+		if request.Scan != nil {
+			b.rangeChecks[index].supply(result)
 		}
 		if err := r.supplyValues(b, fetched[:len(request.Keys)], result, request.Summarize); err != nil {
 			return err
@@ -197,7 +198,7 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) error {
 func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadResult, isSummarized bool) error {
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
-		version, summary := store.ReadValue(&reader)
+		version, summary, expireTime := store.UnpackValue(store.ReadValue(&reader))
 		class := classUnknown
 		if !isSummarized {
 			class, summary = classifyValue(summary), txn.AppendValueSummary(nil, summary)
@@ -207,6 +208,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 		}
 		o := &b.operands[operandIndex]
 		o.value, o.asOf, o.class = newValue(version, summary), result.Version, class
+		o.value.expireTime = expireTime
 		if o.isCacheable {
 			r.addToCache(o)
 		}
@@ -231,14 +233,14 @@ func (b *Batch) supplyOutcomes(ids, outcomes [][]byte) error {
 }
 
 // IsStale reports whether the supplied batch b must be prefetched again: the window has dropped
-// writes that follow one of its values, or an idempotency key must be read in full.
+// writes that follow one of its values, an idempotency key must be read in full, or expiry has fallen behind.
 func (r *Resolver) IsStale(b *Batch) bool {
 	for index := range b.operands {
 		if o := &b.operands[index]; o.source == index && o.needsFullValue() {
 			return true
 		}
 	}
-	return r.hasExpiredOperand(b)
+	return r.hasExpiredOperand(b) || r.needsExpiryChecks(b)
 }
 
 func (r *Resolver) hasExpiredOperand(b *Batch) bool {

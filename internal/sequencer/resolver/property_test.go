@@ -3,6 +3,7 @@ package resolver_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ type propertyRun struct {
 	// addressees has every acknowledged entry, and unanswered the resolve time of those without a verdict.
 	addressees map[waiterKey]bool
 	unanswered map[waiterKey]time.Duration
+	// deadlineResults is read from the store at some step, and supplied at a later one.
+	deadlineResults []*pb.ReadResult
 }
 
 func (r *propertyRun) getClusterTime() int64 { return sequencertest.StartTime + r.now.Microseconds() }
@@ -70,22 +73,40 @@ func (r *propertyRun) prepare() error {
 		}
 	}
 	r.cursor += uint64(b.Len())
+	r.holder.ObserveTime(r.getClusterTime())
 	b.requests = r.holder.Prepare(b.Batch)
 	r.prepared = append(r.prepared, b)
 	return nil
 }
 
-// prefetch reads from any snapshot that a request allows, or supplies an earlier read.
+// read answers each request from any snapshot that it allows.
+func (r *propertyRun) read(requests []*pb.ReadRequest) (results []*pb.ReadResult) {
+	for _, request := range requests {
+		sequence := *request.MinSequence + r.random.Uint64N(r.store.State.Sequence-*request.MinSequence+1)
+		results = append(results, r.store.Read(request, sequence))
+	}
+	return results
+}
+
+// loadDeadlines reads deadlines, or supplies an earlier read.
+func (r *propertyRun) loadDeadlines() error {
+	if results := r.deadlineResults; results != nil {
+		r.deadlineResults = nil
+		return r.holder.SupplyDeadlines(results)
+	}
+	requests, _ := r.holder.PlanDeadlineRead(r.getClusterTime())
+	r.deadlineResults = r.read(requests)
+	return nil
+}
+
+// prefetch reads, or supplies an earlier read.
 func (r *propertyRun) prefetch() error {
 	if len(r.prepared) == 0 {
 		return nil
 	}
 	b := r.prepared[r.random.IntN(len(r.prepared))]
 	if b.results == nil {
-		for _, request := range b.requests {
-			sequence := *request.MinSequence + r.random.Uint64N(r.store.State.Sequence-*request.MinSequence+1)
-			b.results = append(b.results, r.store.Read(request, sequence))
-		}
+		b.results = r.read(b.requests)
 		return nil
 	}
 	results := b.results
@@ -106,7 +127,7 @@ func (r *propertyRun) resolve() error {
 		return nil
 	}
 	b := r.prepared[0]
-	if r.holder.IsStale(b.Batch) {
+	if r.holder.ObserveTime(r.getClusterTime()); r.holder.IsStale(b.Batch) {
 		b.requests = r.holder.PlanPrefetch(b.Batch)
 		if len(b.requests) == 1 && len(b.requests[0].Keys) > 0 && !b.requests[0].Summarize {
 			r.store.Coverage["full value prefetch"]++
@@ -117,6 +138,7 @@ func (r *propertyRun) resolve() error {
 	}
 	r.holder.SetClusterVersion(r.store.State.ClusterVersion)
 	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()}, r.getClusterTime()-propertyRetention.Microseconds())
+	b.write.WriteFilter = b.BuildWriteFilter()
 	if b.Len() > 0 {
 		b.write.Spans = []*pb.Span{{Start: b.chunk.Start, Count: uint32(b.Len())}}
 	}
@@ -185,11 +207,11 @@ func (r *propertyRun) failOver() {
 	r.store.MaxFloor = max(r.store.MaxFloor, r.standbyFloor)
 	r.holder, r.standby = r.standby, resolver.New(r.limits, r.store.State, r.random.Uint64())
 	r.standbyFloor, r.cursor = r.store.State.Version, store.GetCursor(r.store.State, 0)
-	r.prepared, r.resolved, r.committed = nil, nil, nil
+	r.prepared, r.resolved, r.committed, r.deadlineResults = nil, nil, nil, nil
 	clear(r.unanswered)
 }
 
-func runProperty(seed uint64) (map[string]int, error) {
+func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
 	random := sequencertest.NewRandom(seed)
 	isWindowSmall := seed%3 == 0
 	r := &propertyRun{random: random, limits: sequencertest.DrawLimits(random, isWindowSmall), depth: 1 + random.IntN(8), store: sequencertest.NewStore(1)}
@@ -207,7 +229,10 @@ func runProperty(seed uint64) (map[string]int, error) {
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
 	steps := []func() error{r.prepare, r.prefetch, r.prefetch, r.prefetch, r.resolve, r.commit, r.acknowledge}
-	for range 800 {
+	if r.generator.HasDeadlines = hasDeadlines; hasDeadlines {
+		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
+	}
+	for range 115 * len(steps) {
 		switch draw := random.IntN(1000); {
 		case draw < 4:
 			r.failOver()
@@ -238,5 +263,18 @@ func TestPipelineEqualsSerialExecution(t *testing.T) {
 	for reason := txn.FailureVersionMismatch; reason <= txn.FailureIdempotencyKeyHasData; reason++ {
 		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
 	}
-	sequencertest.RunSeeds(t, 200, expectedCases, runProperty)
+	sequencertest.RunSeeds(t, 200, expectedCases, func(seed uint64) (map[string]int, error) {
+		return runProperty(seed, false)
+	})
+}
+
+// With deadlines, no key is deleted early or passed by expired_through, and no outcome depends on an
+// expired key, however far the loading of deadlines is behind.
+func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
+	expectedCases := []string{
+		"expired key", "add keeps deadline", "outcome during expiry backlog", "range checked for expired keys",
+	}
+	sequencertest.RunSeeds(t, 300, expectedCases, func(seed uint64) (map[string]int, error) {
+		return runProperty(seed, true)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 
 	"github.com/seqkv/seqkv/internal/platform/offheap"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
 var keySeed = maphash.MakeSeed()
@@ -15,6 +16,8 @@ func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 //
 //	distance to the previous record of the chain, or 0 (4) | key length (2) | value length (2) |
 //	version (8) | key | value
+//
+// The version and the value of a put are in the form of store.PackValue.
 type record []byte
 
 const (
@@ -28,8 +31,10 @@ const (
 )
 
 func (r record) getDistance() uint64 { return uint64(binary.LittleEndian.Uint32(r)) }
-func (r record) getVersion() uint64  { return binary.LittleEndian.Uint64(r[8:]) }
+func (r record) getVersion() uint64  { return store.UnpackVersion(r.getPackedVersion()) }
 func (r record) isAbsent() bool      { return binary.LittleEndian.Uint16(r[6:])&absentFlag != 0 }
+
+func (r record) getPackedVersion() uint64 { return binary.LittleEndian.Uint64(r[8:]) }
 
 func (r record) setVersion(version uint64) { binary.LittleEndian.PutUint64(r[8:], version) }
 
@@ -56,6 +61,8 @@ type recordLog struct {
 	pages      []offheap.Block
 	firstPage  uint64
 	sparePages []offheap.Block
+	// packed is the buffer for store.PackValue.
+	packed []byte
 }
 
 func newRecordLog(bucketBits, pageBits int) recordLog {

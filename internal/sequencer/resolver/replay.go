@@ -21,7 +21,13 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		return txn.ErrMalformed.Withf("batch %d has %d entries that cannot be decoded", write.Sequence, b.MalformedCount)
 	}
 	r.loadIDBuckets(b)
-	results := txn.NewReader(write.Results)
+	for _, key := range write.ExpiredKeys {
+		r.window.appendExpiry(hashKey(key), key)
+	}
+	if len(write.ExpiredKeys) > 0 {
+		r.window.finishVersion(txn.ID{})
+	}
+	results, addExpiries := txn.NewReader(write.Results), store.AddExpiries(write.AddExpiries)
 	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
@@ -41,12 +47,15 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 			return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", it.transaction.ID)
 		}
 		_, mutationHashes := it.getHashes()
-		r.window.commit(&it.transaction, mutationHashes, r.outcome.AddResults)
+		r.window.commit(&it.transaction, mutationHashes, r.outcome.AddResults, write, &addExpiries)
 	}
 	if results.Failed() || results.Len() > 0 || r.window.version != write.LastVersion {
 		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and last version %d", write.Sequence, b.Len(), write.LastVersion)
 	}
 	r.sequence, r.horizon, r.now = write.Sequence, max(r.horizon, write.Horizon), now
+	q := &r.deadlines
+	q.expiredThrough, q.maxExpireTime = max(q.expiredThrough, write.ExpiredThrough), max(q.maxExpireTime, write.MaxExpireTime)
+	q.restart(q.expiredThrough+1, r.sequence)
 	r.window.expire(now)
 	return nil
 }

@@ -34,13 +34,17 @@ type Limits struct {
 	IDBits int
 	// CacheBytes bounds the cache of prefetched values.
 	CacheBytes int
+	// ExpiryKeys is the number of deadlines that one batch handles and that one read loads.
+	ExpiryKeys int
+	// DeadlineBytes bounds the loaded deadlines.
+	DeadlineBytes int
 }
 
 // DefaultLimits covers txn.SnapshotAge at 400,000 transactions or 1.8 million writes per second.
 var DefaultLimits = Limits{
 	BatchEntries: 2048, BatchBytes: 2 << 20,
 	WindowBytes: 512 << 20, VersionBits: 22, BucketBits: 22, PageBits: 21, LeafRecords: 64,
-	IDBits: 21, CacheBytes: 8 << 20,
+	IDBits: 21, CacheBytes: 8 << 20, ExpiryKeys: 8192, DeadlineBytes: 32 << 20,
 }
 
 const (
@@ -73,6 +77,13 @@ type Resolver struct {
 	scratch writeLog
 	hotKeys hotKeys
 
+	deadlines deadlineQueue
+	// isExpiryBehind is set by ObserveTime.
+	isExpiryBehind bool
+	// write is the batch that is being resolved, and addExpiries belongs to the entry that is being decided.
+	write       *pb.Batch
+	addExpiries store.AddExpiries
+
 	// now is the monotonic time of the last batch.
 	now           time.Duration
 	reservations  reservation.Table
@@ -94,7 +105,7 @@ type Resolver struct {
 // hash of transaction IDs. The caller must call Close.
 func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 	smallBits := max(limits.BucketBits-smallIndexShift, 0)
-	return &Resolver{
+	r := &Resolver{
 		limits:        limits,
 		sequence:      state.Sequence,
 		horizon:       state.Horizon,
@@ -105,7 +116,10 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		scratch:       newWriteLog(min(smallBits, 13), min(limits.PageBits, 14), limits.LeafRecords),
 		outcome:       txn.Outcome{Conflict: &txn.Conflict{}},
 		operandByHash: map[uint64]int{},
+		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
+	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
+	return r
 }
 
 // Close frees the memory of r.
@@ -156,6 +170,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: now.Cluster, Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}
+	r.write = write
+	r.expireKeys(b)
 	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
@@ -166,7 +182,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 			b.winners = append(b.winners, &it.transaction)
 		}
 	}
-	write.LastVersion = r.window.version
+	write.LastVersion, write.MaxExpireTime, b.ExpiredKeys = r.window.version, r.deadlines.maxExpireTime, write.ExpiredKeys
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
 	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {

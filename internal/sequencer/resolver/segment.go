@@ -34,7 +34,10 @@ type item struct {
 	isMalformed bool
 	// hasOperands says that the transaction has an idempotency key, a condition or an add.
 	hasOperands bool
-	transaction txn.Transaction
+	hasExpiry   bool
+	// hasUncheckedRange says that a read range may have an expired key if expiry is behind.
+	hasUncheckedRange bool
+	transaction       txn.Transaction
 }
 
 // getHashes returns the hashes of the read keys and of the mutations.
@@ -132,5 +135,6 @@ func (s *Segment) hashKeys(it *item) bool {
 		size += len(mutation.Key) + len(mutation.End)
 	}
 	it.hashes, it.size, it.hasOperands = s.hashes[firstHash:], it.size+size, hasOperands
+	it.hasExpiry = t.HasExpiry()
 	return true
 }

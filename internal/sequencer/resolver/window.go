@@ -6,6 +6,8 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -58,26 +60,41 @@ func (w *window) getPositionAfter(version uint64) uint64 {
 }
 
 // commit gives t the next version and appends its writes. hashes has the hashKey of each mutation,
-// and addResults the result of each add.
-func (w *window) commit(t *txn.Transaction, hashes []uint64, addResults []txn.AddResult) {
-	w.version++
+// and addResults the result of each add. write is the batch of t.
+func (w *window) commit(
+	t *txn.Transaction, hashes []uint64, addResults []txn.AddResult, write *pb.Batch, addExpiries *store.AddExpiries,
+) {
+	version := w.version + 1
 	var buffer [maxSummaryBytes]byte
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
-		summary := mutation.Value
+		summary, expireTime := mutation.Value, store.GetExpireTime(write, mutation.TTL, mutation.ExpireTime)
 		if mutation.Kind == txn.MutationAdd {
 			summary, addResults = strconv.AppendInt(buffer[:0], addResults[0].Number, 10), addResults[1:]
+			expireTime = addExpiries.TakeExpireTime(version, index)
 		}
-		if position := w.appendMutation(mutation, hashes[index], summary, w.version); position != 0 {
+		if position := w.appendMutation(mutation, hashes[index], summary, version, expireTime); position != 0 {
 			w.indexPoint(mutation.Key, position)
 		}
 	}
 	if key := t.IdempotencyKey; len(key) > 0 {
 		summary := txn.AppendValueSummary(buffer[:0], []byte(t.ID.String()))
-		w.indexPoint(key, w.append(hashKey(key), key, summary, w.version, false))
+		put, expireTime := txn.Mutation{Kind: txn.MutationPut, Key: key}, store.GetExpireTime(write, t.IdempotencyTTL, 0)
+		w.indexPoint(key, w.appendMutation(&put, hashKey(key), summary, version, expireTime))
 	}
+	w.finishVersion(t.ID)
+}
+
+// appendExpiry appends a delete of key to the next version.
+func (w *window) appendExpiry(hash uint64, key []byte) {
+	w.indexPoint(key, w.append(hash, key, nil, w.version+1, true))
+}
+
+// finishVersion ends the writes of the next version. id is zero for an expiry.
+func (w *window) finishVersion(id txn.ID) {
+	w.version++
 	*w.ends.getSlot(w.version) = w.end
-	*w.getWinnerID(w.version) = t.ID
+	*w.getWinnerID(w.version) = id
 }
 
 // getWinnerID returns the ID of the commit at version, which is above floor.

@@ -6,16 +6,19 @@ import (
 )
 
 // BuildWriteFilter returns the Batch.write_filter of b, which must be resolved: the keys that its
-// winners write, or nil if it has no winner or one that deletes a range.
+// winners write or that expire, or nil if it has no version or a winner that deletes a range.
 func (b *Batch) BuildWriteFilter() store.WriteFilter {
-	if len(b.winners) == 0 {
+	if len(b.winners) == 0 && len(b.ExpiredKeys) == 0 {
 		return nil
 	}
-	keyCount := 0
+	keyCount := len(b.ExpiredKeys)
 	for _, t := range b.winners {
 		keyCount += len(t.Mutations) + min(len(t.IdempotencyKey), 1)
 	}
 	filter := store.NewWriteFilter(keyCount)
+	for _, key := range b.ExpiredKeys {
+		filter.Add(store.HashFilterKey(key))
+	}
 	for _, t := range b.winners {
 		for index := range t.Mutations {
 			if t.Mutations[index].Kind == txn.MutationDeleteRange {

@@ -3,6 +3,7 @@ package resolver
 import (
 	"bytes"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -11,13 +12,15 @@ const maxSummaryBytes = 21
 
 // value is the state of a key. Version 0 means absent.
 type value struct {
-	version uint64
-	length  uint8
-	bytes   [maxSummaryBytes]byte
+	version    uint64
+	expireTime int64
+	length     uint8
+	bytes      [maxSummaryBytes]byte
 }
 
-func newValue(version uint64, summary []byte) value {
-	v := value{version: version, length: uint8(len(summary))}
+func newValue(packedVersion uint64, packedSummary []byte) value {
+	version, summary, expireTime := store.UnpackValue(packedVersion, packedSummary)
+	v := value{version: version, expireTime: expireTime, length: uint8(len(summary))}
 	copy(v.bytes[:], summary)
 	return v
 }
@@ -40,8 +43,11 @@ func newWriteLog(bucketBits, pageBits, leafRecords int) writeLog {
 
 // appendMutation appends mutation, whose key has hash, and returns the position of its record
 // unless it is a range delete. summary is the value of a put or the result of an add.
-func (l *writeLog) appendMutation(mutation *txn.Mutation, hash uint64, summary []byte, version uint64) uint64 {
+func (l *writeLog) appendMutation(
+	mutation *txn.Mutation, hash uint64, summary []byte, version uint64, expireTime int64,
+) uint64 {
 	if mutation.Kind != txn.MutationDeleteRange {
+		version, summary = store.PackValue(&l.packed, version, summary, expireTime)
 		return l.append(hash, mutation.Key, summary, version, mutation.Kind == txn.MutationDelete)
 	}
 	if bytes.Compare(mutation.Key, mutation.End) < 0 {
@@ -68,7 +74,7 @@ func (l *writeLog) overlay(hash uint64, key []byte, from uint64, before value) v
 		return before
 	}
 	if r := l.getRecord(position); !r.isAbsent() {
-		return newValue(r.getVersion(), r.getValue())
+		return newValue(r.getPackedVersion(), r.getValue())
 	}
 	return value{}
 }

@@ -32,6 +32,7 @@ func DrawLimits(random *rand.Rand, isWindowSmall bool) resolver.Limits {
 		WindowBytes: 1 << 30, VersionBits: 14, BucketBits: random.IntN(11), PageBits: 7 + random.IntN(4),
 		LeafRecords: 1 + random.IntN(6), IDBits: 3 + random.IntN(9), CacheBytes: random.IntN(2000),
 	}
+	limits.ExpiryKeys, limits.DeadlineBytes = 1+limits.BatchEntries/3, 300+4*limits.CacheBytes
 	if isWindowSmall {
 		limits.WindowBytes, limits.VersionBits = random.IntN(3000), 6
 	}
@@ -40,6 +41,9 @@ func DrawLimits(random *rand.Rand, isWindowSmall bool) resolver.Limits {
 
 // Generator draws queue entries of every kind over a small key space.
 type Generator struct {
+	// HasDeadlines gives deadlines to some keys.
+	HasDeadlines bool
+
 	random   *rand.Rand
 	store    *Store
 	keyCount int
@@ -174,6 +178,7 @@ func (g *Generator) DrawEntry(now int64) txn.Entry {
 		if g.isChosen(10) {
 			t.IdempotencyKey = g.drawKey()
 		}
+		g.addDeadlines(t, now)
 		entry = txn.EncodeEntry(t, origin)
 	}
 	g.sent = append(g.sent, entry)

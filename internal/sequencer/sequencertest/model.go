@@ -13,8 +13,9 @@ import (
 )
 
 type row struct {
-	value   []byte
-	version uint64
+	value      []byte
+	version    uint64
+	expireTime int64
 }
 
 // model executes whole entries one at a time, with maps and linear searches.
@@ -25,6 +26,10 @@ type model struct {
 	// winnerIDs[v-1] is the ID of version v. Conflicts have it if namesWinners is set.
 	winnerIDs    []txn.ID
 	namesWinners bool
+	// minExpireTime is the earliest deadline that a put of the current batch can set.
+	minExpireTime int64
+	// hasUsedDeadlines says that a key has had a deadline.
+	hasUsedDeadlines bool
 }
 
 func getKeyRange(key []byte) txn.Range {
@@ -64,9 +69,10 @@ func (m *model) findConflict(t *txn.Transaction) (*txn.Conflict, txn.Range) {
 	return nil, txn.Range{}
 }
 
-// execute runs t and returns its outcome. Two answers are not determined by the entries, so they
+// execute runs t and returns its outcome. Three answers are not determined by the entries, so they
 // are taken from actual if they are valid: that the read version is too old, which is valid below
-// maxFloor, and which of several later writes a conflict names.
+// maxFloor, which of several later writes a conflict names, and that a range could not be checked for
+// expired keys.
 func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcome, maxFloor uint64) *txn.Outcome {
 	outcome := &txn.Outcome{ID: t.ID, Status: txn.StatusConflict}
 	if existing, exists := m.rows[string(t.IdempotencyKey)]; exists {
@@ -97,13 +103,18 @@ func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcom
 		outcome.Conflict = conflict
 		return outcome
 	}
+	if actual.Status == txn.StatusAborted && len(t.ReadRanges) > 0 && m.hasUsedDeadlines {
+		outcome.Status = txn.StatusAborted
+		return outcome
+	}
 	outcome.Failures = m.checkConditions(t)
-	rows, written := m.applyMutations(t, outcome)
+	rows, written := m.applyMutations(t, commitTime, outcome)
 	if len(outcome.Failures) > 0 {
 		outcome.Status, outcome.AddResults = txn.StatusConditionFailed, nil
 		return outcome
 	}
 	m.rows, m.writtenRanges, m.winnerIDs = rows, append(m.writtenRanges, written), append(m.winnerIDs, t.ID)
+	m.hasUsedDeadlines = m.hasUsedDeadlines || t.HasExpiry()
 	outcome.Status, outcome.Version, outcome.CommitTime = txn.StatusCommitted, m.getVersion(), commitTime
 	return outcome
 }
@@ -137,13 +148,15 @@ func (m *model) checkConditions(t *txn.Transaction) (failures []txn.Failure) {
 
 // applyMutations returns the rows after t and the keys that it writes. It appends the result or
 // the failure of each add to outcome.
-func (m *model) applyMutations(t *txn.Transaction, outcome *txn.Outcome) (rows map[string]row, written []txn.Range) {
+func (m *model) applyMutations(
+	t *txn.Transaction, commitTime int64, outcome *txn.Outcome,
+) (rows map[string]row, written []txn.Range) {
 	rows, version := maps.Clone(m.rows), m.getVersion()+1
 	for index, mutation := range t.Mutations {
 		key, keyRange := string(mutation.Key), getKeyRange(mutation.Key)
 		switch mutation.Kind {
 		case txn.MutationPut:
-			rows[key] = row{mutation.Value, version}
+			rows[key] = row{mutation.Value, version, m.getExpireTime(commitTime, mutation.TTL, mutation.ExpireTime)}
 		case txn.MutationDelete:
 			delete(rows, key)
 		case txn.MutationDeleteRange:
@@ -157,12 +170,12 @@ func (m *model) applyMutations(t *txn.Transaction, outcome *txn.Outcome) (rows m
 				continue
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
-			rows[key] = row{strconv.AppendInt(nil, number, 10), version}
+			rows[key] = row{strconv.AppendInt(nil, number, 10), version, current.expireTime}
 		}
 		written = append(written, keyRange)
 	}
 	if len(t.IdempotencyKey) > 0 {
-		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version}
+		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, m.getExpireTime(commitTime, t.IdempotencyTTL, 0)}
 		written = append(written, getKeyRange(t.IdempotencyKey))
 	}
 	return rows, written
@@ -180,6 +193,9 @@ func (m *model) check(entry txn.Entry, queueWait, commitTime int64, record txn.R
 		if err := new(txn.Decoder).Decode(entry, &t); err != nil {
 			return err
 		}
+		if err := m.checkUnexpired(&t, commitTime, actual.Status); err != nil {
+			return err
+		}
 		expected = m.execute(&t, commitTime, actual, maxFloor)
 	}
 	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version || expected.CommitTime != actual.CommitTime ||
@@ -190,7 +206,9 @@ func (m *model) check(entry txn.Entry, queueWait, commitTime int64, record txn.R
 }
 
 func (m *model) compareRows(actual map[string]row) error {
-	if !maps.EqualFunc(m.rows, actual, func(a, b row) bool { return a.version == b.version && bytes.Equal(a.value, b.value) }) {
+	if !maps.EqualFunc(m.rows, actual, func(a, b row) bool {
+		return a.version == b.version && a.expireTime == b.expireTime && bytes.Equal(a.value, b.value)
+	}) {
 		return fmt.Errorf("at version %d: expected rows %v, actual %v", m.getVersion(), m.rows, actual)
 	}
 	return nil

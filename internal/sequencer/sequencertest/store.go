@@ -34,9 +34,10 @@ type Store struct {
 
 	partitions [][]queuedEntry
 	// snapshots[i] has the rows after batch i.
-	snapshots []map[string]row
-	outcomes  map[txn.ID]storedOutcome
-	model     model
+	snapshots   []map[string]row
+	outcomes    map[txn.ID]storedOutcome
+	model       model
+	expiryIndex []indexedDeadline
 }
 
 // NewStore returns an empty Store.
@@ -110,7 +111,14 @@ func (s *Store) Read(request *pb.ReadRequest, sequence uint64) *pb.ReadResult {
 		if request.Summarize {
 			current.value = txn.AppendValueSummary(nil, current.value)
 		}
-		result.Values = store.AppendValue(result.Values, current.version, current.value)
+		version, value := store.PackValue(new([]byte), current.version, current.value, current.expireTime)
+		result.Values = store.AppendValue(result.Values, version, value)
+	}
+	if request.Scan != nil {
+		s.scanRows(request.Scan, sequence, result)
+	}
+	if request.ExpiryScan != nil {
+		s.readExpiryIndex(request.ExpiryScan, sequence, result)
 	}
 	var horizon int64
 	if sequence > 0 {
@@ -164,7 +172,11 @@ func (s *Store) applyWrites(writes []store.Write) {
 	for _, write := range writes {
 		switch write.Kind {
 		case txn.MutationPut:
-			rows[string(write.Key)] = row{write.Value, write.Version}
+			rows[string(write.Key)] = row{write.Value, write.Version, write.ExpireTime}
+			if write.ExpireTime != 0 {
+				entry := store.AppendExpiryEntry(nil, write.ExpireTime, write.Key)
+				s.expiryIndex = append(s.expiryIndex, indexedDeadline{entry: entry, sequence: s.State.Sequence})
+			}
 		case txn.MutationDelete:
 			delete(rows, string(write.Key))
 		default:
@@ -175,6 +187,14 @@ func (s *Store) applyWrites(writes []store.Write) {
 }
 
 func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []txn.Record) error {
+	if err := s.model.expireKeys(batch); err != nil {
+		return err
+	}
+	s.Coverage["expired key"] += len(batch.ExpiredKeys)
+	s.Coverage["add keeps deadline"] += len(batch.AddExpiries)
+	if len(records) > 0 && s.CountExpiredKeys(batch.Time) > 0 {
+		s.Coverage["outcome during expiry backlog"]++
+	}
 	results := txn.NewReader(batch.Results)
 	s.model.namesWinners = s.State.ClusterVersion >= txn.WinnerIDVersion
 	for _, element := range queued {

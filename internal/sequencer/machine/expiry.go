@@ -1,0 +1,45 @@
+package machine
+
+import (
+	"log/slog"
+	"time"
+)
+
+// deadlineSequence takes the place of a batch's sequence in a read of deadlines.
+const deadlineSequence = 0
+
+// expiry is the part of a Machine that loads the deadlines of keys.
+type expiry struct {
+	isReadingDeadlines bool
+	// nextDeadlineRead is the monotonic time before which a failed read is not repeated.
+	nextDeadlineRead time.Duration
+}
+
+func (m *Machine) advanceExpiry() {
+	expiryLag.Set(float64(m.resolver.GetExpiryLag(m.now.Cluster)) / 1e6)
+	if m.isReadingDeadlines || !m.hasReached(m.nextDeadlineRead) {
+		return
+	}
+	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.Cluster)
+	if m.isReadingDeadlines = requests != nil; m.isReadingDeadlines {
+		m.environment.Read(deadlineSequence, requests)
+		return
+	}
+	m.deadline = min(m.deadline, m.convertClusterTime(nextTime))
+}
+
+// convertClusterTime returns the monotonic time of clusterTime, but at most that of the next idle batch.
+func (m *Machine) convertClusterTime(clusterTime int64) time.Duration {
+	delay := min(max(clusterTime, m.now.Cluster)-m.now.Cluster, idleBatchInterval.Microseconds())
+	return m.now.Monotonic + time.Duration(delay)*time.Microsecond
+}
+
+func (m *Machine) supplyDeadlines(e ReadEvent) {
+	if m.isReadingDeadlines = false; m.phase != PhaseHolding {
+		return
+	}
+	if err := m.resolver.SupplyDeadlines(e.Results); err != nil {
+		m.nextDeadlineRead = m.now.Monotonic + retryDelay
+		slog.Debug("read of deadlines failed", "error", err)
+	}
+}

@@ -1,0 +1,179 @@
+package resolver
+
+import (
+	"bytes"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// A batch begins with one version that deletes expired keys. Normally these are all keys whose deadline
+// has passed, so its transactions need no check. If the deadlines up to its time are not all loaded, or
+// are too many for one batch, expiry is behind: the batch then prefetches the keys and ranges of its
+// transactions, and also deletes the expired keys among those. See journal/expiry.md.
+
+const (
+	// maxCheckedRanges and maxCheckedRows limit the scans of one batch while expiry is behind.
+	maxCheckedRanges = 1024
+	maxCheckedRows   = 64 << 10
+	// rangeExpiryFactor times Limits.ExpiryKeys is the size after which a batch deletes no key for a range.
+	rangeExpiryFactor = 4
+)
+
+// rangeCheck is a range whose expired keys are deleted before the transactions of its batch.
+type rangeCheck struct {
+	keyRange txn.Range
+	// reader is the item that has read keyRange. It is nil for a range delete, which removes any expired
+	// key that the check misses.
+	reader *item
+	// deadlines has those of the rows of keyRange at the version asOf, or a part if isCut is set.
+	deadlines []deadline
+	asOf      uint64
+	isCut     bool
+}
+
+// ObserveTime sets the cluster time for which Prepare, PlanPrefetch and IsStale plan. It must be called
+// between any other change of r and the IsStale that precedes Resolve, with the time of that Resolve.
+func (r *Resolver) ObserveTime(now int64) {
+	q := &r.deadlines
+	r.isExpiryBehind = q.mayHaveDeadlines() &&
+		(q.cursorTime <= now || q.subtractDue(r.limits.ExpiryKeys, 0, now, r.window.floor) < 0)
+}
+
+// GetExpiryTime returns the cluster time at which a batch is due, even an empty one, to delete a key.
+func (r *Resolver) GetExpiryTime() int64 { return r.deadlines.getFirstTime() }
+
+// GetExpiryLag returns the time in microseconds for which an expired key may have existed at now.
+func (r *Resolver) GetExpiryLag(now int64) int64 {
+	if q := &r.deadlines; q.mayHaveDeadlines() {
+		return max(now-min(q.cursorTime, q.getFirstTime()), 0)
+	}
+	return 0
+}
+
+// needsExpiryChecks reports whether b must be prefetched again with addExpiryChecks.
+func (r *Resolver) needsExpiryChecks(b *Batch) bool {
+	return r.isExpiryBehind && !b.HasExpiryChecks && len(b.items) > 0
+}
+
+// addExpiryChecks makes every key of b an operand, and lists its ranges.
+func (b *Batch) addExpiryChecks() {
+	b.HasExpiryChecks, b.isSupplied = true, false
+	addRange := func(keyRange txn.Range, reader *item) {
+		switch {
+		case !keyRange.Contains(keyRange.Start):
+		case len(b.rangeChecks) < maxCheckedRanges:
+			b.rangeChecks = append(b.rangeChecks, rangeCheck{keyRange: keyRange, reader: reader})
+		case reader != nil:
+			reader.hasUncheckedRange = true
+		}
+	}
+	for _, it := range b.items {
+		if it.entry == nil || it.isAborted {
+			continue
+		}
+		t := &it.transaction
+		readHashes, mutationHashes := it.getHashes()
+		for index, key := range t.ReadKeys {
+			b.operands = append(b.operands, operand{key: key, hash: readHashes[index]})
+		}
+		for _, keyRange := range t.ReadRanges {
+			addRange(keyRange, it)
+		}
+		for index := range t.Mutations {
+			if mutation := &t.Mutations[index]; mutation.Kind == txn.MutationDeleteRange {
+				addRange(txn.Range{Start: mutation.Key, End: mutation.End}, nil)
+			} else if mutation.Kind != txn.MutationAdd {
+				b.operands = append(b.operands, operand{key: mutation.Key, hash: mutationHashes[index]})
+			}
+		}
+	}
+}
+
+// planRangeChecks returns one scan for each of b.rangeChecks.
+func (b *Batch) planRangeChecks(minSequence uint64) (requests []*pb.ReadRequest) {
+	for _, check := range b.rangeChecks {
+		requests = append(requests, &pb.ReadRequest{MinSequence: &minSequence, Scan: &pb.ScanRange{
+			Start: bytes.Clone(check.keyRange.Start), End: bytes.Clone(check.keyRange.End),
+			Limit: uint32(min(maxCheckedRows/len(b.rangeChecks), txn.MaxScanRows)),
+		}})
+	}
+	return requests
+}
+
+func (c *rangeCheck) supply(result *pb.ReadResult) {
+	c.deadlines, c.asOf, c.isCut = nil, result.Version, result.More
+	for _, row := range result.Rows {
+		if row.ExpireTime != 0 {
+			c.deadlines = append(c.deadlines, deadline{key: bytes.Clone(row.Key), expireTime: row.ExpireTime, asOf: c.asOf})
+		}
+	}
+}
+
+// expireKeys deletes the expired keys of r.write, which is the write of b.
+func (r *Resolver) expireKeys(b *Batch) {
+	q, write := &r.deadlines, r.write
+	if !q.mayHaveDeadlines() {
+		q.restart(write.Time+expiryLookahead.Microseconds(), r.sequence-1)
+		write.ExpiredThrough = q.expiredThrough
+		return
+	}
+	if r.ObserveTime(write.Time); r.needsExpiryChecks(b) {
+		panic("resolver: Resolve was called for a stale batch")
+	}
+	for count := 0; count < r.limits.ExpiryKeys && q.getFirstTime() <= write.Time; count++ {
+		if d := q.pop(); d.asOf >= r.window.floor {
+			r.expireIfUnchanged(d)
+		} else {
+			q.restart(q.expiredThrough+1, r.sequence-1)
+		}
+	}
+	q.expiredThrough = max(q.expiredThrough, min(write.Time, q.cursorTime-1, q.getFirstTime()-1))
+	write.ExpiredThrough = q.expiredThrough
+	if r.isExpiryBehind {
+		r.expireCheckedKeys(b)
+	}
+	if len(write.ExpiredKeys) > 0 {
+		r.window.finishVersion(txn.ID{})
+	}
+}
+
+// expireCheckedKeys deletes the expired keys that the transactions of b refer to.
+func (r *Resolver) expireCheckedKeys(b *Batch) {
+	w := &r.window
+	for index := range b.rangeChecks {
+		check := &b.rangeChecks[index]
+		// A later write may have a deadline that has passed too.
+		isComplete := !check.isCut && check.asOf >= w.floor &&
+			w.findWriteInRange(check.keyRange, w.getPositionAfter(check.asOf)) == 0
+		for _, d := range check.deadlines {
+			if d.asOf >= w.floor && len(r.write.ExpiredKeys) < rangeExpiryFactor*r.limits.ExpiryKeys {
+				r.expireIfUnchanged(d)
+			} else if d.expireTime <= r.write.Time {
+				isComplete = false
+			}
+		}
+		if !isComplete && check.reader != nil {
+			check.reader.hasUncheckedRange = true
+		}
+	}
+	for index := range b.operands {
+		if o := &b.operands[index]; o.source == index {
+			r.expireIfDue(o.hash, o.key, r.getCurrentValue(b, index).expireTime)
+		}
+	}
+}
+
+// expireIfUnchanged deletes the key of d if its current deadline has passed.
+func (r *Resolver) expireIfUnchanged(d deadline) {
+	hash := hashKey(d.key)
+	current := r.window.overlay(hash, d.key, r.window.getPositionAfter(d.asOf), value{expireTime: d.expireTime})
+	r.expireIfDue(hash, d.key, current.expireTime)
+}
+
+func (r *Resolver) expireIfDue(hash uint64, key []byte, expireTime int64) {
+	if expireTime != 0 && expireTime <= r.write.Time {
+		r.write.ExpiredKeys = append(r.write.ExpiredKeys, bytes.Clone(key))
+		r.window.appendExpiry(hash, key)
+	}
+}
