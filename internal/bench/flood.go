@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/lane"
 )
 
 // Values of Flood.Kind.
@@ -26,6 +27,8 @@ const (
 	floodNodeCount = 12
 	// floodKeyBytes is the length of each key of a flood.
 	floodKeyBytes = len("bench/flood/0000/00")
+	// clientOffsetBytes keeps the entries that share a compressed record from sharing bytes.
+	clientOffsetBytes = lane.MaxSmallBytes
 	// minFloodBytes leaves room for a key and a value.
 	minFloodBytes = 1 << 10
 )
@@ -68,8 +71,8 @@ func (f *Flood) validate(part Part) error {
 type floodRun struct {
 	Flood
 	auditor *auditor
-	// value is incompressible. Each key gets another part of it.
-	value      []byte
+	// content is incompressible. Each client starts clientOffsetBytes further into it.
+	content    []byte
 	start, end loadgen.Time
 
 	mutex  sync.Mutex
@@ -79,10 +82,11 @@ type floodRun struct {
 // runFlood floods the cluster from now until end, and counts the requests that end after start.
 func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodResult, error) {
 	f := &floodRun{
-		Flood: r.options.Flood, auditor: &r.auditor, value: make([]byte, r.options.Flood.RequestBytes),
-		start: start, end: end, result: FloodResult{StateCounts: map[string]int{}, Errors: map[string]string{}},
+		Flood: r.options.Flood, auditor: &r.auditor,
+		content: make([]byte, r.options.Flood.RequestBytes+r.options.Flood.ClientCount*clientOffsetBytes),
+		start:   start, end: end, result: FloodResult{StateCounts: map[string]int{}, Errors: map[string]string{}},
 	}
-	_, _ = rand.Read(f.value)
+	_, _ = rand.Read(f.content)
 	before, err := r.getStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -126,7 +130,7 @@ func (f *floodRun) commit(ctx context.Context, db *seqkv.DB, clientIndex int) (l
 	record := &loadgen.Record{State: loadgen.StateCommitted}
 	outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 		index := 0
-		for row := range slices.Chunk(f.value, floodKeyBytes+seqkv.MaxValueBytes) {
+		for row := range slices.Chunk(f.content[clientIndex*clientOffsetBytes:][:f.RequestBytes], floodKeyBytes+seqkv.MaxValueBytes) {
 			if len(row) >= floodKeyBytes {
 				tx.Put(fmt.Appendf(getFloodPrefix(clientIndex), "%02d", index), row[floodKeyBytes:])
 			}
@@ -150,7 +154,7 @@ func (f *floodRun) scan(ctx context.Context, db *seqkv.DB, _ int) (loadgen.State
 	if err != nil {
 		return classifyFailure(&loadgen.Record{}, err), err
 	}
-	if len(page.Entries) == 0 || !slices.Equal(page.Entries[0].Value[:16], f.value[floodKeyBytes:][:16]) {
+	if len(page.Entries) == 0 || !slices.Equal(page.Entries[0].Value[:16], f.content[floodKeyBytes:][:16]) {
 		f.auditor.observe(&loadgen.Record{State: loadgen.StateWrongAnswer})
 		return loadgen.StateWrongAnswer, errors.New("a scan of the flood did not return the rows that were written")
 	}

@@ -47,8 +47,9 @@ type Window struct {
 
 // Fragment is bytes in flight.
 type Fragment struct {
-	byteCount int
-	start     time.Time
+	byteCount  int
+	start      time.Time
+	queueShare time.Duration
 	// isAlone says that the window was empty, and isLimited that it was at least half full.
 	isAlone, isLimited bool
 }
@@ -76,6 +77,7 @@ func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity)
 	for {
 		fragment, acknowledged := w.tryReserve(byteCount)
 		if acknowledged == nil {
+			fragment.queueShare = activity.getQueueShare()
 			return fragment, nil
 		}
 		activity.lastFull.Store(new(time.Now()))
@@ -130,7 +132,7 @@ func (w *Window) Acknowledge(fragment Fragment) {
 	}
 	w.minDelay = min(w.minDelay, delay)
 	// A long path needs a larger margin to tell its queue from its jitter.
-	margin := targetQueueDelay + w.minDelay/4
+	margin := fragment.queueShare + w.minDelay/4
 	if fragment.isAlone {
 		// One stall must not raise the target for long.
 		w.idleDelay += (min(delay, 2*w.idleDelay+margin) - w.idleDelay) / idleSampleCount

@@ -91,6 +91,13 @@ func (c *Conn) Receive() (Frame, error) {
 	}
 }
 
+// ReceiveWithin is Receive, but fails once no byte has arrived for timeout. A large frame may take longer.
+func (c *Conn) ReceiveWithin(timeout time.Duration) (Frame, error) {
+	c.reader.onPartialRead = func() { c.SetReadDeadline(time.Now().Add(timeout)) }
+	c.reader.onPartialRead()
+	return c.Receive()
+}
+
 // unwrapFrame returns the frame of the service that outer is, contains or completes, if any.
 func (c *Conn) unwrapFrame(outer Frame) (frame Frame, isComplete bool, err error) {
 	if c.onFrame != nil {

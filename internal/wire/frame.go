@@ -114,6 +114,8 @@ type frameReader struct {
 	length, idCount int
 	// largeProgress is when a part of a frame of more than allocationStep last arrived, or nil.
 	largeProgress atomic.Pointer[time.Time]
+	// onPartialRead, if not nil, is called when bytes of a frame have arrived and more are awaited.
+	onPartialRead func()
 }
 
 // ReadFrame reads one frame of at most maxBytes. The caller owns its IDs and Body.
@@ -191,6 +193,9 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 		}
 		if *payload = (*payload)[:start+count]; err != nil && len(*payload) < r.length {
 			return r.frame, err
+		}
+		if r.onPartialRead != nil && len(*payload) < r.length {
+			r.onPartialRead()
 		}
 	}
 	frame := r.frame

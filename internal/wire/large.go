@@ -79,6 +79,8 @@ func (c *Conn) sendFragments(encoded []byte) {
 	// The holder of the turn returns when the connection closes.
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
+	l.activity.AddSenders(1)
+	defer l.activity.AddSenders(-1)
 	for len(encoded) > 0 {
 		size := min(len(encoded), l.window.GetFragmentBytes())
 		fragment, err := l.window.Reserve(c.ctx, size, l.activity)

@@ -36,9 +36,8 @@ func (c *Client) receiveStream(ctx context.Context, address string, frameType wi
 	defer context.AfterFunc(ctx, conn.Close)()
 	conn.Send(wire.Frame{Type: frameType, RequestID: 1}, request)
 	for err == nil {
-		conn.SetReadDeadline(time.Now().Add(timeout))
 		var frame wire.Frame
-		if frame, err = conn.Receive(); err != nil {
+		if frame, err = conn.ReceiveWithin(timeout); err != nil {
 			break
 		}
 		switch frame.Type {

@@ -116,6 +116,7 @@ func (r *Replica) proposeLarge(data record, done resultFunc) error {
 	if len(data) > 2*r.window.GetFragmentBytes() && r.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
 		return r.proposeSeries(leader.Term, data, expanded, done)
 	}
+	r.awaitStorage()
 	_, err = r.appendPaced(data, expanded, r.Log.Propose, done)
 	return err
 }
@@ -144,6 +145,7 @@ func (r *Replica) proposeSeries(term uint64, data, expanded record, done resultF
 	case <-time.After(proposalTimeout):
 		return txn.ErrOverloaded.Withf("log is busy with other large entries; the request was not enqueued")
 	}
+	r.awaitStorage()
 	content, propose := binary.AppendUvarint(nil, uint64(len(expanded))), proposeFunc(r.Log.Propose)
 	for offset := 0; offset < len(data); {
 		size := min(len(data)-offset, r.window.GetFragmentBytes())

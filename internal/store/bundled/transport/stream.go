@@ -38,10 +38,9 @@ func OpenStream(
 	return &Stream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}, nil
 }
 
-// Receive parses the next frame into message. It fails if none arrives within timeout.
+// Receive parses the next frame into message. It fails if the peer is silent for timeout.
 func (s *Stream) Receive(message wire.Unmarshaler, timeout time.Duration) error {
-	s.conn.SetReadDeadline(time.Now().Add(timeout))
-	frame, err := s.conn.Receive()
+	frame, err := s.conn.ReceiveWithin(timeout)
 	if err != nil {
 		return txn.ErrUnavailable.Withf("stream from %q failed: %v", s.conn.Peer.Name, err)
 	}
