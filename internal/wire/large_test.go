@@ -3,7 +3,12 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"net"
+	"os"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,5 +124,22 @@ func FuzzReceiveFragment(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}
+	})
+}
+
+func TestReceiveWithinMeasuresSilenceNotDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := net.Pipe()
+		conn := Adopt(receiver, "test", "peer")
+		go func() {
+			for part := range slices.Chunk(AppendFrame(nil, Frame{Type: TypeReply, Body: make([]byte, 1000)}, nil), 100) {
+				_, _ = sender.Write(part)
+				time.Sleep(time.Second / 2)
+			}
+		}()
+		_, err := conn.ReceiveWithin(time.Second)
+		require.NoError(t, err)
+		_, err = conn.ReceiveWithin(time.Second)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	})
 }
