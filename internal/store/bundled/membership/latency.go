@@ -34,10 +34,10 @@ const (
 	// slowPenalty is the penalty from which reads and streams prefer other processes.
 	slowPenalty = MaxPenalty / 2
 
-	// Messages between processes are collected for one round trip, within these bounds. Below the
-	// minimum, a timer would cost more than the packets that it saves.
+	// Messages between processes are collected for one and a half idle round trips, up to the maximum.
+	// With a round trip below the minimum, a timer would cost more than the packets that it saves.
 	minCoalescingInterval = 500 * time.Microsecond
-	MaxCoalescingInterval = 2 * time.Millisecond
+	MaxCoalescingInterval = 4 * time.Millisecond
 )
 
 var penaltyGauge = metrics.NewGauge("seqkv_store_slowness_percent",
@@ -49,7 +49,7 @@ func IsSlow(report *clusterpb.Report) bool { return report.GetPenalty() >= slowP
 // GetCoalescingInterval returns the time for which messages to p wait for others to share their packet.
 func (p *Peer) GetCoalescingInterval() time.Duration {
 	if roundTrip := p.GetRoundTrip(); roundTrip >= minCoalescingInterval {
-		return min(roundTrip, MaxCoalescingInterval)
+		return min(roundTrip*3/2, MaxCoalescingInterval)
 	}
 	return 0
 }
