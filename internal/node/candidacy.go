@@ -39,7 +39,6 @@ func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Confi
 		c.publisher.SetActive(isActive)
 	}
 	config.MeasureLossDelay = endpoint.NewLossMeter("").MeasureDelay
-	config.Held = c
 	c.Member = sequencer.New(config)
 	return c
 }
@@ -54,12 +53,4 @@ func (c *candidacy) ObserveView(view *pb.View) {
 func (c *candidacy) Shutdown(ctx context.Context) {
 	c.Member.Shutdown(ctx)
 	c.publisher.Close()
-}
-
-func (c *candidacy) PublishHeld(epoch, sequence uint64, verdicts []store.Verdict) {
-	c.publisher.PublishHeld(verdict.BatchID{Epoch: epoch, Sequence: sequence}, verdicts)
-}
-
-func (c *candidacy) Confirm(epoch, sequence uint64) {
-	c.publisher.Confirm(verdict.BatchID{Epoch: epoch, Sequence: sequence})
 }

@@ -228,15 +228,3 @@ func (s *stream) deliver(event machine.Event, size int) error {
 
 func (s *stream) Release(size int) { s.credit.Release(int64(size)) }
 func (s *stream) Stop()            { s.cancel() }
-
-func (d *driver) PublishHeld(epoch, sequence uint64, verdicts []store.Verdict) {
-	if d.config.Held != nil {
-		d.config.Held.PublishHeld(epoch, sequence, verdicts)
-	}
-}
-
-func (d *driver) Confirm(epoch, sequence uint64) {
-	if d.config.Held != nil {
-		d.config.Held.Confirm(epoch, sequence)
-	}
-}

@@ -31,8 +31,6 @@ type Config struct {
 	OpenLog func() Log
 	// Publish pushes durable verdicts. It must not block or retain its argument.
 	Publish func([]store.Verdict)
-	// Held may be nil.
-	Held machine.HeldPublisher
 	// OnSequencing, if not nil, is called before the node claims a lease slot, and when it has none.
 	OnSequencing func(active bool)
 	// MeasureLossDelay, if not nil, returns the latency that this node's packet loss is equivalent to.

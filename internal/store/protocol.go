@@ -63,9 +63,6 @@ const (
 	TypeWatchCancel
 	// TypeEvents pushes pairs of a watch ID (uvarint) and an encoded txn.Event (txn.AppendBytes).
 	TypeEvents
-	// TypePublishHeld has the commits of a batch that is not durable yet, and TypeConfirm releases them.
-	TypePublishHeld
-	TypeConfirm
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

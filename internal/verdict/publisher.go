@@ -10,7 +10,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -44,10 +43,7 @@ type relayLink struct {
 	// These are guarded by Publisher.mutex.
 	body      []byte
 	lossCount uint64
-	// held has the unconfirmed batches whose commits were sent, and hasCommits says so of the last confirmed one.
-	held       []BatchID
-	hasCommits bool
-	versions   []*pb.SequencerStatus_Version
+	versions  []*pb.SequencerStatus_Version
 }
 
 // NewPublisher returns an inactive Publisher for the candidate with origin.
@@ -108,7 +104,7 @@ func (p *Publisher) Publish(verdicts []store.Verdict) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, verdict := range verdicts {
-		if link := p.findLink(verdict); link != nil && (!link.hasCommits || verdict.Record.Status() != txn.StatusCommitted) {
+		if link := p.relays[verdict.Origin&^subscriptionMask]; link != nil && verdict.Origin&1 == 0 {
 			if link.body = appendPublication(link.body, verdict); len(link.body) >= maxBodyBytes {
 				link.sendBody()
 			}
@@ -117,17 +113,8 @@ func (p *Publisher) Publish(verdicts []store.Verdict) {
 	for _, link := range p.relays {
 		if len(link.body) > 0 {
 			link.sendBody()
-		} else if link.hasCommits {
-			link.conn.Flush()
 		}
 	}
-}
-
-func (p *Publisher) findLink(verdict store.Verdict) *relayLink {
-	if verdict.Origin&1 != 0 {
-		return nil
-	}
-	return p.relays[verdict.Origin&^subscriptionMask]
 }
 
 func (l *relayLink) sendBody() {

@@ -37,10 +37,6 @@ type Relay struct {
 	holder uint64
 	// announced is what the nodes were last told.
 	announced linkState
-
-	heldMutex sync.Mutex
-	held      []heldBatch
-	committed BatchID
 }
 
 // relaySource is the link from one Publisher.

@@ -140,10 +140,3 @@ type CommitEvent struct {
 	Sequence uint64
 	Err      error
 }
-
-// HeldPublisher is an Environment that sends verdicts ahead to relays, which hold them until their
-// batch is durable. Confirm precedes the Publish of the same batch.
-type HeldPublisher interface {
-	PublishHeld(epoch, sequence uint64, verdicts []store.Verdict)
-	Confirm(epoch, sequence uint64)
-}

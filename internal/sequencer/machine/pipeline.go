@@ -190,9 +190,6 @@ func (m *Machine) resolveBatch() {
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
 	m.environment.Commit(write)
-	if held, ok := m.environment.(HeldPublisher); ok {
-		held.PublishHeld(m.epoch, write.Sequence, b.Verdicts)
-	}
 	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
 }
 
@@ -207,9 +204,6 @@ func (e CommitEvent) applyTo(m *Machine) {
 	// The store applies batches in order, so the earlier ones are durable too.
 	for m.acknowledgedSequence < e.Sequence {
 		b := m.batches[0]
-		if held, ok := m.environment.(HeldPublisher); ok {
-			held.Confirm(m.epoch, m.acknowledgedSequence+1)
-		}
 		m.publish(b.Verdicts)
 		countEntries(b.Batch)
 		if b.Len() > 0 {

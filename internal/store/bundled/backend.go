@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -30,10 +29,9 @@ type Backend struct {
 	name   string
 	ctx    context.Context
 	// cancel stops the backend. It has no effect on one that is stopping already.
-	cancel         context.CancelCauseFunc
-	tasks          sync.WaitGroup
-	closeOnce      func() error
-	commitObserver atomic.Pointer[func(epoch, sequence uint64)]
+	cancel    context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	closeOnce func() error
 
 	monitorSignal, placementSignal chan struct{}
 
@@ -100,7 +98,7 @@ func (b *Backend) createParts() {
 		GetCacheBytes: config.getLogCacheBytes, LogRetentionBytes: config.LogRetentionBytes,
 		IndexBytes: config.logIndexBytes,
 		MinLogAge:  config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
-		OnChange: wakeMonitor, OnFailure: b.cancel, OnCommit: b.observeCommit,
+		OnChange: wakeMonitor, OnFailure: b.cancel,
 	})
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
@@ -111,7 +109,7 @@ func (b *Backend) createParts() {
 		Name: b.name, Directory: b.directory,
 		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge,
 		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay,
-		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor, OnCommit: b.observeCommit,
+		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
 	})
 	b.router = router.New(router.Config{
 		Address: config.Address, Cluster: b.cluster, Barrier: b.barrier,
@@ -190,15 +188,4 @@ func (b *Backend) close() error {
 	b.enqueuer.Close()
 	b.commitLog.Close()
 	return errors.Join(b.replicas.Close(), b.directory.Close())
-}
-
-// SetCommitObserver has observe called, as early as this process knows, with committed batches.
-func (b *Backend) SetCommitObserver(observe func(epoch, sequence uint64)) {
-	b.commitObserver.Store(&observe)
-}
-
-func (b *Backend) observeCommit(epoch, sequence uint64) {
-	if observe := b.commitObserver.Load(); observe != nil {
-		(*observe)(epoch, sequence)
-	}
 }

@@ -75,13 +75,6 @@ func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 	}
 	s.loops = newReceiveLoops(s)
 	s.isAvoided.Store(true)
-	if source, ok := backend.(interface {
-		SetCommitObserver(func(epoch, sequence uint64))
-	}); ok {
-		source.SetCommitObserver(func(epoch, sequence uint64) {
-			s.relay.ObserveCommit(verdict.BatchID{Epoch: epoch, Sequence: sequence})
-		})
-	}
 	endpoint.HandleNodes(store.Service, s.serveConnection)
 	return s
 }

@@ -129,8 +129,6 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		relayID := s.server.relay.HandleAnnouncement(s.conn, announcement)
 		s.conn.Reply(frame, &pb.RelayReport{RelayId: relayID, Versions: s.server.countNodeVersions()}, nil)
 		return nil
-	case store.TypePublishHeld, store.TypeConfirm:
-		return s.server.relay.HandleHeld(frame)
 	case store.TypePublish:
 		s.server.relay.HandleVerdicts(s.conn, frame)
 		return nil

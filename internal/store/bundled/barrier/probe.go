@@ -101,7 +101,7 @@ func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
 				report.Voters = append(report.Voters, member.Name)
 			}
 		}
-		local.NotifyHead(status.ReadIndex, func(committed partition.Head, err error) {
+		local.NotifyHead(status.CommitIndex, func(committed partition.Head, err error) {
 			report.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
 			conn.Reply(frame, report, err)
 		})

@@ -193,7 +193,7 @@ func (r *replica) getRole() Role {
 func (r *replica) getStatus() Status {
 	status := Status{
 		Role: r.getRole(), Leader: r.getLeader(), IsDiskFull: r.isDiskFull,
-		SnapshotIndex: r.log.snapshot.Index, AppliedIndex: r.applied, CommitIndex: r.commit, ReadIndex: r.getReadIndex(), LastIndex: r.log.getLastIndex(),
+		SnapshotIndex: r.log.snapshot.Index, AppliedIndex: r.applied, CommitIndex: r.commit, LastIndex: r.log.getLastIndex(),
 	}
 	membership := r.getMembership()
 	if r.recovery != nil {

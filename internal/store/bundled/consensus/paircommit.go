@@ -11,8 +11,8 @@ import (
 // its own sync. An entry of the leader's term that both have synced is committed by Raft's rule,
 // whether or not the follower's acknowledgement ever arrives. See journal/commit-path.md.
 //
-// A follower's commit index can then be ahead of the leader's, so a read index covers all that the
-// leader has announced.
+// A follower's commit index can then be ahead of the leader's, so a read index no longer covers what
+// every replica has applied. Only a group that needs no such reads sets Config.HasPairCommit.
 
 // pairCommit is the part of a replica that commits by the syncs of the leader and one follower.
 type pairCommit struct {
@@ -75,12 +75,4 @@ func (r *replica) advancePairCommit() {
 	}
 	_ = r.raft.Step(decodeRaftMessage(notice))
 	r.processReady(notice)
-}
-
-// getReadIndex returns an index at or above every commit index in the term of this leader.
-func (r *replica) getReadIndex() uint64 {
-	if r.leaderSynced.term == r.term {
-		return max(r.commit, r.leaderSynced.index)
-	}
-	return r.commit
 }

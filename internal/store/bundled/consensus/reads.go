@@ -92,7 +92,7 @@ func (r *replica) advanceReads() {
 		return
 	}
 	if reads.sentTerm != r.term {
-		reads.index, reads.confirmed = r.getReadIndex(), reads.confirmed[:0]
+		reads.index, reads.confirmed = r.commit, reads.confirmed[:0]
 	}
 	reads.sentTerm, reads.sentTick = r.term, r.now
 	for _, member := range r.getMembership().Members {
@@ -140,7 +140,7 @@ func (r *replica) handleReadMessage(address string, message *logpb.Message) {
 		request := reader{address: address, sequence: message.Sequence}
 		isPair := func(member *logpb.Member) bool { return member.Id == r.id || member.Address == address }
 		if r.hasCommittedInTerm() && hasQuorum(r.getMembership(), isPair) {
-			r.finishRead(request, r.getReadIndex(), nil)
+			r.finishRead(request, r.commit, nil)
 		} else {
 			r.requestRead(request)
 		}

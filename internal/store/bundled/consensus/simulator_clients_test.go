@@ -50,7 +50,7 @@ func (s *simulator) isCommitted(proposed position) bool {
 
 // startRead checks that the read index covers everything that was applied when the read began.
 func (s *simulator) startRead(node *simulatedNode) {
-	if !s.isRunning(node) {
+	if !s.isRunning(node) || s.hasPairCommit {
 		return
 	}
 	expected := s.getCommittedIndex()

@@ -45,6 +45,7 @@ type Config struct {
 	// CacheBytes limits the applied entries that are kept in memory. Zero means 64 MiB.
 	CacheBytes int
 	// HasPairCommit lets a follower commit one hop earlier, and possibly before the leader does.
+	// RequestReadIndex then covers only what the leader has applied.
 	HasPairCommit bool
 }
 
@@ -120,7 +121,7 @@ type Status struct {
 	// Awaited lists the members whose answer a recovering replica still needs.
 	Awaited []Member
 	// The log holds the entries in (SnapshotIndex, LastIndex].
-	SnapshotIndex, AppliedIndex, CommitIndex, ReadIndex, LastIndex uint64
+	SnapshotIndex, AppliedIndex, CommitIndex, LastIndex uint64
 	// DiskBytes is the size of the segments that hold those entries.
 	DiskBytes  int64
 	IsDiskFull bool

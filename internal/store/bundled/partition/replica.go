@@ -158,9 +158,6 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 		r.config.Clock.Observe(r.time)
 	}
 	r.appliedTerm.Store(entries[len(entries)-1].Term)
-	if r.partition == 0 && r.config.OnCommit != nil {
-		r.config.OnCommit(r.state.Epoch, r.state.Sequence)
-	}
 	r.publish(logIndex)
 	for _, proposed := range completed {
 		proposed.done(proposed.state, proposed.err)

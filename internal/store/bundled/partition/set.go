@@ -62,8 +62,6 @@ type Config struct {
 
 	// OnChange reports a change of the replicas, of a leader or of the lease.
 	OnChange func()
-	// OnCommit gets the epoch and the last batch of each new state of the commit log.
-	OnCommit func(epoch, sequence uint64)
 	// OnFailure reports that a replica has stopped, after which the process must exit.
 	OnFailure func(error)
 }
@@ -160,15 +158,16 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 	}
 	local := &Replica{config: &s.config, partition: partition, seriesTurn: make(chan struct{}, 1)}
 	local.Log, err = consensus.Open(consensus.Config{
-		Group:         partition,
-		Name:          s.name,
-		Address:       s.config.Address,
-		Dir:           s.config.Directory.GetLogPath(partition),
-		FS:            s.config.Directory.FS,
-		Endpoint:      s.config.Endpoint,
-		Seeds:         seeds,
-		StateMachine:  local,
-		HasPairCommit: true,
+		Group:        partition,
+		Name:         s.name,
+		Address:      s.config.Address,
+		Dir:          s.config.Directory.GetLogPath(partition),
+		FS:           s.config.Directory.FS,
+		Endpoint:     s.config.Endpoint,
+		Seeds:        seeds,
+		StateMachine: local,
+		// The freshness barrier needs the read index of partition 0.
+		HasPairCommit: partition != 0,
 		CacheBytes:    s.config.GetCacheBytes(replicaCount),
 	})
 	if err != nil {

@@ -54,7 +54,6 @@ func (c *consumer) consumeWithFilters(reader *feed.Reader) error {
 			}
 			for index := range batches {
 				c.filters.Add(&batches[index])
-				c.config.OnCommit(batches[index].Epoch, batches[index].Sequence)
 			}
 			select {
 			case chunks <- batches:

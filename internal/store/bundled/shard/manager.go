@@ -52,8 +52,6 @@ type Config struct {
 	Exports *ExportClient
 	// OnChange reports that a Store has opened. It must not block.
 	OnChange func()
-	// OnCommit gets the batches of a sharded layout as they are read.
-	OnCommit func(epoch, sequence uint64)
 }
 
 // Manager keeps one Store open, and serves it to peers.
