@@ -1,0 +1,106 @@
+# The commit path of protocol 4
+
+## Problem
+
+At `6c00ec4` a commit on 12 networked stores took 9 hops and two syncs, and `trade` at 60,000 tx/s had
+p50 49 to 55 ms. The sequencer sent one packet per transaction, every node listened for and dialed
+verdict links, and an election cost CPU in proportion to the node count.
+
+## Roofline
+
+A probe that sends only a layout's packets and syncs gives its floor. 12 store VMs of 8 cores, 3 log VMs,
+18 load VMs, 396 nodes, 60,000 tx/s, 1,000,000 players, 10 s, writes coalesced for 3 ms; single runs:
+
+| Layout | Bytes per entry | p50 ms | p99 ms |
+|---|---|---|---|
+| 9 hops | 800 | 49 | 128 |
+| 7 hops | 800 | 39.5 | One slow store fell behind |
+| 7 hops | 450 | 40 | 85.5 |
+| 5 hops, one log, entries multicast | 800 | 33.5 | 86 |
+| The same | 450 | 30.5 | 85 |
+
+`6c00ec4` had 54 and 142 ms on those VMs. So half of its median was below the floor of every layout there.
+
+Hops are not equal. The idle round trip is 2 to 3 ms, but a store under this load receives 22,000 packets
+per second (half from its nodes, half from its peers), and its round trip is then 7 to 9 ms. A hop between
+the log's machines takes under 2 ms. A read has four busy hops and the 7-hop commit five, so the network
+alone takes 35 to 40 ms. Above 1% of conflicts, the p99 is a second attempt.
+
+On one machine the limit is CPU. At 100,000 tx/s, 400 nodes use 143 µs per transaction, which fills their
+16 cores, and 30% of that is system calls for three wake-ups. The stores use 127 µs.
+
+## Design
+
+- **The store stamps the origin.** The first plan kept a table from node to store in the sequencer, which
+  every move of a node would have had to update before its next entry. With the relay's ID in the entry,
+  an enqueue is a request whose answer returns on its connection, and the sequencer routes by 40 bits.
+- **The sequencer dials the stores**, so no node listens. The same link carries the status in both directions.
+- **Relays start at the finalization**, not per pair of processes. Mixed pairs would have needed both paths
+  for one entry. Stores close their nodes' connections at that moment, and the usual resend does the rest.
+- **The embedded sequencer calls its backend directly.** The guard of the early drain had lived in the
+  network client, so it moved into the state machine.
+- **A crash of the embedded holder closes no lease connection.** The standby's store takes the closing of
+  the verdict link as that sign. Letting every store do so would depose the holder whenever one failed.
+- **Pair commit** gives the 7-hop path without counting acknowledgements at the sequencer. The leader of a
+  queue partition announces its own sync, and a follower that has synced too knows of the commit when the
+  sequencer would have. It replaces the commit notice, so it adds no packet. The first version trusted an
+  announcement that arrived after its sender had restarted with an old disk. 1,500 simulated seeds passed;
+  3,000 seeds with voter demotion lost an applied entry three times. It was on main for 25 minutes.
+
+## The 5-hop path
+
+Commit `7f92396` has it, and the next commit removes it. The commit log uses pair commit too. The sequencer
+sends a batch's commits to the relays when it resolves the batch, and a relay holds them until its own store
+finds the batch committed. The read index must then cover what the leader has announced, not what it has
+committed. With three stores a commit through a follower takes 4 hops instead of 6; with twelve, 6 instead
+of 7. It passed 3,000 seeds of the Raft simulation and 40 of the cluster simulation.
+
+| Where | 7-hop p50 / p99 ms | 5-hop p50 / p99 ms |
+|---|---|---|
+| 12 networked stores, 60,000 tx/s, switched every 3 s | 51.2 / 143 | 51.6 / 143 |
+| 3 networked stores, 30,000 tx/s, switched every 3 s | 59.6 / 168 | 58.5 / 156 |
+| One machine, 60,000 tx/s, three runs each in turn | 10.1 / 62, 7.3 / 15, 6.2 / 13 | 7.3 / 17, 6.5 / 13, 7.1 / 19 |
+| The same at 90,000 tx/s | 104 / 1,162, 15.5 / 40, 10.0 / 23 | 14.5 / 39, 13.6 / 34, 15.6 / 40 |
+
+The first run on one machine had the most CPU withheld by its host. The hop that the commit saves is a cheap
+one, and reads pay for it, because their barrier now names a later batch. The 7-hop path stays.
+
+Not built: the probe's variant with one log, to whose replicas each store multicasts its entries while it
+sends values straight to the shards. It removes a busy hop and the queue's replication from the stores, and
+the probe gives it 7 to 10 ms at the median and nothing at p99. It needs a second data path to the shards,
+and its three log machines would receive all values, which does not reach 180,000 tx/s.
+
+## Each change by itself
+
+Whole runs on these VMs differ by 30% from minute to minute, so a setting was switched every 3 s within a
+run of 36 s, and the medians of the seconds are compared. 12 stores, 60,000 tx/s, in ms:
+
+| Change | p50 | p99 | Kept |
+|---|---|---|---|
+| Pair commit | 52.9 to 49.9 | 151 to 136 | Yes |
+| Reads coalesced for 3.5 ms instead of 2, and entry streams for 7 instead of 4 | 62.6 to 58.9 | 235 to 217 | Yes, as 1.5 round trips |
+
+These are whole runs of 8 s, and only large differences mean anything:
+
+| Change | p50 | p99 | Kept |
+|---|---|---|---|
+| `6c00ec4` | 54, 44 | 142, 160 | |
+| Relays and the embedded sequencer, all stores reading batches from the log's leader | 56 | 167 | No |
+| The same, reading them from all three replicas | 47, 48 | 178, 121 | Yes |
+| Wider windows: 5 blocks, 4 barriers, 4 batches, 1 ms | 53 against 56 | 144 against 167 | No |
+
+The wrong guess was that batches from the leader would save reads a hop. They did, but the leader now runs
+the sequencer and answers every barrier, and its extra packets cost more.
+
+On one machine, `9be7a9a` against `6c00ec4`, three runs each in turn, 400 nodes at 60,000 tx/s: p50 8.3, 5.8
+and 6.0 ms against 14.4, 9.1 and 7.9; p99 19, 11 and 12 against 50, 19 and 16; 5.7 packets per transaction
+against 6.3. The expected 4 packets did not come: a node's enqueue still draws a bare acknowledgement, and
+at lower latency fewer messages share a packet.
+
+## Not tried
+
+- One connection per pair of stores. A store has about 30 busy ones to its peers, and a quarter of the
+  packets on them are bare acknowledgements. It would save perhaps a fifth of all its packets.
+- Resolving the entries of other partitions before they are durable. A batch would then be committed only
+  once its guards are, which every reader of the log would have to decide.
+- Decoding the next batch while storage applies the current one, about a fifth of that serial stage.
