@@ -40,11 +40,11 @@ func IntersectRanges(first, second txn.Range) txn.Range {
 	return first
 }
 
-// FindExtent returns the element of extents that contains inner, or nil.
+// FindExtent returns the element of extents that contains inner, or nil. If adjacent elements contain it
+// together, as after a merge, it returns their union, which may be read when all of them may.
 func FindExtent(extents ExtentSet, inner *clusterpb.Extent) *clusterpb.Extent {
-	extent := extents.FindKey(inner.Start)
-	if extent == nil || !ContainsRange(GetRange(extent), GetRange(inner)) || inner.SlotStart < extent.SlotStart ||
-		extent.SlotEnd < inner.SlotEnd {
+	extent := extents.FindRange(GetRange(inner))
+	if extent == nil || inner.SlotStart < extent.SlotStart || extent.SlotEnd < inner.SlotEnd {
 		return nil
 	}
 	return extent
@@ -72,6 +72,26 @@ func (s ExtentSet) FindKey(key []byte) *clusterpb.Extent {
 		return s[index]
 	}
 	return nil
+}
+
+// FindRange is FindExtent for keys alone.
+func (s ExtentSet) FindRange(keyRange txn.Range) *clusterpb.Extent {
+	index := s.SearchKey(keyRange.Start)
+	if index == len(s) || bytes.Compare(keyRange.Start, s[index].Start) < 0 {
+		return nil
+	}
+	union := s[index]
+	for !ContainsRange(GetRange(union), keyRange) {
+		if index++; index == len(s) || !bytes.Equal(s[index].Start, union.End) {
+			return nil
+		}
+		next := s[index]
+		union = &clusterpb.Extent{
+			Start: union.Start, End: next.End, SlotStart: union.SlotStart, SlotEnd: next.SlotEnd,
+			FromSequence: max(union.FromSequence, next.FromSequence), FromVersion: max(union.FromVersion, next.FromVersion),
+		}
+	}
+	return union
 }
 
 func (s ExtentSet) ContainsID(id []byte) bool {

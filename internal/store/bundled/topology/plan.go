@@ -19,7 +19,7 @@ func PlanCluster(
 	request *clusterpb.InitRequest,
 ) (*clusterpb.Topology, error) {
 	topology := &clusterpb.Topology{
-		ClusterId: clusterID, Version: 1,
+		ClusterId: clusterID, Version: 1, IsManual: request.IsManual,
 		Shards: []*clusterpb.Shard{{Extent: &clusterpb.Extent{SlotEnd: slotCount}, Placement: &clusterpb.Placement{}}},
 	}
 	change := &clusterpb.ChangeRequest{
@@ -33,38 +33,52 @@ func PlanCluster(
 	for _, process := range processes[:logOnlyCount] {
 		process.IsLogOnly = true
 	}
-	change.PartitionCount = cmp.Or(
-		request.PartitionCount,
-		uint32(
-			min(reservedCount+getDefaultPartitionCount(len(processes)-logOnlyCount, change.ReplicaCount), store.MaxPartitions),
-		),
-	)
+	change.PartitionCount = cmp.Or(request.PartitionCount, getDefaultPartitionCount(processes, change.ReplicaCount))
 	if err := applyLayout(topology, processes, change); err != nil {
 		return nil, err
 	}
-	topology.Partitions[0].IsCreated = true
-	partitions, general := GetPartitionPlacements(topology), topology.Processes[logOnlyCount:]
+	topology.Partitions[0].IsCreated, topology.HasDefaultPartitionCount = true, request.PartitionCount == 0
+	AssignReadGroups(topology)
+	partitions := GetPartitionPlacements(topology)
+	general := newSpreadRules(topology).interleaveGroups(topology.Processes[logOnlyCount:])
 	spreadPlacements(partitions[:reservedCount], topology.Processes[:logOnlyCount], topology.ReplicaCount)
 	spreadPlacements(partitions[reservedCount:], general, topology.ReplicaCount)
 	spreadPlacements(GetShardPlacements(topology), general, topology.ReplicaCount)
+	if hasZones(topology) {
+		isAvailable := func(string) bool { return true }
+		AssignMembers(topology, isAvailable, isNeverLost, nil)
+		rebalanceCounts(topology, isAvailable)
+		for _, placement := range GetPlacements(topology) {
+			placement.Leaving = nil
+		}
+	}
+	shardCount := uint64(len(topology.Shards))
 	for index, shard := range topology.Shards {
-		shardCount := uint64(len(topology.Shards))
-		shard.Extent.SlotStart, shard.Extent.SlotEnd = uint64(
-			index,
-		)*slotCount/shardCount, uint64(
-			index+1,
-		)*slotCount/shardCount
+		shard.Extent.SlotStart = uint64(index) * slotCount / shardCount
+		shard.Extent.SlotEnd = uint64(index+1) * slotCount / shardCount
 	}
 	return topology, nil
 }
 
 // getDefaultPartitionCount returns one while every process has every entry anyway. Beyond that,
-// each process leads a partition, which saves a network hop and a copy of each entry.
-func getDefaultPartitionCount(processCount int, replicaCount uint32) int {
-	if processCount <= int(replicaCount) {
-		return 1
+// each process leads a partition, which saves a network hop and a copy of each entry. A dedicated
+// log adds one.
+func getDefaultPartitionCount(processes []*clusterpb.Process, replicaCount uint32) uint32 {
+	count := len(getShardProcesses(processes))
+	if count <= int(replicaCount) {
+		count = 1
 	}
-	return processCount
+	if slices.ContainsFunc(processes, (*clusterpb.Process).GetIsLogOnly) {
+		count++
+	}
+	return uint32(min(count, store.MaxPartitions))
+}
+
+// getShardProcesses returns the elements of processes that may get copies of shards.
+func getShardProcesses(processes []*clusterpb.Process) []*clusterpb.Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(process *clusterpb.Process) bool {
+		return process.IsRemoving || process.IsLogOnly
+	})
 }
 
 // spreadPlacements fills each placement with consecutive processes, starting at even intervals.
@@ -78,7 +92,7 @@ func spreadPlacements(placements []*clusterpb.Placement, processes []*clusterpb.
 }
 
 // PlanChange modifies topology as request asks. added are the processes at request.AddAddresses.
-// IsLive reports whether a process can take new copies.
+// isLive reports whether a process can take new copies.
 func PlanChange(
 	topology *clusterpb.Topology,
 	added []*clusterpb.Process,
@@ -96,11 +110,16 @@ func PlanChange(
 		return isLive(name) ||
 			slices.ContainsFunc(added, func(process *clusterpb.Process) bool { return process.Name == name })
 	}
-	AssignMembers(topology, isAvailable, func(string) bool { return false })
+	if request.IsManual != nil {
+		topology.IsManual = *request.IsManual
+	}
+	topology.HasDefaultPartitionCount = topology.HasDefaultPartitionCount && request.PartitionCount == 0
+	if hasStoredGroups(topology) || hasZones(topology) {
+		AssignReadGroups(topology)
+	}
+	AssignMembers(topology, isAvailable, isNeverLost, nil)
 	if request.Rebalance {
-		newBalancer(topology, GetShardPlacements(topology), isAvailable).rebalance(0)
-		// Moving the commit log would gain little, and could change its leader.
-		newBalancer(topology, GetPartitionPlacements(topology), isAvailable).rebalance(1)
+		rebalanceCounts(topology, isAvailable)
 	}
 	for _, placement := range GetPlacements(topology) {
 		if len(placement.Members) < int(topology.ReplicaCount) {
@@ -135,16 +154,14 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 		if len(key) == 0 || len(key) > txn.MaxKeyBytes {
 			return txn.ErrInvalidArgument.Withf("split key has %d bytes, expected 1 to %d", len(key), txn.MaxKeyBytes)
 		}
-		splitShard(topology, key)
+		splitShard(topology, key).IsAutomatic = false
+	}
+	if request.ReplicaCount != 0 && request.ReplicaCount != topology.ReplicaCount {
+		clearReadGroups(topology)
 	}
 	topology.ReplicaCount = cmp.Or(request.ReplicaCount, topology.ReplicaCount)
 	partitionCount := cmp.Or(int(request.PartitionCount), len(topology.Partitions))
-	remainingCount := 0
-	for _, process := range topology.Processes {
-		if !process.IsRemoving && !process.IsLogOnly {
-			remainingCount++
-		}
-	}
+	remainingCount := len(getShardProcesses(topology.Processes))
 	switch {
 	case !slices.Contains([]uint32{1, 3, 5}, topology.ReplicaCount):
 		return txn.ErrInvalidArgument.Withf("replica count is %d, expected 3 or 5, or 1 for tests", topology.ReplicaCount)
@@ -165,160 +182,39 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 	case len(topology.Shards) > MaxShards:
 		return txn.ErrInvalidArgument.Withf("the cluster would have %d shards, limit is %d", len(topology.Shards), MaxShards)
 	}
-	for len(topology.Partitions) < partitionCount {
-		topology.Partitions = append(topology.Partitions, &clusterpb.Partition{Placement: &clusterpb.Placement{}})
-	}
+	addPartitions(topology, partitionCount)
 	return nil
 }
 
-// splitShard makes key the start of a shard. Both halves keep the placement, so no data moves.
-func splitShard(topology *clusterpb.Topology, key []byte) {
+// addPartitions adds partitions without members until there are count.
+func addPartitions(topology *clusterpb.Topology, count int) {
+	for len(topology.Partitions) < count {
+		topology.Partitions = append(topology.Partitions, &clusterpb.Partition{Placement: &clusterpb.Placement{}})
+	}
+}
+
+// splitShard returns the shard that starts at key, which it creates if there is none. Both halves keep
+// the placement, so no data moves.
+func splitShard(topology *clusterpb.Topology, key []byte) *clusterpb.Shard {
 	index := slices.IndexFunc(
 		topology.Shards,
 		func(shard *clusterpb.Shard) bool { return GetRange(shard.Extent).Contains(key) },
 	)
 	left := topology.Shards[index]
 	if bytes.Equal(left.Extent.Start, key) {
-		return
+		return left
 	}
 	right, middleSlot := left.CloneVT(), (left.Extent.SlotStart+left.Extent.SlotEnd)/2
 	left.Extent.End, left.Extent.SlotEnd = key, middleSlot
 	right.Extent.Start, right.Extent.SlotStart = key, middleSlot
 	topology.Shards = slices.Insert(topology.Shards, index+1, right)
-}
-
-// AssignMembers gives each placement ReplicaCount members, none of which is being removed or lost,
-// as far as available processes exist.
-func AssignMembers(topology *clusterpb.Topology, isAvailable, isLost func(name string) bool) {
-	mustLeave := func(name string) bool { return isLost(name) || FindProcess(topology, name).IsRemoving }
-	for _, placements := range [][]*clusterpb.Placement{GetPartitionPlacements(topology), GetShardPlacements(topology)} {
-		loads := newBalancer(topology, placements, isAvailable)
-		for _, placement := range placements {
-			for len(placement.Members) > int(topology.ReplicaCount) {
-				loads.removeMember(placement, loads.selectMemberToRemove(placement, mustLeave))
-			}
-			for _, name := range slices.Clone(placement.Members) {
-				if target := loads.selectTarget(placement); target != "" && mustLeave(name) {
-					loads.replaceMember(placement, name, target)
-				}
-			}
-			for len(placement.Members) < int(topology.ReplicaCount) && loads.selectTarget(placement) != "" {
-				loads.addMember(placement, len(placement.Members), loads.selectTarget(placement))
-			}
-		}
-	}
-}
-
-// balancer evens out the number of placements of one kind per process.
-type balancer struct {
-	placements []*clusterpb.Placement
-	// targets are the processes that can take copies.
-	targets []string
-	counts  map[string]int
-	// logTargets can take only logPlacement, and are preferred for it.
-	logTargets   []string
-	logPlacement *clusterpb.Placement
-}
-
-func newBalancer(
-	topology *clusterpb.Topology,
-	placements []*clusterpb.Placement,
-	isAvailable func(string) bool,
-) *balancer {
-	b := &balancer{placements: placements, counts: make(map[string]int), logPlacement: topology.Partitions[0].Placement}
-	for _, process := range topology.Processes {
-		switch {
-		case process.IsRemoving || !isAvailable(process.Name):
-		case process.IsLogOnly:
-			b.logTargets = append(b.logTargets, process.Name)
-		default:
-			b.targets = append(b.targets, process.Name)
-		}
-	}
-	for _, placement := range placements {
-		for _, name := range placement.Members {
-			b.counts[name]++
-		}
-	}
-	return b
-}
-
-// selectTarget returns the least loaded target that is not a member of placement, or "".
-func (b *balancer) selectTarget(placement *clusterpb.Placement) (selected string) {
-	for _, name := range b.logTargets {
-		if placement == b.logPlacement && !IsMember(placement, name) {
-			return name
-		}
-	}
-	for _, name := range b.targets {
-		if !IsMember(placement, name) && (selected == "" || b.counts[name] < b.counts[selected]) {
-			selected = name
-		}
-	}
-	return selected
-}
-
-// selectMemberToRemove prefers a member that must leave, then one that is no target, then the
-// most loaded, then the last.
-func (b *balancer) selectMemberToRemove(placement *clusterpb.Placement, mustLeave func(string) bool) string {
-	getRank := func(name string) int {
-		if mustLeave(name) {
-			return 2 * MaxShards
-		}
-		if slices.Contains(b.logTargets, name) {
-			return 0
-		}
-		if !slices.Contains(b.targets, name) {
-			return MaxShards + 1
-		}
-		return b.counts[name]
-	}
-	members := slices.Clone(placement.Members)
-	slices.Reverse(members)
-	return slices.MaxFunc(members, func(first, second string) int { return getRank(first) - getRank(second) })
-}
-
-func (b *balancer) addMember(placement *clusterpb.Placement, index int, name string) {
-	placement.Members = slices.Insert(placement.Members, index, name)
-	placement.Leaving = slices.DeleteFunc(placement.Leaving, func(leaving string) bool { return leaving == name })
-	b.counts[name]++
-}
-
-func (b *balancer) removeMember(placement *clusterpb.Placement, name string) (index int) {
-	index = slices.Index(placement.Members, name)
-	placement.Members, placement.Leaving = slices.Delete(
-		placement.Members,
-		index,
-		index+1,
-	), append(
-		placement.Leaving,
-		name,
-	)
-	b.counts[name]--
-	return index
-}
-
-func (b *balancer) replaceMember(placement *clusterpb.Placement, name, target string) {
-	b.addMember(placement, b.removeMember(placement, name), target)
-}
-
-// rebalance moves copies of the placements from firstIndex until no move evens out the counts.
-func (b *balancer) rebalance(firstIndex int) {
-	for hasMoved := true; hasMoved; {
-		hasMoved = false
-		for _, placement := range b.placements[firstIndex:] {
-			source, target := b.selectMemberToRemove(placement, func(string) bool { return false }), b.selectTarget(placement)
-			if target != "" && b.counts[source] > b.counts[target]+1 {
-				b.replaceMember(placement, source, target)
-				hasMoved = true
-			}
-		}
-	}
+	return right
 }
 
 // PlanProgress modifies topology for what reports, which are of the live processes, show to be
-// complete: new partitions, moves and removals.
-func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Report) {
+// complete: new partitions, moves and removals. Former members of a shard stay until a member can be read
+// at oldestVersion, which is that of the oldest snapshot that a transaction may use.
+func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Report, oldestVersion uint64) {
 	for index, partition := range topology.Partitions {
 		for _, name := range partition.Placement.Members {
 			if report := reports[name]; report.GetTopologyVersion() == topology.Version &&
@@ -332,7 +228,11 @@ func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Re
 			return reports[name].GetTopologyVersion() != topology.Version ||
 				FindExtent(reports[name].Extents, shard.Extent) == nil || reports[name].Loss != nil
 		}
-		if !slices.ContainsFunc(shard.Placement.Members, isIncomplete) {
+		hasOldestSnapshot := func(name string) bool {
+			return FindExtent(reports[name].Extents, shard.Extent).FromVersion <= oldestVersion
+		}
+		if members := shard.Placement.Members; len(shard.Placement.Leaving) > 0 &&
+			!slices.ContainsFunc(members, isIncomplete) && slices.ContainsFunc(members, hasOldestSnapshot) {
 			shard.Placement.Leaving = nil
 		}
 	}

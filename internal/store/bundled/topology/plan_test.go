@@ -72,13 +72,13 @@ func TestChangesKeepEveryCopyUntilMovesComplete(t *testing.T) {
 
 func TestMoveCompletesOnlyWhenAllMembersHaveCopies(t *testing.T) {
 	layout := topologytest.NewMovingTopology(t)
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 0))
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9))
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 0), 0)
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9), 0)
 	staleReports := topologytest.NewReports(layout, 9, 9, 9, 9)
 	staleReports["s3"].TopologyVersion--
-	topology.PlanProgress(layout, staleReports)
+	topology.PlanProgress(layout, staleReports, 0)
 	require.Equal(t, []string{"s0"}, layout.Shards[0].Placement.Leaving)
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 9))
+	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 9), 0)
 	require.Empty(t, layout.Shards[0].Placement.Leaving)
 	require.NotNil(t, topology.FindProcess(layout, "s0"), "partition 0 has not moved yet")
 }

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+type versionSample struct {
+	time    time.Time
+	version uint64
+}
+
+// leaderState is what a controller has learned since its process began to lead partition 0.
+type leaderState struct {
+	*Controller
+	tasks    *sync.WaitGroup
+	lastSeen map[string]time.Time
+	// versions has one sample per pass. The first is the latest that is older than txn.SnapshotAge.
+	versions []versionSample
+	planner  *topology.Planner
+	// usages is not nil while they are being fetched.
+	usages    chan map[string]*clusterpb.Usage
+	lastFetch time.Time
+}
+
+func (c *Controller) newLeaderState(tasks *sync.WaitGroup) *leaderState {
+	return &leaderState{
+		Controller: c, tasks: tasks, lastSeen: make(map[string]time.Time), versions: []versionSample{{}},
+		planner: topology.NewPlanner(c.config.MinShardBytes),
+	}
+}
+
+// planTopology returns a copy of the topology of view with the changes that are due.
+func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *clusterpb.Topology {
+	now, next := time.Now(), view.Topology.CloneVT()
+	for _, process := range next.Processes {
+		if view.IsLive(process.Name) || l.lastSeen[process.Name].IsZero() {
+			l.lastSeen[process.Name] = now
+		}
+	}
+	l.versions = append(l.versions, versionSample{now, l.config.Cluster.GetState().GetVersion()})
+	for now.Sub(l.versions[1].time) > txn.SnapshotAge {
+		l.versions = l.versions[1:]
+	}
+	if l.isVersion4() {
+		topology.UpdateZones(next, view.Reports)
+		topology.AssignReadGroups(next)
+	}
+	topology.PlanProgress(next, view.Reports, l.versions[0].version)
+	isLost := func(name string) bool { return now.Sub(l.lastSeen[name]) > l.config.RebuildDelay }
+	topology.AssignMembers(next, view.IsLive, isLost, l.planner.GetSizes())
+	select {
+	case usages := <-l.usages:
+		l.usages = nil
+		l.planner.PlanRound(next, view.Reports, usages)
+	default:
+	}
+	if l.usages == nil && now.Sub(l.lastFetch) >= l.config.BalanceInterval && l.isVersion4() && view.IsSharded {
+		usages, request := make(chan map[string]*clusterpb.Usage, 1), l.planner.GetUsageRequest()
+		l.usages, l.lastFetch = usages, now
+		l.tasks.Go(func() { usages <- l.fetchUsages(ctx, view, request) })
+	}
+	return next
+}
+
+func (c *Controller) isVersion4() bool {
+	return c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion4
+}

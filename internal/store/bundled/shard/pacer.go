@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	pacingInterval = 250 * time.Millisecond
+	// Imports slow down while the read latency exceeds its baseline by a quarter and by latencyAllowance.
+	latencyAllowance = time.Millisecond
+	// The baseline follows the latency within about these numbers of intervals: soon while nothing is imported, and
+	// otherwise so late that only a lasting change of the workload becomes the baseline.
+	idleBaselineIntervals, busyBaselineIntervals = 20, 1200
+	// The share of the copy rate falls by slowdownFactor, or rises by speedupStep, per interval.
+	slowdownFactor, speedupStep = 0.8, 0.02
+	// A shard that lacks a copy is imported at minRebuildShare of the copy rate or more.
+	minMoveShare, minRebuildShare = 0.125, 0.5
+)
+
+// pacer slows the imports of this process while the reads of the cluster's nodes are slower than without imports.
+type pacer struct {
+	// moves and rebuilds limit the imports for shards that have all their copies, and for the others.
+	moves, rebuilds *rate.Limiter
+	copyRate        float64
+
+	// The remaining fields belong to the caller of update. baseline is in microseconds.
+	share, baseline float64
+	lastUpdate      time.Time
+}
+
+func newPacer(copyRate int64) *pacer {
+	return &pacer{
+		moves:    rate.NewLimiter(rate.Limit(copyRate), maxCopyBurstBytes),
+		rebuilds: rate.NewLimiter(rate.Limit(copyRate), maxCopyBurstBytes), copyRate: float64(copyRate), share: 1,
+	}
+}
+
+// update takes the reports of the live processes.
+func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
+	if now.Sub(p.lastUpdate) < pacingInterval {
+		return
+	}
+	p.lastUpdate = now
+	var sum, count int64
+	baselineIntervals := idleBaselineIntervals
+	for _, report := range reports {
+		if report.ReadLatency > 0 {
+			sum, count = sum+report.ReadLatency, count+1
+		}
+		if report.Import != nil {
+			baselineIntervals = busyBaselineIntervals
+		}
+	}
+	latency := float64(sum / max(count, 1))
+	if p.baseline == 0 {
+		p.baseline = latency
+	} else if count > 0 {
+		p.baseline += (latency - p.baseline) / float64(baselineIntervals)
+	}
+	if latency > p.baseline*1.25+float64(latencyAllowance.Microseconds()) {
+		p.share = max(p.share*slowdownFactor, minMoveShare)
+	} else {
+		p.share = min(p.share+speedupStep, 1)
+	}
+	p.moves.SetLimit(rate.Limit(p.copyRate * p.share))
+	p.rebuilds.SetLimit(rate.Limit(p.copyRate * max(p.share, minRebuildShare)))
+	copyRatePercent.Set(100 * p.share)
+}
+
+// waitForBytes follows the import of byteCount bytes.
+func (p *pacer) waitForBytes(ctx context.Context, byteCount int, isRebuild bool) error {
+	limiter := p.moves
+	if isRebuild {
+		limiter = p.rebuilds
+	}
+	if err := limiter.WaitN(ctx, min(byteCount, maxCopyBurstBytes)); err != nil {
+		return txn.AsError(err)
+	}
+	return nil
+}

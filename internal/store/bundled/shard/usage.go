@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+var (
+	errNotMeasured = txn.ErrUnavailable.Withf("store has not measured its shards yet")
+	errMeasuring   = txn.ErrUnavailable.Withf("store is measuring its shards for another request")
+)
+
+// runSampling measures the totals that reports carry. It samples keys only while there is a choice of placement.
+func (d *Store) runSampling() {
+	for wakeup.Sleep(d.ctx, d.config.BalanceInterval) {
+		isEnabled := d.config.Cluster.GetView().IsSharded && d.hasCaughtUp.Load()
+		d.load.Store(uint64(d.sampler.finishWindow(time.Now(), isEnabled)))
+		// The engine reports the damage that an estimate finds.
+		rowBytes, _ := d.engine.EstimateRowBytes(txn.Range{})
+		outcomeBytes, _ := d.engine.EstimateOutcomeBytes()
+		d.storedBytes.Store(rowBytes + outcomeBytes)
+	}
+}
+
+// ServeUsage answers a transport.TypeUsage request on another goroutine.
+func (m *Manager) ServeUsage(conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.UsageRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	go func() {
+		usage, err := m.MeasureUsage(&request)
+		conn.Reply(frame, usage, err)
+	}()
+	return nil
+}
+
+// MeasureUsage measures the shards of which this process has a complete copy. It may read from the disk.
+func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usage, error) {
+	if !m.usageMutex.TryLock() {
+		return nil, errMeasuring
+	}
+	defer m.usageMutex.Unlock()
+	data := m.data.Load()
+	if data == nil {
+		return nil, errNotMeasured
+	}
+	samples, seconds := data.sampler.getSamples()
+	if seconds == 0 {
+		return nil, errNotMeasured
+	}
+	outcomeBytes, err := data.engine.EstimateOutcomeBytes()
+	if err != nil {
+		return nil, err
+	}
+	usage := &clusterpb.Usage{OutcomeBytes: outcomeBytes}
+	for _, shard := range m.config.Cluster.GetTopology().Shards {
+		if topology.FindExtent(data.GetExtents(), shard.Extent) == nil {
+			continue
+		}
+		keyRange := topology.GetRange(shard.Extent)
+		measured, appendKey := samples.MeasureLoad(keyRange, seconds)
+		if measured.RowBytes, err = data.engine.EstimateRowBytes(keyRange); err != nil {
+			return nil, err
+		}
+		if measured.RowBytes >= request.SplitBytes {
+			if measured.SizeSplitKey, err = data.findSizeSplitKey(keyRange, measured.RowBytes, appendKey); err != nil {
+				return nil, err
+			}
+		}
+		usage.Shards = append(usage.Shards, measured)
+	}
+	return usage, nil
+}
+
+// findSizeSplitKey returns a short key near the middle of the rowBytes in keyRange, or nil. If appendKey is above the
+// middle it returns that, because the part that will grow is then cheap to move.
+func (d *Store) findSizeSplitKey(keyRange txn.Range, rowBytes uint64, appendKey []byte) ([]byte, error) {
+	if appendKey != nil {
+		upperBytes, err := d.engine.EstimateRowBytes(txn.Range{Start: appendKey, End: keyRange.End})
+		if err != nil || upperBytes < rowBytes/2 {
+			return appendKey, err
+		}
+	}
+	low, err := d.engine.FindKeyAtSize(keyRange, rowBytes*35/100, rowBytes*45/100)
+	if err != nil {
+		return nil, err
+	}
+	high, err := d.engine.FindKeyAtSize(keyRange, rowBytes*55/100, rowBytes*65/100)
+	return txn.FindSeparator(low, high), err
+}

@@ -1,0 +1,96 @@
+package topology
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+)
+
+// measuredShard is a shard with the combined measurements of its copies.
+type measuredShard struct {
+	*clusterpb.Shard
+	// weight is that of one copy, and outcomeBytes a part of it.
+	weight       weight
+	outcomeBytes float64
+	// growthBytes is the bytes that are appended per second.
+	growthBytes                float64
+	isAppending                bool
+	sizeSplitKey, loadSplitKey []byte
+	// incoming are the members that have no copy yet.
+	incoming []string
+
+	// share is weight as a part of the mean process's, at most 1. isBusy excludes the shard from further changes in
+	// this round.
+	share  weight
+	isBusy bool
+}
+
+// measureShards also reports whether all members are live and all shards have enough measured copies.
+func measureShards(
+	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage,
+) (shards []*measuredShard, isHealthy bool) {
+	var outcomeBytes uint64
+	for _, usage := range usages {
+		outcomeBytes += usage.OutcomeBytes
+	}
+	isHealthy = true
+	for _, shard := range topology.Shards {
+		m := &measuredShard{Shard: shard}
+		var copies []*clusterpb.ShardUsage
+		for _, name := range GetHolders(shard.Placement) {
+			report, usage := reports[name], findUsage(usages[name], shard.Extent)
+			if usage != nil {
+				copies = append(copies, usage)
+			}
+			if IsMember(shard.Placement, name) {
+				isHealthy = isHealthy && report != nil && !report.IsStopping && report.Loss == nil
+				if usage == nil {
+					m.incoming = append(m.incoming, name)
+				}
+			}
+		}
+		isHealthy = isHealthy && len(copies) >= int(topology.ReplicaCount)
+		m.weight[dimensionSlots] = float64(shard.Extent.SlotEnd-shard.Extent.SlotStart) / slotCount
+		m.outcomeBytes = m.weight[dimensionSlots] * float64(outcomeBytes) / float64(topology.ReplicaCount)
+		m.combineCopies(copies, float64(topology.ReplicaCount))
+		shards = append(shards, m)
+	}
+	return shards, isHealthy
+}
+
+// findUsage returns nil unless usage, which may be nil, has an element for exactly the keys of extent.
+func findUsage(usage *clusterpb.Usage, extent *clusterpb.Extent) *clusterpb.ShardUsage {
+	shards := usage.GetShards()
+	index, isFound := slices.BinarySearchFunc(shards, extent.Start, func(shard *clusterpb.ShardUsage, key []byte) int {
+		return bytes.Compare(shard.Range.GetStart(), key)
+	})
+	if !isFound || !bytes.Equal(shards[index].Range.GetEnd(), extent.End) {
+		return nil
+	}
+	return shards[index]
+}
+
+// combineCopies spreads the reads evenly over the copies, so that the weight does not depend on where reads go now.
+// Every copy gets all writes, but a new one has measured only some.
+func (m *measuredShard) combineCopies(copies []*clusterpb.ShardUsage, replicaCount float64) {
+	var readLoad, writeLoad float64
+	m.weight[dimensionBytes] = m.outcomeBytes
+	for _, usage := range copies {
+		m.weight[dimensionBytes] += float64(usage.RowBytes) / float64(len(copies))
+		readLoad += float64(usage.ReadLoad)
+		if float64(usage.WriteLoad) > writeLoad {
+			writeLoad, m.isAppending = float64(usage.WriteLoad), usage.IsAppending
+		}
+		if len(m.sizeSplitKey) == 0 {
+			m.sizeSplitKey = usage.SizeSplitKey
+		}
+		if len(m.loadSplitKey) == 0 {
+			m.loadSplitKey = usage.LoadSplitKey
+		}
+	}
+	m.weight[dimensionLoad] = writeLoad + readLoad/replicaCount
+	if m.isAppending {
+		m.growthBytes = writeLoad * BytesPerKey / 2
+	}
+}

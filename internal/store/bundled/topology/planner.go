@@ -1,0 +1,229 @@
+package topology
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// A Planner splits, merges and moves shards so that all processes have about the same bytes, load and share of the
+// outcomes. It works in rounds, which its caller times. See journal/automatic-placement.md.
+
+// The dimensions of a weight.
+const (
+	dimensionBytes = iota
+	dimensionLoad
+	dimensionSlots
+	dimensionCount
+)
+
+type weight [dimensionCount]float64
+
+// shardsPerProcess gives the weight at which a shard is split, as a part of the mean process's. Bytes are divided
+// most finely, because the shards of a lost process are rebuilt on one process each.
+var shardsPerProcess = weight{dimensionBytes: 12, dimensionLoad: 6, dimensionSlots: 4}
+
+const (
+	// bytesPerLoad is the bytes of a shard that are as significant as one key per second.
+	bytesPerLoad = 16 << 10
+	// BytesPerKey is the bytes of a value that count as one more key in the load.
+	BytesPerKey = 256
+	// maxDivisor keeps the shards of a very large cluster within MaxShards.
+	maxDivisor = MaxShards / 4
+	// maxAutomaticShards leaves some shards to the operator.
+	maxAutomaticShards = MaxShards - 32
+	// Neighbors are merged once their sum has been below 1/mergeDivisor of the split weight for mergeRounds.
+	mergeDivisor = 3
+	mergeRounds  = 60
+	// appendRounds is the growth that counts as a part of a shard that is being appended to. Such a shard is then
+	// moved before it has grown.
+	appendRounds = 10
+	// maxPartitionMoves limits the copies of partitions that move at a time.
+	maxPartitionMoves = 4
+)
+
+// Planner has what one round needs to know of the earlier ones. Its results depend only on its inputs.
+type Planner struct {
+	minShardBytes float64
+	round         int
+	sizes         ShardSizes
+	splitBytes    float64
+	// arrivals has the rounds in which copies were moved within the last cooldownRounds.
+	arrivals map[copyID]int
+	// smallSince has, by start key, the round since which a shard could be merged into the previous one.
+	smallSince map[string]int
+	// unevenLoadRounds is the number of rounds for which the load has been uneven.
+	unevenLoadRounds int
+}
+
+// copyID is a shard, by its start key, on a process.
+type copyID struct{ start, name string }
+
+// NewPlanner returns a Planner that ignores differences that are small beside minShardBytes.
+func NewPlanner(minShardBytes int64) *Planner {
+	return &Planner{
+		minShardBytes: float64(minShardBytes), splitBytes: float64(minShardBytes), arrivals: make(map[copyID]int),
+	}
+}
+
+// GetSizes returns the sizes of the last round.
+func (p *Planner) GetSizes() ShardSizes { return p.sizes }
+
+// GetUsageRequest returns the request for the measurements of the next round.
+func (p *Planner) GetUsageRequest() *clusterpb.UsageRequest {
+	// A shard also has outcomes.
+	return &clusterpb.UsageRequest{SplitBytes: uint64(p.splitBytes / 2)}
+}
+
+// IsSharded reports whether topology has more processes for shards than copies of a shard.
+func IsSharded(topology *clusterpb.Topology) bool {
+	return len(getShardProcesses(topology.Processes)) > int(topology.ReplicaCount)
+}
+
+// PlanRound modifies topology. reports and usages are of the live processes. While a shard lacks a copy, as during
+// a restart or a rebuild, it changes nothing. It requires cluster version 4.
+func (p *Planner) PlanRound(
+	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage,
+) {
+	p.round++
+	maps.DeleteFunc(p.arrivals, func(_ copyID, round int) bool { return p.round-round > cooldownRounds })
+	shards, isHealthy := measureShards(topology, reports, usages)
+	p.sizes = make(ShardSizes)
+	for _, shard := range shards {
+		p.sizes[string(shard.Extent.Start)] = shard.weight[dimensionBytes]
+	}
+	if !isHealthy || topology.IsManual || !IsSharded(topology) {
+		return
+	}
+	isAvailable := func(name string) bool {
+		return usages[name] != nil && reports[name] != nil && !reports[name].IsStopping && !reports[name].IsDiskFull
+	}
+	planPartitions(topology, isAvailable)
+	r := p.newRound(topology, shards, isAvailable)
+	if r == nil {
+		return
+	}
+	splitKeys := r.selectSplitKeys()
+	r.planMerges(!r.planMoves() && len(splitKeys) == 0)
+	for _, key := range splitKeys {
+		if len(topology.Shards) < maxAutomaticShards {
+			splitShard(topology, key).IsAutomatic = true
+		}
+	}
+}
+
+// planPartitions adds partitions and evens out their copies and their leaders, while none is moving.
+func planPartitions(topology *clusterpb.Topology, isAvailable func(string) bool) {
+	for _, partition := range topology.Partitions {
+		if !partition.IsCreated || len(partition.Placement.Leaving) > 0 ||
+			slices.ContainsFunc(partition.Placement.Members, func(name string) bool { return !isAvailable(name) }) {
+			return
+		}
+	}
+	next := topology.CloneVT()
+	if next.HasDefaultPartitionCount {
+		available := slices.DeleteFunc(slices.Clone(next.Processes), func(process *clusterpb.Process) bool {
+			return !isAvailable(process.Name)
+		})
+		addPartitions(next, int(getDefaultPartitionCount(available, next.ReplicaCount)))
+	}
+	if len(next.Partitions) > len(topology.Partitions) {
+		AssignMembers(next, isAvailable, isNeverLost, nil)
+		// A zone may have no available process.
+		if len(next.Partitions[len(next.Partitions)-1].Placement.Members) == int(next.ReplicaCount) {
+			topology.Partitions = next.Partitions
+		}
+		return
+	}
+	newPartitionBalancer(topology, isAvailable).rebalance(1, maxPartitionMoves)
+	spreadLeaders(GetPartitionPlacements(topology))
+}
+
+// spreadLeaders evens out the number of partitions of which a process is the first member, and therefore the leader.
+func spreadLeaders(placements []*clusterpb.Placement) {
+	counts := make(map[string]int)
+	for _, placement := range placements {
+		counts[placement.Members[0]]++
+	}
+	for _, placement := range placements[1:] {
+		for index, name := range placement.Members {
+			if first := placement.Members[0]; counts[first] > counts[name]+1 {
+				placement.Members[0], placement.Members[index] = name, first
+				counts[first]--
+				counts[name]++
+			}
+		}
+	}
+}
+
+// selectSplitKeys returns a key for each shard that is too heavy, and marks those shards. Bytes always count, because
+// small shards are rebuilt sooner. Load and slots count only while they are uneven.
+func (r *round) selectSplitKeys() (keys [][]byte) {
+	for _, shard := range r.shards {
+		isHeavy := func(dimension int) bool {
+			return shard.weight[dimension] > r.splitWeight[dimension] && (dimension == dimensionBytes || r.isUneven[dimension])
+		}
+		var candidates [][]byte
+		if isHeavy(dimensionBytes) {
+			candidates = append(candidates, shard.sizeSplitKey)
+		}
+		if isHeavy(dimensionLoad) {
+			candidates = append(candidates, shard.loadSplitKey)
+		}
+		// Any key divides the outcomes, even one that leaves all rows on one side.
+		if (isHeavy(dimensionSlots) && r.isInUse) || shard.outcomeBytes > r.splitWeight[dimensionBytes]/2 {
+			candidates = append(candidates, shard.loadSplitKey, txn.FindMiddleKey(shard.Extent.Start, shard.Extent.End))
+		}
+		index := slices.IndexFunc(candidates, func(key []byte) bool {
+			return bytes.Compare(key, shard.Extent.Start) > 0 && GetRange(shard.Extent).Contains(key)
+		})
+		if index >= 0 && len(shard.incoming) == 0 && len(r.shards)+len(keys) < maxAutomaticShards {
+			keys, shard.isBusy = append(keys, candidates[index]), true
+		}
+	}
+	return keys
+}
+
+// planMerges merges the neighbors that have long been small and have the same members. With mayMove, it moves the
+// smaller of other such neighbors to the members of the larger.
+func (r *round) planMerges(mayMove bool) {
+	smallSince, merged := make(map[string]int), make(map[*clusterpb.Shard]bool)
+	for index := 1; index < len(r.shards); index++ {
+		left, right, start := r.shards[index-1], r.shards[index], string(r.shards[index].Extent.Start)
+		if !right.IsAutomatic || !r.isSmall(left, right) {
+			continue
+		}
+		since, isKnown := r.smallSince[start]
+		if !isKnown {
+			since = r.round
+		}
+		smallSince[start] = since
+		if r.round-since < mergeRounds || left.isBusy || right.isBusy {
+			continue
+		}
+		isColocated := !slices.ContainsFunc(left.Placement.Members, func(name string) bool {
+			return !IsMember(right.Placement, name)
+		})
+		if isColocated && len(left.Placement.Leaving)+len(right.Placement.Leaving) == 0 {
+			left.Extent.End, left.Extent.SlotEnd, merged[right.Shard] = right.Extent.End, right.Extent.SlotEnd, true
+		} else if !isColocated && mayMove {
+			r.colocate(left, right)
+		}
+		// Neither joins its other neighbor meanwhile.
+		left.isBusy, right.isBusy = true, true
+	}
+	r.smallSince = smallSince
+	r.topology.Shards = slices.DeleteFunc(r.topology.Shards, func(shard *clusterpb.Shard) bool { return merged[shard] })
+}
+
+func (r *round) isSmall(left, right *measuredShard) bool {
+	for dimension, limit := range r.splitWeight {
+		if left.weight[dimension]+right.weight[dimension] > limit/mergeDivisor {
+			return false
+		}
+	}
+	return !left.isAppending && !right.isAppending
+}
