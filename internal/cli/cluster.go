@@ -41,7 +41,7 @@ continue if the command is interrupted.`,
 	command.AddCommand(
 		c.newStatusCommand(),
 		c.newChangeCommand(&cobra.Command{
-			Use: "add ADDRESS...", Short: "Add running, empty stores; 'rebalance' or 'set-replicas' then gives them copies", Args: cobra.MinimumNArgs(1),
+			Use: "add ADDRESS...", Short: "Add running, empty stores", Args: cobra.MinimumNArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.AddAddresses = arguments
 			return checkAddresses("ADDRESS", arguments)
@@ -59,7 +59,7 @@ continue if the command is interrupted.`,
 			return checkAddresses("ADDRESS", request.AddAddresses)
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "split KEY...", Short: "Start a new shard at each key; no data moves until 'rebalance'", Args: cobra.MinimumNArgs(1),
+			Use: "split KEY...", Short: "Start a new shard at each key; such shards are never merged", Args: cobra.MinimumNArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.SplitKeys = convertKeys(arguments)
 			return nil
@@ -81,6 +81,15 @@ continue if the command is interrupted.`,
 		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
 			request.PartitionCount, err = parseCount(arguments[0])
 			return err
+		}),
+		c.newChangeCommand(&cobra.Command{
+			Use: "set-placement automatic|manual", Short: "Turn automatic splits, merges and rebalancing on or off",
+			Args: cobra.ExactArgs(1),
+		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
+			if request.IsManual = new(arguments[0] == "manual"); !*request.IsManual && arguments[0] != "automatic" {
+				return newUsageError("placement is %q, expected automatic or manual", arguments[0])
+			}
+			return nil
 		}),
 		c.newCanStopCommand(),
 		c.newRecoverCommand(),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -41,7 +42,13 @@ func formatCluster(description *clusterpb.Description) string {
 	}
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "cluster %s, topology version %d, %d replicas\n\nSTORE\tADDRESS\tCOPIES\tLOG MiB\tHEALTH\n", topology.ClusterId, topology.Version, topology.ReplicaCount)
+	placement := "automatic"
+	if topology.IsManual {
+		placement = "manual"
+	}
+	fmt.Fprintf(table, "cluster %s, topology version %d, %d replicas, %s placement\n\n",
+		topology.ClusterId, topology.Version, topology.ReplicaCount, placement)
+	fmt.Fprint(table, "STORE\tADDRESS\tZONE\tCOPIES\tDATA MiB\tKEYS/S\tLOG MiB\tHEALTH\n")
 	reports, leaders := make(map[string]*clusterpb.Report), make(map[uint32]string)
 	for _, report := range description.Reports {
 		reports[report.Name] = report
@@ -60,7 +67,9 @@ func formatCluster(description *clusterpb.Description) string {
 				leaders[replica.Partition] = process.Name
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\n", formatBytes([]byte(process.Name)), process.Address, len(report.GetExtents()), logBytes>>20, health)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n",
+			formatBytes([]byte(process.Name)), process.Address, formatBytes([]byte(cmp.Or(process.Zone, "-"))),
+			len(report.GetExtents()), report.GetStoredBytes()>>20, report.GetLoad(), logBytes>>20, health)
 	}
 	fmt.Fprint(table, "\nPARTITION\tLEADER\tSTORES\n")
 	for index, partition := range topology.Partitions {
@@ -72,6 +81,9 @@ func formatCluster(description *clusterpb.Description) string {
 	}
 	if pending := bundled.ComputeProgress(description).Pending; len(pending) > 0 {
 		fmt.Fprintf(table, "\nPENDING\n%s\n", strings.Join(pending, "\n"))
+	}
+	if warnings := bundled.GetZoneWarnings(description); len(warnings) > 0 {
+		fmt.Fprintf(table, "\nWARNINGS\n%s\n", strings.Join(warnings, "\n"))
 	}
 	if remedy := bundled.DescribeRemedy(description); remedy != "" {
 		fmt.Fprintf(table, "\nACTION\n%s\n", remedy)

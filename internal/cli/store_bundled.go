@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"net"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 
@@ -10,10 +11,15 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled"
 )
 
+const maxZoneBytes = 64
+
 func init() { storeBackends["bundled"] = addBundledFlags }
 
 func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
-	config := bundled.Config{LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate}
+	config := bundled.Config{
+		LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate,
+		MinShardBytes: bundled.DefaultMinShardBytes,
+	}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention",
@@ -22,12 +28,22 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", bundled.DefaultScrubInterval,
 		"time between two verifications of the checksums of all stored data")
+	flags.StringVar(&config.Zone, "zone", "",
+		"rack or availability zone; the copies of a shard or queue partition go to different zones")
+	flags.DurationVar(&config.BalanceInterval, "balance-interval", bundled.DefaultBalanceInterval,
+		"time between two rounds of automatic splits, merges and moves")
+	flags.Var((*byteSize)(&config.MinShardBytes), "min-shard-size",
+		"size below which a shard is not split, unless it serves one key per second for each 16 KiB of it")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:
 			return nil, newUsageError("the bundled backend requires --data-dir and --peers")
 		case config.RebuildDelay <= 0:
 			return nil, newUsageError("--rebuild-delay is %s, expected a positive duration", config.RebuildDelay)
+		case config.BalanceInterval <= 0:
+			return nil, newUsageError("--balance-interval is %s, expected a positive duration", config.BalanceInterval)
+		case len(config.Zone) > maxZoneBytes || !utf8.ValidString(config.Zone):
+			return nil, newUsageError("--zone is %q, expected at most %d bytes of UTF-8", config.Zone, maxZoneBytes)
 		case config.ScrubInterval <= 0:
 			return nil, newUsageError("--scrub-interval is %s, expected a positive duration", config.ScrubInterval)
 		}

@@ -27,6 +27,9 @@ func (c *Cluster) createProcesses() error {
 	}
 	for index, store := range c.Stores {
 		c.setStoreCommand(store, c.StoreAddresses[index])
+		if c.options.ZoneCount > 0 {
+			store.Command = append(store.Command, "--zone", "zone-"+strconv.Itoa(index*c.options.ZoneCount/len(c.Stores)))
+		}
 	}
 	for range c.options.NodeCount {
 		if _, err := c.createNode(); err != nil {

@@ -57,6 +57,8 @@ type Options struct {
 	// ServesRESP gives each node a RESP listener. The previous release does not have that flag.
 	ServesRESP bool
 
+	// ZoneCount, if set, divides the first stores into that many runs, each with its own --zone.
+	ZoneCount int
 	// StoreFlags and NodeFlags are appended to each command of that role.
 	StoreFlags, NodeFlags []string
 	// Environment has NAME=VALUE entries that are added to the environment of every process.

@@ -65,6 +65,7 @@ func newTopologyChange(name string, change func(*Cluster)) Fault {
 // replaceStore puts a new store in the position of old, in c.stores and in the cluster.
 func (c *Cluster) replaceStore(old *Machine, flags ...string) {
 	replacement := c.newStore()
+	replacement.zone = old.zone
 	c.stores[slices.Index(c.stores, old)] = replacement
 	c.start(replacement)
 	c.waitUntil(replacement.name+" finds the cluster", func(ctx context.Context) error {

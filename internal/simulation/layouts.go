@@ -15,6 +15,8 @@ import (
 type layout struct {
 	name                                     string
 	storeCount, replicaCount, partitionCount int
+	// zoneCount divides the stores into runs that share a zone. The default is no zones.
+	zoneCount int
 	// clusterVersion is the first cluster version. The default is the highest.
 	clusterVersion int
 	// initFlags and storeFlags are added to 'seqkv init' and 'seqkv store'.
@@ -47,6 +49,10 @@ var layouts = map[string]layout{
 		initFlags: []string{"--dedicated-log", "--split-keys", splitKeys},
 
 		extraFaults: []Fault{splitAndMove, addPartition, losePowerAndQueueStore},
+	},
+	"automatic": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, zoneCount: 3, storeFlags: automaticFlags,
+		extraFaults: []Fault{loseZone, loseZone, mergeShards, mergeShards, addPartition},
 	},
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,

@@ -21,7 +21,9 @@ const openRetryDelay = 100 * time.Millisecond
 // Machine runs one store or one node.
 type Machine struct {
 	name, host string
-	main       func(context.Context) error
+	// zone is empty unless this is a store in a layout with zones.
+	zone string
+	main func(context.Context) error
 	// process is the current or last run of main.
 	process     *process.Process
 	clockOffset time.Duration
@@ -73,10 +75,14 @@ func (c *Cluster) newStore() *Machine {
 		name: fmt.Sprintf("store-%02d", c.createdStoreCount), host: fmt.Sprint("127.0.1.", c.createdStoreCount),
 		disk: disk.New(c.trace, c.syncLatency),
 	}
+	if c.layout.zoneCount > 0 {
+		m.zone = fmt.Sprint("zone-", (c.createdStoreCount-1)*c.layout.zoneCount/c.layout.storeCount)
+	}
 	m.main = func(ctx context.Context) error {
 		return c.runCommand(ctx, cli.Environment{FS: m.disk.Mount()}, slices.Concat([]string{
 			"store", "--name", m.name, "--listen", m.getAddress(), "--admin-listen", m.getAdminAddress(),
-			"--data-dir", "/data", "--memory", "256MiB", "--peers", strings.Join(c.listStoreAddresses(), ","),
+			"--zone", m.zone, "--data-dir", "/data", "--memory", "256MiB",
+			"--peers", strings.Join(c.listStoreAddresses(), ","),
 		}, c.layout.storeFlags)...)
 	}
 	return m

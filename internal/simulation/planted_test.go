@@ -91,6 +91,21 @@ var plantedBugs = []plantedBug{
 		layout: "node-sequencer", faults: "slow-sequencer", expected: `progress: .* is still the sequencer`,
 	},
 	{
+		name: "zones-ignored", directory: "internal/store",
+		original: "if process.Zone == \"\" {\n\t\treturn failureDomain{name", replacement: "if true {\nreturn failureDomain{name",
+		layout: "automatic", faults: "lose-zone,replace-store", expected: `progress: expected that \S+ commits`,
+	},
+	{
+		name: "merge-of-a-partial-copy", directory: "internal/store",
+		original: "if isColocated && len(left.Placement.Leaving)", replacement: "if len(left.Placement.Leaving)",
+		layout: "automatic", faults: "merge-shards", expected: `^progress:`,
+	},
+	{
+		name: "move-skips-old-rows", directory: "internal/store",
+		original: "row.Version > *request.MaxVersion", replacement: "row.Version > *request.MaxVersion-20",
+		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
+	},
+	{
 		name: "verdict-before-sync", directory: "internal/store",
 		original:    "if err := f.handle.SyncData();",
 		replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",

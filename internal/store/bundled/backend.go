@@ -107,8 +107,8 @@ func (b *Backend) createParts() {
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
 	b.shards = shard.NewManager(shard.Config{
 		Name: b.name, Directory: b.directory,
-		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge,
-		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay,
+		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge, CopyRate: config.CopyRate,
+		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay, BalanceInterval: config.BalanceInterval,
 		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
 	})
 	b.router = router.New(router.Config{
@@ -118,6 +118,7 @@ func (b *Backend) createParts() {
 	b.controller = admin.NewController(admin.ControllerConfig{
 		Endpoint: config.Endpoint, Cluster: b.cluster, Replicas: b.replicas,
 		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
+		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval, MinShardBytes: config.MinShardBytes,
 	})
 }
 

@@ -30,7 +30,9 @@ type clusterShape struct {
 	replicaCount, partitionCount uint32
 	splitKeys                    []string
 	hasDedicatedLog              bool
-	configure                    func(*Config)
+	// isAutomatic leaves placement to the controller. Otherwise only the test's own changes move shards.
+	isAutomatic bool
+	configure   func(*Config)
 }
 
 var (
@@ -78,6 +80,7 @@ func startCluster(t *testing.T, shape clusterShape) *testCluster {
 		PartitionCount:  shape.partitionCount,
 		SplitKeys:       splitKeys,
 		HasDedicatedLog: shape.hasDedicatedLog,
+		IsManual:        !shape.isAutomatic,
 	})
 	require.NoError(t, err)
 	require.True(t, isNew)

@@ -19,6 +19,8 @@ const (
 	DefaultCopyRate          = 32 << 20
 	DefaultRebuildDelay      = time.Minute
 	DefaultScrubInterval     = 24 * time.Hour
+	DefaultBalanceInterval   = time.Second
+	DefaultMinShardBytes     = 32 << 20
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
@@ -35,6 +37,8 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	// Address is where other processes and nodes reach Endpoint.
 	Address string
+	// Zone names the processes that may fail together with this one. Empty means none.
+	Zone string
 	// Peers are addresses of store processes from which an empty directory learns the cluster.
 	Peers []string
 	Dir   string
@@ -55,6 +59,10 @@ type Config struct {
 	RebuildDelay time.Duration
 	// ScrubInterval separates the starts of two verifications of all stored data.
 	ScrubInterval time.Duration
+	// BalanceInterval separates two rounds of automatic splits, merges and moves.
+	BalanceInterval time.Duration
+	// MinShardBytes is the size below which a shard is not split for its size.
+	MinShardBytes int64
 
 	// minLogAge is the age below which records are never truncated, and truncationPointBytes the
 	// distance between possible truncation points.
@@ -78,6 +86,8 @@ func (c *Config) applyDefaults() {
 	c.CopyRate = cmp.Or(c.CopyRate, DefaultCopyRate)
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.BalanceInterval = cmp.Or(c.BalanceInterval, DefaultBalanceInterval)
+	c.MinShardBytes = cmp.Or(c.MinShardBytes, DefaultMinShardBytes)
 	c.logIndexBytes = cmp.Or(c.logIndexBytes, c.MemoryBytes/8)
 	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)
 	c.truncationPointBytes = cmp.Or(c.truncationPointBytes, defaultTruncationPointBytes)

@@ -46,10 +46,11 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
 		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
-		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion, Zone: b.config.Zone,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
 	b.cluster.AddLatencyToReport(report, now)
+	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
 	report.Health = b.cluster.DescribeHealth(report, layout, logProblem, isWarming)
 	return report

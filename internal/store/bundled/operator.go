@@ -24,6 +24,12 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 	return topology.ComputeProgress(description)
 }
 
+// GetZoneWarnings describes how the loss of a zone can be worse than that of one store. It requires that description
+// has a topology.
+func GetZoneWarnings(description *clusterpb.Description) []string {
+	return topology.GetZoneWarnings(description.Topology, membership.NewAvailability(description).Reports)
+}
+
 // DescribeRemedy returns what an operator must do for partitions that await lost stores, or "". It requires
 // that description has a topology.
 func DescribeRemedy(description *clusterpb.Description) string {

@@ -9,15 +9,15 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 )
 
-func getScannedOutcomeCount(t *testing.T) int {
+func getCounter(t *testing.T, name string) int {
 	families, err := metrics.Registry.Gather()
 	require.NoError(t, err)
 	for _, family := range families {
-		if family.GetName() == "seqkv_store_scanned_outcomes_total" {
+		if family.GetName() == name {
 			return int(family.GetMetric()[0].GetCounter().GetValue())
 		}
 	}
-	require.FailNow(t, "seqkv_store_scanned_outcomes_total is not registered")
+	require.FailNow(t, name+" is not registered")
 	return 0
 }
 
@@ -31,7 +31,7 @@ func TestRebuildScansOutcomesOnce(t *testing.T) {
 	for _, process := range c.processes {
 		w.applyUntil(func() error { return checkTruncated(process, 0) })
 	}
-	process, startCount := c.processes[2], getScannedOutcomeCount(t)
+	process, startCount := c.processes[2], getCounter(t, "seqkv_store_scanned_outcomes_total")
 	c.stop(process)
 	fs := process.config.FS
 	require.NoError(t, fs.RemoveAll(fs.PathJoin(process.config.Dir, datadir.StorageDirectoryName)))
@@ -39,7 +39,7 @@ func TestRebuildScansOutcomesOnce(t *testing.T) {
 	w.applyUntil(process.CheckReady)
 	c.waitUntilSettled(1)
 	w.checkAll()
-	scannedCount := getScannedOutcomeCount(t) - startCount
+	scannedCount := getCounter(t, "seqkv_store_scanned_outcomes_total") - startCount
 	require.Positive(t, scannedCount)
 	// An interrupted pass reads its last pages again. One scan for each shard would read 8 times as many.
 	require.Less(t, scannedCount, 2*len(w.Records))

@@ -31,6 +31,8 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.feed.ServeStream(conn, frame)
 		case transport.TypeExport:
 			err = b.shards.ServeExport(conn, frame)
+		case transport.TypeUsage:
+			err = b.shards.ServeUsage(conn, frame)
 		case transport.TypeInit:
 			err = b.controller.ServeInit(b.ctx, conn, frame)
 		case transport.TypeChange:

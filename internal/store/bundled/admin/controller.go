@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -30,6 +31,7 @@ const (
 // Cluster is the knowledge of the cluster that a controller reads and adds to.
 type Cluster interface {
 	GetView() *membership.View
+	GetState() *pb.State
 	GetOfferedTopology() *clusterpb.Topology
 	OfferTopology(layout *clusterpb.Topology) bool
 }
@@ -43,6 +45,11 @@ type ControllerConfig struct {
 	CommitTopology func(ctx context.Context, layout *clusterpb.Topology) error
 	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.
 	RebuildDelay time.Duration
+	// MeasureUsage measures the shards of this process.
+	MeasureUsage func(*clusterpb.UsageRequest) (*clusterpb.Usage, error)
+	// BalanceInterval separates two rounds of the planner, and MinShardBytes is its smallest split size.
+	BalanceInterval time.Duration
+	MinShardBytes   int64
 }
 
 // Controller commits new topologies: those that an Operator requests, and those that follow from reports.
@@ -53,35 +60,29 @@ type Controller struct {
 // NewController returns a controller that is not running.
 func NewController(config ControllerConfig) *Controller { return &Controller{config: config} }
 
-// Run completes moves and replaces lost processes while this one leads partition 0, until ctx ends.
+// Run completes moves, replaces lost processes and balances the shards while this process leads partition 0, until
+// ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	lastSeen := make(map[string]time.Time)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	var leader *leaderState
 	for wakeup.Sleep(ctx, controllerInterval) {
 		view := c.config.Cluster.GetView()
 		if !view.GetLeader(0).IsLocal {
-			clear(lastSeen)
+			leader = nil
+			continue
+		} else if leader == nil {
+			leader = c.newLeaderState(&tasks)
+		}
+		if view.Topology.Version < c.config.Cluster.GetOfferedTopology().Version {
 			continue
 		}
-		for _, process := range view.Topology.Processes {
-			if view.IsLive(process.Name) || lastSeen[process.Name].IsZero() {
-				lastSeen[process.Name] = time.Now()
-			}
-		}
-		next := view.Topology.CloneVT()
-		topology.PlanProgress(next, view.Reports)
-		topology.AssignMembers(
-			next,
-			view.IsLive,
-			func(name string) bool { return time.Since(lastSeen[name]) > c.config.RebuildDelay },
-		)
+		next := leader.planTopology(ctx, view)
 		if next.EqualVT(view.Topology) {
 			continue
 		}
-		if err := c.commitTopology(
-			ctx,
-			next,
-		); err != nil && !errors.Is(err, partition.ErrTopologyChanged) &&
-			ctx.Err() == nil {
+		err := c.commitTopology(ctx, next)
+		if err != nil && !errors.Is(err, partition.ErrTopologyChanged) && ctx.Err() == nil {
 			slog.Warn("cannot change topology", "version", next.Version, "error", err)
 		}
 	}
@@ -97,6 +98,7 @@ func (c *Controller) commitTopology(ctx context.Context, layout *clusterpb.Topol
 		return err
 	}
 	c.config.Cluster.OfferTopology(layout)
+	slog.Info("committed topology", "version", layout.Version, "shard_count", len(layout.Shards))
 	return nil
 }
 
@@ -114,10 +116,8 @@ func (c *Controller) describeProcesses(
 		if description.Topology != nil {
 			layout = description.Topology
 		}
-		processes = append(
-			processes,
-			&clusterpb.Process{Name: description.Reports[0].Name, Address: description.Reports[0].Address},
-		)
+		report := description.Reports[0]
+		processes = append(processes, &clusterpb.Process{Name: report.Name, Address: report.Address, Zone: report.Zone})
 	}
 	return processes, layout, nil
 }
@@ -185,11 +185,17 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	if request.IsManual != nil && !c.isVersion4() {
+		return txn.ErrInvalidArgument.Withf("placement is always manual before cluster version 4")
+	}
 	var added []*clusterpb.Process
 	for _, address := range request.AddAddresses {
 		process, err := c.awaitJoiner(ctx, address)
 		if err != nil {
 			return err
+		}
+		if !c.isVersion4() {
+			process.Zone = ""
 		}
 		added = append(added, process)
 	}

@@ -76,7 +76,9 @@ func (t *Tracker) DescribeHealth(
 		return fmt.Sprintf("storage is replaying batch %d of %d", report.AppliedSequence, t.GetState().Sequence)
 	}
 	for _, shard := range layout.Shards {
-		if topology.IsMember(shard.Placement, t.name) && topology.FindExtent(report.Extents, shard.Extent) == nil {
+		// A process that takes over a shard from another serves its nodes as before.
+		if topology.IsMember(shard.Placement, t.name) && len(shard.Placement.Leaving) == 0 &&
+			topology.FindExtent(report.Extents, shard.Extent) == nil {
 			return fmt.Sprintf(
 				"storage is copying shard %.64q (%d MiB so far)",
 				shard.Extent.Start,

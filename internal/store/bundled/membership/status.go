@@ -47,7 +47,7 @@ func (v *View) GetWarnings() (warnings []string) {
 			)
 		}
 	}
-	return warnings
+	return append(warnings, topology.GetZoneWarnings(v.Topology, v.Reports)...)
 }
 
 // IsNeededForRebuild reports whether this process has the only usable copy of a shard while a live

@@ -167,11 +167,7 @@ func (v *View) FindSources(partition uint32) []*Peer {
 	if len(sources) == 0 {
 		sources = others
 	}
-	first := slices.IndexFunc(sources, func(source *Peer) bool { return v.IsInReadGroup(source.GetName()) })
-	if first < 0 {
-		first = v.Rank % max(len(sources), 1)
-	}
-	sources = slices.Concat(sources[first:], sources[:first])
+	sources = RotateToReadGroup(v, sources, (*Peer).GetName)
 	MoveToEnd(sources, func(source *Peer) bool { return IsSlow(v.Reports[source.GetName()]) })
 	return sources
 }
@@ -190,12 +186,19 @@ func MoveToEnd(peers []*Peer, isAvoided func(*Peer) bool) {
 	copy(peers[len(kept):], avoided)
 }
 
-// IsInReadGroup reports whether name is one of every ReplicaCount-th process from this one. The
-// initial placements are consecutive processes, so such a group has a copy of everything. Reading
-// from it leaves each process with a third of the peers, and their messages share more packets.
-func (v *View) IsInReadGroup(name string) bool {
-	rank := slices.IndexFunc(v.Topology.Processes, func(process *clusterpb.Process) bool { return process.Name == name })
-	return (rank-v.Rank)%int(v.Topology.ReplicaCount) == 0
+// RotateToReadGroup returns processes from the first one in the read group of this process on. A group has one copy
+// of everything where placement allows it. Reading from it leaves each process with a third of the peers, and their
+// messages share more packets. Without a copy in the group, its processes start at different ones.
+func RotateToReadGroup[T any](v *View, processes []T, getName func(T) string) []T {
+	first := slices.IndexFunc(processes, func(process T) bool {
+		name := getName(process)
+		rank := slices.IndexFunc(v.Topology.Processes, func(other *clusterpb.Process) bool { return other.Name == name })
+		return rank >= 0 && topology.GetReadGroup(v.Topology, rank) == topology.GetReadGroup(v.Topology, v.Rank)
+	})
+	if first < 0 {
+		first = v.Rank / int(v.Topology.ReplicaCount) % max(len(processes), 1)
+	}
+	return slices.Concat(processes[first:], processes[:first])
 }
 
 // FindCopies returns the reports of those of names that are live and have a copy of extent.

@@ -18,6 +18,7 @@ const (
 
 // Read implements store.Log.
 func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	defer r.latency.addSince(time.Now())
 	results := make([]*pb.ReadResult, len(requests))
 	known := r.getKnownHeadFor(requests)
 	needsBarrier := func(request *pb.ReadRequest) bool {

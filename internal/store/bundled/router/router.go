@@ -41,8 +41,9 @@ type Config struct {
 
 // Router serves reads and backups of the whole key space from any copies.
 type Router struct {
-	config Config
-	table  atomic.Pointer[routingTable]
+	config  Config
+	table   atomic.Pointer[routingTable]
+	latency latencyMeter
 }
 
 // New returns a Router for the current view of config.Cluster.

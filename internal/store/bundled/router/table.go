@@ -83,9 +83,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 1
 		}
 	}
-	if index := slices.IndexFunc(names, r.IsInReadGroup); index > 0 {
-		names = slices.Concat(names[index:], names[:index])
-	}
+	names = membership.RotateToReadGroup(r.View, names, func(name string) string { return name })
 	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
 	copies := make([]*membership.Peer, len(names))
 	for index, name := range names {

@@ -88,6 +88,7 @@ func (c *consumer) applyBatch(batch *pb.Batch) error {
 	if err != nil {
 		return err
 	}
+	c.sampler.addWrites(changes.Writes)
 	if c.recentWrites != nil {
 		c.recentWrites.add(changes.Writes)
 	}

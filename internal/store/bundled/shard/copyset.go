@@ -55,9 +55,7 @@ func (c *copySet) canServe(request *pb.ReadRequest) bool {
 		}
 	}
 	if scan := request.Scan; scan != nil {
-		extent := c.served.FindKey(scan.Start)
-		return isReadable(extent) &&
-			topology.ContainsRange(topology.GetRange(extent), txn.Range{Start: scan.Start, End: scan.End})
+		return isReadable(c.served.FindRange(txn.Range{Start: scan.Start, End: scan.End}))
 	}
 	return true
 }

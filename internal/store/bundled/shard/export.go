@@ -29,7 +29,7 @@ func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
 		return err
 	}
 	send := func(dump *pb.Dump) error {
-		conn.Send(wire.Frame{Type: wire.TypeReply}, dump)
+		conn.SendCompressed(wire.Frame{Type: wire.TypeReply}, dump)
 		return conn.WaitWritable(data.ctx)
 	}
 	if request.Kind == clusterpb.ExportRequest_KIND_SNAPSHOT {
@@ -105,6 +105,9 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 			scannedOutcomes.Add(float64(count))
 			lastID = txn.Record(dump.Outcomes[count-1]).ID()
 			dump.Last = dump.Last || !ids.Contains(lastID[:])
+		}
+		if request.MaxVersion != nil {
+			dump.Rows = slices.DeleteFunc(dump.Rows, func(row *pb.Row) bool { return row.Version > *request.MaxVersion })
 		}
 		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
 			id := outcome[:len(lastID)]

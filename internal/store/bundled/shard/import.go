@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -77,6 +78,9 @@ func (d *Store) reconcileCopies() error {
 	cluster := d.config.Cluster
 	// An interrupted import or drop may have left rows in any shard that is not held.
 	mayHaveOrphanedRows := d.applied.GetValue() > 0
+	if err := d.resumeCopy(); err != nil {
+		return err
+	}
 	for wakeup.Sleep(d.ctx, membership.TickInterval) {
 		served, layout := d.copies.Load().served, cluster.GetTopology()
 		if layout.Version != cluster.GetOfferedTopology().Version {
@@ -92,7 +96,7 @@ func (d *Store) reconcileCopies() error {
 				kept = append(kept, part)
 			case topology.IsMember(shard.Placement, d.config.Name):
 				missing = append(missing, shard.Extent)
-			case held != nil || mayHaveOrphanedRows:
+			case len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 || mayHaveOrphanedRows:
 				dropped = append(dropped, shard.Extent)
 			}
 		}
@@ -109,13 +113,32 @@ func (d *Store) reconcileCopies() error {
 				return err
 			}
 		}
-		if index := slices.IndexFunc(missing, d.hasSource); index >= 0 {
-			if err := d.importCopy(missing[index], missing); err != nil {
+		if extent := d.selectNextCopy(missing); extent != nil {
+			if err := d.importCopy(extent, missing); err != nil {
 				return err
 			}
 		}
 	}
 	return context.Cause(d.ctx)
+}
+
+// selectNextCopy returns the element of missing that has the fewest sources, but at least one, or nil.
+func (d *Store) selectNextCopy(missing topology.ExtentSet) (selected *clusterpb.Extent) {
+	fewest := math.MaxInt
+	for _, extent := range missing {
+		if count := len(d.config.findSources(extent)); 0 < count && count < fewest {
+			selected, fewest = extent, count
+		}
+	}
+	return selected
+}
+
+// isCopyBlocking reports whether a shard other than extent waits for its import and has a source.
+func (d *Store) isCopyBlocking(extent *clusterpb.Extent) bool {
+	return slices.ContainsFunc(d.config.Cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
+		return topology.IsMember(shard.Placement, d.config.Name) && !shard.Extent.EqualVT(extent) &&
+			topology.FindExtent(d.GetExtents(), shard.Extent) == nil && d.hasSource(shard.Extent)
+	})
 }
 
 func (d *Store) hasSource(extent *clusterpb.Extent) bool {
@@ -155,37 +178,51 @@ type importer struct {
 	// sequence is the latest snapshot that contributed.
 	sequence    uint64
 	copiedBytes uint64
+	// maxVersion, if set, is the version above which the log has supplied all rows.
+	maxVersion *uint64
+	// isRebuild reports that the extent had fewer sources than replicas at the last pass.
+	isRebuild bool
 	// unwrittenBytes were imported since the last checkpoint that the importer made.
 	unwrittenBytes int64
 }
 
-// importCopy returns an error only if the engine has failed. It gives up if the topology no longer
-// assigns any part of extent to this process, or if extent has no source for long while another element
-// of missing has one. What every source has lost becomes the loss of the new copy.
+// importCopy is runCopy for a new copy of extent, which is an element of missing.
 func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet) error {
-	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
-	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End))
 	if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {
 		return err
 	}
-	d.setCopySet(newCopySet(served, extent))
-	defer d.importProgress.Store(nil)
-	job := &importer{Store: d, extent: extent, pending: storage.Loss{
+	d.setCopySet(newCopySet(d.copies.Load().served, extent))
+	job := &importer{Store: d, extent: extent, maxVersion: d.getMaxVersion(), pending: storage.Loss{
 		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{{Start: roundUpToID(nil)}},
 	}}
-	if topology.FindExtent(d.prefetch.complete, extent) != nil {
+	if topology.FindExtent(d.prefetch.complete, extent) != nil || extent.SlotStart == extent.SlotEnd {
 		job.pending.Outcomes = nil
 	}
-	for lastSourceTime, hasStartedOutcomes := start, false; !job.isDone(); {
-		if len(job.pending.Rows) == 0 && !hasStartedOutcomes {
+	return job.runCopy(missing)
+}
+
+// runCopy returns an error only if the engine has failed. It gives up if the topology no longer
+// assigns any part of the extent to this process, or if the extent has no source for long while another
+// missing one has. What every source has lost becomes the loss of the new copy. The outcomes of
+// prefetchable may be imported too.
+func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
+	d, extent := j.Store, j.extent
+	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
+	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End), "copied_bytes", j.copiedBytes)
+	defer d.importProgress.Store(nil)
+	for lastSourceTime, hasStartedOutcomes := start, false; !j.isDone(); {
+		if len(j.pending.Rows) == 0 && !hasStartedOutcomes {
 			hasStartedOutcomes = true
-			job.startPrefetch(missing)
+			j.startPrefetch(prefetchable)
 		}
 		isAssigned := slices.ContainsFunc(cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
 			return topology.IsMember(shard.Placement, d.config.Name) &&
 				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(extent))
 		})
-		err := job.importPass()
+		err := j.importPass()
+		if err := j.saveProgress(); err != nil {
+			return err
+		}
 		if d.ctx.Err() != nil {
 			return context.Cause(d.ctx)
 		}
@@ -197,8 +234,12 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 		if !errors.Is(err, ErrNoSource) {
 			lastSourceTime = time.Now()
 		}
-		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && slices.ContainsFunc(missing, d.hasSource)
+		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && d.isCopyBlocking(extent)
 		if !isAssigned || ((isSplit || isBlocking) && errors.Is(err, ErrNoSource)) {
+			// The record of the progress must not outlast the writes to the extent.
+			if err := d.engine.SetMetadata(encodeMetadata(served, d.loss.Load(), nil)); err != nil {
+				return err
+			}
 			d.setCopySet(newCopySet(served))
 			return d.engine.DropRange(d.ctx, topology.GetRange(extent))
 		}
@@ -207,14 +248,14 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 			wakeup.Sleep(d.ctx, importRetryDelay)
 		}
 	}
-	if err := d.engine.WaitForSequence(d.ctx, job.sequence); err != nil {
+	if err := d.engine.WaitForSequence(d.ctx, j.sequence); err != nil {
 		return err
 	}
-	d.prefetch.complete = d.prefetch.complete.Merge(job.prefetched...)
-	if err := d.publishCopies(served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), job.skipped)); err != nil {
+	d.prefetch.complete = d.prefetch.complete.Merge(j.prefetched...)
+	if err := d.publishCopies(served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), j.skipped)); err != nil {
 		return err
 	}
-	slog.Info("copied shard", "start", string(extent.Start), "bytes", job.copiedBytes, "duration", time.Since(start))
+	slog.Info("copied shard", "start", string(extent.Start), "bytes", j.copiedBytes, "duration", time.Since(start))
 	return nil
 }
 
@@ -226,6 +267,7 @@ func (j *importer) importPass() error {
 	if len(sources) == 0 {
 		return ErrNoSource
 	}
+	j.isRebuild = len(sources) < int(j.config.Cluster.GetTopology().ReplicaCount)
 	hasPendingRows := len(j.pending.Rows) > 0
 	pending, skipped, getLost := &j.pending.Outcomes, &j.skipped.Outcomes, (*clusterpb.Loss).GetOutcomes
 	if hasPendingRows {
@@ -246,11 +288,12 @@ func (j *importer) importPass() error {
 	return nil
 }
 
-// importPart imports the rows in part for passDuration, or all outcomes in it.
+// importPart imports the rows or outcomes in part, for about passDuration.
 func (j *importer) importPart(address string, part txn.Range, isRows bool) (isComplete bool, err error) {
 	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT()}
 	if isRows {
 		request.Kind, request.Extent.Start, request.Extent.End = clusterpb.ExportRequest_KIND_ROWS, part.Start, part.End
+		request.MaxVersion = j.maxVersion
 		j.setRecentWrites(&writeSet{keyRange: part, keys: make(map[string]struct{})})
 		defer j.setRecentWrites(nil)
 	} else {
@@ -264,7 +307,7 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		return false, err
 	}
 	defer stream.Close()
-	for start := time.Now(); !isRows || time.Since(start) < passDuration; {
+	for start, hasAdvanced := time.Now(), false; time.Since(start) < passDuration || !hasAdvanced; {
 		dump, err := j.config.Exports.ReceiveDump(j.ctx, stream)
 		if err != nil {
 			return false, err
@@ -273,6 +316,8 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 			j.cancel(err)
 			return false, err
 		}
+		// The source may have to read much before it finds something to send.
+		hasAdvanced = len(dump.Rows)+len(dump.Outcomes) > 0
 		if dump.Last {
 			return true, nil
 		}
@@ -314,6 +359,9 @@ func (j *importer) importDump(dump *pb.Dump) error {
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
 	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
 	importedBytes.Add(float64(size))
+	if err := j.config.pacer.waitForBytes(j.ctx, size, j.isRebuild); err != nil {
+		return err
+	}
 	return j.throttleImport(size)
 }
 

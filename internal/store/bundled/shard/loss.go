@@ -148,19 +148,21 @@ func isAffected(loss *clusterpb.Loss, request *pb.ReadRequest, result *pb.ReadRe
 	return rows.findOverlap(covered) != nil
 }
 
-// encodeMetadata returns the storage metadata of the copies in served, which lack loss.
-func encodeMetadata(served []*clusterpb.Extent, loss *clusterpb.Loss) []byte {
+// encodeMetadata returns the storage metadata of the copies in served, which lack loss, and of partial.
+func encodeMetadata(served []*clusterpb.Extent, loss *clusterpb.Loss, partial *clusterpb.PartialCopy) []byte {
 	if loss != nil {
-		return codec.Encode(&clusterpb.Holdings{DamagedExtents: served, Loss: loss})
+		return codec.Encode(&clusterpb.Holdings{DamagedExtents: served, Loss: loss, PartialCopy: partial})
 	}
-	return codec.Encode(&clusterpb.Holdings{Extents: served})
+	return codec.Encode(&clusterpb.Holdings{Extents: served, PartialCopy: partial})
 }
 
 // decodeMetadata is the inverse of encodeMetadata. It accepts nil.
-func decodeMetadata(metadata []byte) (served []*clusterpb.Extent, loss *clusterpb.Loss, err error) {
+func decodeMetadata(metadata []byte) (
+	served []*clusterpb.Extent, loss *clusterpb.Loss, partial *clusterpb.PartialCopy, err error,
+) {
 	var stored clusterpb.Holdings
 	if metadata != nil {
 		err = codec.Decode("storage metadata", metadata, &stored)
 	}
-	return append(stored.Extents, stored.DamagedExtents...), stored.Loss, err
+	return append(stored.Extents, stored.DamagedExtents...), stored.Loss, stored.PartialCopy, err
 }

@@ -74,11 +74,11 @@ func TestOutcomeBoundsAreRoundedToIDs(t *testing.T) {
 
 func TestEarlierReleaseFindsNoCopyInDamagedStorage(t *testing.T) {
 	served := []*clusterpb.Extent{{SlotEnd: 5}}
-	metadata := encodeMetadata(served, addLoss(nil, storage.Loss{Rows: []txn.Range{{Start: []byte("a")}}}))
+	metadata := encodeMetadata(served, addLoss(nil, storage.Loss{Rows: []txn.Range{{Start: []byte("a")}}}), nil)
 	var stored clusterpb.Holdings
 	require.NoError(t, codec.Decode("metadata", metadata, &stored))
 	require.Empty(t, stored.Extents)
-	decoded, loss, err := decodeMetadata(metadata)
+	decoded, loss, _, err := decodeMetadata(metadata)
 	require.NoError(t, err)
 	require.True(t, decoded[0].EqualVT(served[0]))
 	require.Len(t, loss.Rows, 1)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -45,6 +47,10 @@ type Config struct {
 	ScrubInterval time.Duration
 	// SourceTimeout is how long an import without a source may delay the imports of other shards.
 	SourceTimeout time.Duration
+	// CopyRate is the bytes per second at which shards are imported while reads are not slow.
+	CopyRate int64
+	// BalanceInterval is the length of one window of load samples.
+	BalanceInterval time.Duration
 
 	Cluster Cluster
 	Feed    *feed.Feed
@@ -52,6 +58,8 @@ type Config struct {
 	Exports *ExportClient
 	// OnChange reports that a Store has opened. It must not block.
 	OnChange func()
+
+	pacer *pacer
 }
 
 // Manager keeps one Store open, and serves it to peers.
@@ -62,6 +70,8 @@ type Manager struct {
 	peerReadCount atomic.Int32
 	// lagSamples has the times at which batches that storage has not applied were first known.
 	lagSamples []lagSample
+	// usageMutex is held while the shards are measured.
+	usageMutex sync.Mutex
 
 	// quarantineMutex orders setting storage aside with deleting it, and guards mayHaveQuarantine.
 	quarantineMutex   sync.Mutex
@@ -69,7 +79,10 @@ type Manager struct {
 }
 
 // NewManager returns a Manager that has no Store until Run opens one.
-func NewManager(config Config) *Manager { return &Manager{config: config, mayHaveQuarantine: true} }
+func NewManager(config Config) *Manager {
+	config.pacer = newPacer(rate.Limit(config.CopyRate))
+	return &Manager{config: config, mayHaveQuarantine: true}
+}
 
 // GetStore returns nil while the storage engine is being opened or replaced.
 func (m *Manager) GetStore() *Store { return m.data.Load() }
@@ -147,6 +160,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
 	tasks.Go(d.runScrubs)
+	tasks.Go(d.runSampling)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
 	return context.Cause(d.ctx)

@@ -7,6 +7,10 @@ import (
 var (
 	importedBytes = metrics.NewCounter("seqkv_store_imported_bytes_total",
 		"Bytes of shards copied from other store processes.")
+	resumedCopies = metrics.NewCounter("seqkv_store_resumed_copies_total",
+		"Shard copies that continued after a restart.")
+	copyRatePercent = metrics.NewGauge("seqkv_store_copy_rate_percent",
+		"Share of --copy-rate at which this store imports a moving shard. It falls while reads are slow.")
 	scannedOutcomes = metrics.NewCounter("seqkv_store_scanned_outcomes_total",
 		"Outcomes that this store read for the shard copies of other store processes.")
 	storageRebuilds = metrics.NewCounter("seqkv_store_storage_rebuilds_total",

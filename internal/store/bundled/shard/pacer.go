@@ -34,10 +34,10 @@ type pacer struct {
 	lastUpdate      time.Time
 }
 
-func newPacer(copyRate int64) *pacer {
+func newPacer(copyRate rate.Limit) *pacer {
 	return &pacer{
-		moves:    rate.NewLimiter(rate.Limit(copyRate), maxCopyBurstBytes),
-		rebuilds: rate.NewLimiter(rate.Limit(copyRate), maxCopyBurstBytes), copyRate: float64(copyRate), share: 1,
+		moves: rate.NewLimiter(copyRate, maxCopyBurstBytes), rebuilds: rate.NewLimiter(copyRate, maxCopyBurstBytes),
+		copyRate: float64(copyRate), share: 1,
 	}
 }
 

@@ -49,6 +49,7 @@ func (d *Store) Read(
 		return store.NewFailedResult(errNotHeld)
 	}
 	result := d.engine.Read(request)
+	d.sampler.addReads(request, result)
 	if isAffected(loss, request, result) {
 		return store.NewFailedResult(errLost)
 	}

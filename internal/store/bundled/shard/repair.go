@@ -35,8 +35,9 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 		if metadata == nil {
 			return nil, storage.ErrCorrupt.Withf("storage is damaged before its first checkpoint")
 		}
-		served, loss, err := decodeMetadata(metadata)
-		return encodeMetadata(served, addLoss(loss, added)), err
+		// A partial copy starts again, because it may have lost rows too.
+		served, loss, _, err := decodeMetadata(metadata)
+		return encodeMetadata(served, addLoss(loss, added), nil), err
 	}
 	for isSetAside := false; ; {
 		var err error

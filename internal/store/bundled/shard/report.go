@@ -23,6 +23,8 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 	if data == nil {
 		return false
 	}
+	m.config.pacer.update(now, m.config.Cluster.GetView().Reports)
+	report.StoredBytes, report.Load = data.storedBytes.Load(), data.load.Load()
 	durable := data.engine.GetDurable().Sequence
 	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
 	copies, loss := data.loadCopies()

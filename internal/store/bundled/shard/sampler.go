@@ -101,19 +101,19 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 	return totalLoad / seconds
 }
 
-// getSamples returns the samples of the finished windows and the seconds that they cover, which is zero without any.
-func (s *sampler) getSamples() (topology.SampleSet, float64) {
+// getSamples returns the samples of the finished windows and the seconds that all and the last of them cover.
+func (s *sampler) getSamples() (_ topology.SampleSet, seconds, latestSeconds float64) {
 	var samples []topology.KeySample
-	var seconds float64
 	s.mutex.Lock()
 	windows := s.windows
 	s.mutex.Unlock()
 	for index, window := range windows {
-		seconds += window.duration.Seconds()
+		latestSeconds = window.duration.Seconds()
+		seconds += latestSeconds
 		for _, sample := range window.samples {
 			sample.IsLatest = index == len(windows)-1
 			samples = append(samples, sample)
 		}
 	}
-	return topology.NewSampleSet(samples), seconds
+	return topology.NewSampleSet(samples), seconds, latestSeconds
 }

@@ -57,6 +57,11 @@ type Store struct {
 	// recentWrites is not nil while rows are imported.
 	recentWrites *writeSet
 	prefetch     outcomePrefetch
+	// partialCopy is the import that the engine had at its start, or nil.
+	partialCopy *clusterpb.PartialCopy
+
+	sampler           sampler
+	load, storedBytes atomic.Uint64
 }
 
 // loadCopies returns the copies, and a loss that covers what they lack.
@@ -81,11 +86,14 @@ func (d *Store) GetExtents() topology.ExtentSet { return d.copies.Load().served 
 // initialize loads the stored copies and waits until the process has joined its cluster.
 func (d *Store) initialize(mustSkipLog bool) error {
 	cluster, position := d.config.Cluster, d.engine.GetApplied()
-	served, loss, err := decodeMetadata(position.Metadata)
+	served, loss, partial, err := decodeMetadata(position.Metadata)
 	if err != nil {
 		return err
 	}
 	d.copies.Store(newCopySet(served))
+	if d.partialCopy = partial; partial != nil {
+		d.copies.Store(newCopySet(served, partial.Extent))
+	}
 	d.loss.Store(loss)
 	d.applied.Advance(position.Sequence)
 	start, err := d.awaitHead()
@@ -151,7 +159,7 @@ func (d *Store) hasReplayed() bool { return d.applied.GetValue() >= d.startSeque
 
 // storeCopySet makes served the extents that the engine has after a restart.
 func (d *Store) storeCopySet(served topology.ExtentSet, loss *clusterpb.Loss) error {
-	if err := d.engine.SetMetadata(encodeMetadata(served, loss)); err != nil {
+	if err := d.engine.SetMetadata(encodeMetadata(served, loss, nil)); err != nil {
 		return err
 	}
 	return d.makeCheckpoint()

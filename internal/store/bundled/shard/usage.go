@@ -50,7 +50,7 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 	if data == nil {
 		return nil, errNotMeasured
 	}
-	samples, seconds := data.sampler.getSamples()
+	samples, seconds, latestSeconds := data.sampler.getSamples()
 	if seconds == 0 {
 		return nil, errNotMeasured
 	}
@@ -64,7 +64,7 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 			continue
 		}
 		keyRange := topology.GetRange(shard.Extent)
-		measured, appendKey := samples.MeasureLoad(keyRange, seconds)
+		measured, appendKey := samples.MeasureLoad(keyRange, seconds, latestSeconds)
 		if measured.RowBytes, err = data.engine.EstimateRowBytes(keyRange); err != nil {
 			return nil, err
 		}

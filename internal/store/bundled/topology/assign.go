@@ -68,9 +68,11 @@ type balancer struct {
 	targets []string
 	// loads is the weight per process, and addedLoads the part of it that this balancer has assigned.
 	loads, addedLoads map[string]float64
-	meanLoad          float64
-	// hasData reports that a new member must copy the placement's data.
-	hasData bool
+	// meanLoad leaves out the empty processes.
+	meanLoad    float64
+	isAvailable func(name string) bool
+	// spreadsRebuilds prefers a short rebuild to an even load, which the planner restores afterwards.
+	spreadsRebuilds bool
 	// logTargets can take only partition 0, and are preferred for it.
 	logTargets []string
 }
@@ -85,7 +87,7 @@ func newShardBalancer(topology *clusterpb.Topology, isAvailable func(string) boo
 		weights[shard.Placement] = sizes[string(shard.Extent.Start)]
 	}
 	b := newBalancer(topology, GetShardPlacements(topology), isAvailable, weights)
-	b.hasData = true
+	b.spreadsRebuilds = !topology.IsManual
 	return b
 }
 
@@ -95,7 +97,7 @@ func newBalancer(
 ) *balancer {
 	b := &balancer{
 		spreadRules: newSpreadRules(topology), topology: topology, placements: placements, weights: weights,
-		loads: make(map[string]float64), addedLoads: make(map[string]float64),
+		isAvailable: isAvailable, loads: make(map[string]float64), addedLoads: make(map[string]float64),
 	}
 	for _, process := range topology.Processes {
 		switch {
@@ -106,12 +108,15 @@ func newBalancer(
 			b.targets = append(b.targets, process.Name)
 		}
 	}
+	totalLoad := 0.0
 	for _, placement := range placements {
-		b.meanLoad += b.getWeight(placement) * float64(topology.ReplicaCount) / float64(max(len(b.targets), 1))
+		totalLoad += b.getWeight(placement) * float64(topology.ReplicaCount)
 		for _, name := range placement.Members {
 			b.loads[name] += b.getWeight(placement)
 		}
 	}
+	loaded := slices.DeleteFunc(slices.Clone(b.targets), func(name string) bool { return b.loads[name] == 0 })
+	b.meanLoad = totalLoad / float64(max(len(loaded), 1))
 	return b
 }
 
@@ -132,10 +137,11 @@ func (b *balancer) selectTarget(placement *clusterpb.Placement, replaced string)
 		}
 	}
 	isOverloaded := func(name string) bool { return b.loads[name]+b.getWeight(placement) > maxGroupLoad*b.meanLoad }
+	isRebuild := b.spreadsRebuilds && replaced != "" && !b.isAvailable(replaced)
 	return b.findTarget(placement, replaced, func(first, second string) int {
 		byGroup := compareBools(b.sharesGroup(placement, replaced, first), b.sharesGroup(placement, replaced, second))
 		byLoad := cmp.Compare(b.loads[first], b.loads[second])
-		if !b.hasData || (isOverloaded(first) && isOverloaded(second)) {
+		if !isRebuild || (isOverloaded(first) && isOverloaded(second)) {
 			return cmp.Or(byLoad, byGroup)
 		}
 		return cmp.Or(compareBools(isOverloaded(first), isOverloaded(second)), byGroup,

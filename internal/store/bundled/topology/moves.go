@@ -18,6 +18,10 @@ const (
 	groupTolerance = 0.22
 	// minGain is the least decrease of the sum, per share that moves.
 	minGain = 0.2
+	// Rows that are appended within growthRounds can even out a difference, by going to the emptier processes.
+	growthRounds, maxPostponedDifference = 300, 1.5
+	// A shard is moved for a merge if it has at most 1/mergeMoveDivisor of the split size, or shards are scarce.
+	mergeMoveDivisor = 16
 	// cooldownRounds is the time for which a copy stays where it was moved.
 	cooldownRounds = 30
 	// minMeanShards gives the least mean bytes and load of a process, in smallest shards, to which shares refer.
@@ -50,6 +54,8 @@ type round struct {
 	isUneven [dimensionCount]bool
 	// isInUse reports that the cluster has more bytes or load than one smallest shard.
 	isInUse bool
+	// growth is the part of the bytes that is appended in growthRounds.
+	growth float64
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
@@ -61,6 +67,9 @@ func (p *Planner) newRound(topology *clusterpb.Topology, shards []*measuredShard
 	var total, mean weight
 	for _, shard := range shards {
 		total = total.add(shard.weight, 1)
+	}
+	for _, shard := range shards {
+		r.growth += shard.growthBytes * growthRounds / max(total[dimensionBytes], p.minShardBytes)
 	}
 	for _, process := range getShardProcesses(topology.Processes) {
 		// A process with a full disk takes no copies, but may give some away.
@@ -212,10 +221,14 @@ func (r *round) selectMove(source *processState, movable map[*measuredShard]bool
 
 // isNeeded reports whether a move reduces a significant difference.
 func (r *round) isNeeded(shard *measuredShard, source, target *processState, breaksGroup bool) bool {
+	isCheapTail := shard.isAppending && shard.weight[dimensionBytes] < max(r.splitBytes/4, r.minShardBytes)
 	for dimension, share := range shard.share {
 		high, low := source.share[dimension], target.share[dimension]
 		switch {
+		case shard.isAppending && !isCheapTail && len(shard.sizeSplitKey) > 0:
+			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
+		case dimension == dimensionBytes && !isCheapTail && high-low < min(r.growth, maxPostponedDifference):
 		case dimension == dimensionLoad && shard.weight[dimensionBytes] > float64(r.unevenLoadRounds)*r.minShardBytes:
 			// The load has not been uneven for as long as the move would take.
 		case breaksGroup && high > 1+groupTolerance && !r.hasSpareCapacity(source, dimension):
@@ -267,6 +280,9 @@ func (r *round) restoreGroups(movable map[*measuredShard]bool) {
 func (r *round) colocate(moved, fixed *measuredShard) {
 	if moved.weight[dimensionBytes] > fixed.weight[dimensionBytes] {
 		moved, fixed = fixed, moved
+	}
+	if moved.weight[dimensionBytes] > r.splitBytes/mergeMoveDivisor && len(r.shards) < MaxShards/2 {
+		return
 	}
 	sources := slices.DeleteFunc(slices.Clone(moved.Placement.Members), func(name string) bool {
 		return IsMember(fixed.Placement, name)

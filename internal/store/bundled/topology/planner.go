@@ -22,9 +22,9 @@ const (
 
 type weight [dimensionCount]float64
 
-// shardsPerProcess gives the weight at which a shard is split, as a part of the mean process's. Bytes are divided
-// most finely, because the shards of a lost process are rebuilt on one process each.
-var shardsPerProcess = weight{dimensionBytes: 12, dimensionLoad: 6, dimensionSlots: 4}
+// shardsPerProcess gives the weight at which a shard is split, as a part of the mean process's. The shards of a lost
+// process are rebuilt on one process each, and hot keys must be spread without moving the bytes around them.
+var shardsPerProcess = weight{dimensionBytes: 12, dimensionLoad: 16, dimensionSlots: 4}
 
 const (
 	// bytesPerLoad is the bytes of a shard that are as significant as one key per second.
@@ -182,6 +182,12 @@ func (r *round) selectSplitKeys() (keys [][]byte) {
 		})
 		if index >= 0 && len(shard.incoming) == 0 && len(r.shards)+len(keys) < maxAutomaticShards {
 			keys, shard.isBusy = append(keys, candidates[index]), true
+			for _, name := range shard.Placement.Members {
+				// The lower part is about to lose its load.
+				if shard.isAppending {
+					r.arrivals[copyID{string(shard.Extent.Start), name}] = r.round
+				}
+			}
 		}
 	}
 	return keys

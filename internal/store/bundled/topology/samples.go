@@ -87,9 +87,11 @@ func (s SampleSet) getQuantile(quantile float64) []byte {
 	return s[len(s)-1].Key
 }
 
-// MeasureLoad returns the usage of keyRange without its size. The samples cover the given number of seconds. If the
-// range is being appended to, appendKey is a short key among the latest writes.
-func (s SampleSet) MeasureLoad(keyRange txn.Range, seconds float64) (usage *clusterpb.ShardUsage, appendKey []byte) {
+// MeasureLoad returns the usage of keyRange without its size. The samples cover seconds, and the latest ones
+// latestSeconds. If the range is being appended to, appendKey is a short key among the latest writes.
+func (s SampleSet) MeasureLoad(
+	keyRange txn.Range, seconds, latestSeconds float64,
+) (usage *clusterpb.ShardUsage, appendKey []byte) {
 	isLatest := func(sample KeySample) bool { return sample.IsLatest }
 	s = s.selectRange(keyRange)
 	writes, reads := s.partition(func(sample KeySample) bool { return sample.IsWrite })
@@ -104,11 +106,16 @@ func (s SampleSet) MeasureLoad(keyRange txn.Range, seconds float64) (usage *clus
 			usage.LoadSplitKey = key
 		}
 	}
-	if latest, earlier := writes.partition(isLatest); len(latest) >= minSampleCount {
+	latest, earlier := writes.partition(isLatest)
+	if len(latest) == 0 && len(earlier) >= 4*minSampleCount {
+		// Sequential writes have left the range.
+		usage.WriteLoad = 0
+	} else if len(latest) >= minSampleCount {
 		// After a split at appendKey, the earlier writes are in the previous shard.
 		usage.IsAppending = len(earlier) == 0 ||
 			latest.getShareFrom(slices.Concat(earlier.getQuantile(minAppendShare), []byte{0})) >= minAppendShare
 		if usage.IsAppending {
+			usage.WriteLoad = uint64(latest.getLoad() / latestSeconds)
 			appendKey = txn.FindSeparator(latest[0].Key, latest[len(latest)-1].Key)
 		}
 	}

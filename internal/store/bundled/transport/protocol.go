@@ -25,6 +25,7 @@ const (
 	TypeDescribe  // None, Description.
 	TypeRecover   // None, none.
 	TypeProbeTerm // None, Vote.
+	TypeUsage     // UsageRequest, Usage. It needs cluster version 4.
 )
 
 const (

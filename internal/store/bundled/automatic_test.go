@@ -1,0 +1,121 @@
+package bundled
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/storetest"
+)
+
+// useSmallShards makes the few keys of a test worth splitting and moving.
+func useSmallShards(config *Config) {
+	config.MinShardBytes, config.BalanceInterval = 64<<10, 100*time.Millisecond
+}
+
+func (c *testCluster) getTopology() *clusterpb.Topology {
+	return c.getRunning()[0].cluster.GetTopology()
+}
+
+func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(clusterShape{processCount: 6, partitionCount: 2, isAutomatic: true}, useSmallShards))
+	w := c.startWorkload()
+	w.applyUntil(func() error {
+		layout := c.getTopology()
+		if counts := countCopies(topology.GetShardPlacements(layout)); len(counts) < 6 || len(layout.Shards) < 12 {
+			return fmt.Errorf("%d shards have the copies %v", len(layout.Shards), counts)
+		}
+		return nil
+	})
+	spare := c.startSpare()
+	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{AddAddresses: []string{spare.config.Address}})
+	require.NoError(t, err)
+	w.applyUntil(func() error {
+		if len(spare.shards.GetStore().GetExtents()) == 0 {
+			return errors.New("the new process has no shard")
+		}
+		return nil
+	})
+
+	// Without load, and with one row left, only the outcomes keep shards apart.
+	starts := make(map[string]bool)
+	w.Apply(w.NewWinner(storetest.DeleteRange("a", "~"), storetest.Put("m", "kept")))
+	c.waitUntil(func() error {
+		shards := c.getTopology().Shards
+		for _, shard := range shards {
+			starts[string(shard.Extent.Start)] = true
+		}
+		if len(shards) == len(starts) {
+			return errors.New("no shard was merged")
+		}
+		return nil
+	})
+	w.change(&clusterpb.ChangeRequest{IsManual: new(true)})
+	w.checkAll()
+}
+
+func TestZoneFailsLikeOneProcess(t *testing.T) {
+	t.Parallel()
+	processCount := 0
+	c := startCluster(t, withConfig(clusterShape{processCount: 6, splitKeys: []string{"g", "p"}}, func(config *Config) {
+		config.Zone, config.RebuildDelay = fmt.Sprint("zone-", processCount/2), 2*time.Second
+		processCount++
+	}))
+	w := c.startWorkload()
+	w.applyBatches(10)
+	c.stop(c.processes[2])
+	w.applyUntil(func() error {
+		if countCopies(topology.GetPlacements(c.getTopology()))["store-3"] > 0 {
+			return errors.New("the lost process still has copies")
+		}
+		return nil
+	})
+	w.applyUntilSettled(1)
+	require.Empty(t, c.processes[0].GetStatus(t.Context()).Warnings)
+	c.stop(c.processes[0])
+	c.stop(c.processes[1])
+	w.applyBatches(10)
+	w.checkAll()
+}
+
+// TestCopyResumesAfterPowerLoss is not parallel, because the counter belongs to the process.
+func TestCopyResumesAfterPowerLoss(t *testing.T) {
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) { config.CopyRate = 1 << 20 }))
+	w := c.startWorkload()
+	const rowCount, valueBytes = 120, 100 << 10
+	for index := range rowCount {
+		w.Apply(w.NewWinner(storetest.Put(fmt.Sprintf("%c~~%d", 'a'+index%26, index), string(make([]byte, valueBytes)))))
+	}
+	spare := c.startSpare()
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		AddAddresses: []string{spare.config.Address}, RemoveNames: []string{"store-3"},
+	})
+	require.NoError(t, err)
+	startBytes := getCounter(t, "seqkv_store_imported_bytes_total")
+	w.applyUntil(func() error {
+		if spare.cluster.GetView().Local.Import.GetCopiedBytes() < rowCount*valueBytes*2/3 {
+			return errors.New("the copy has not advanced")
+		}
+		return nil
+	})
+	require.NoError(t, spare.Checkpoint(c.newContext()))
+	w.applyBatches(3)
+	fs := spare.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	c.stop(spare)
+	w.applyBatches(3)
+	spare.config.FS = fs
+	c.start(spare)
+	layout := w.applyUntilSettled(version)
+	require.True(t, slices.Contains(layout.Shards[0].Placement.Members, spare.name))
+	c.stop(c.processes[2])
+	w.checkAll()
+	require.Less(t, getCounter(t, "seqkv_store_imported_bytes_total")-startBytes, rowCount*valueBytes*3/2)
+}

@@ -1,0 +1,87 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+// automaticOptions make six stores in three zones split and move shards under the workload's few keys.
+var automaticOptions = devcluster.Options{
+	StoreCount: 6, ZoneCount: 3, StoreFlags: []string{"--balance-interval", "100ms", "--min-shard-size", "64KiB"},
+}
+
+// waitForTopology returns the first topology for which check returns nil.
+func waitForTopology(t *testing.T, cluster *harness.Cluster, check func(*clusterpb.Topology) error) *clusterpb.Topology {
+	t.Helper()
+	var addresses []string
+	for _, store := range cluster.Stores {
+		addresses = append(addresses, cluster.GetAdvertisedAddress(store))
+	}
+	var description clusterpb.Description
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := cluster.RunCommand(ctx, "cluster", "status", "--json", "--stores", strings.Join(addresses, ","))
+		if err == nil {
+			err = protojson.Unmarshal([]byte(output), &description)
+		}
+		if err != nil {
+			return err
+		}
+		return check(description.Topology)
+	}))
+	return description.Topology
+}
+
+// TestAutomaticPlacement checks the history of splits, moves, the loss of each zone, and merges.
+func TestAutomaticPlacement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: automaticOptions})
+	stop := startWorkload(t, cluster.Clients, 1)
+	layout := waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
+		for _, process := range layout.Processes {
+			if !slices.ContainsFunc(layout.Shards, func(shard *clusterpb.Shard) bool {
+				return slices.Contains(shard.Placement.Members, process.Name) && len(shard.Placement.Leaving) == 0
+			}) {
+				return fmt.Errorf("%s has none of the %d shards", process.Name, len(layout.Shards))
+			}
+		}
+		return nil
+	})
+	for zone := range slices.Chunk(cluster.Stores, len(cluster.Stores)/automaticOptions.ZoneCount) {
+		killAll(zone)
+		require.NoError(t, harness.WaitForCommits(newTimeoutContext(t, harness.RecoveryTimeout), cluster.Clients))
+		for _, store := range zone {
+			require.NoError(t, store.Start())
+		}
+		for _, store := range cluster.Stores {
+			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+				_, err := store.Fetch(ctx, "/readyz")
+				return err
+			}))
+		}
+	}
+	stop()
+	starts := make(map[string]bool)
+	waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
+		for _, shard := range layout.Shards {
+			starts[string(shard.Extent.Start)] = true
+		}
+		if len(layout.Shards) == len(starts) {
+			return fmt.Errorf("none of the %d shards was merged", len(starts))
+		}
+		return nil
+	})
+	t.Logf("%d shards before the loss of zones, %d at most", len(layout.Shards), len(starts))
+	checkHistory(t, cluster, withFaults)
+}
