@@ -124,14 +124,19 @@ func (o *Operator) ForceRecovery(ctx context.Context) error {
 	return err
 }
 
-// WaitUntilSettled returns once the topology has reached version and nothing is pending. It calls
+// WaitUntilSettled returns once the topology has reached version and what was pending then is complete. It calls
 // onProgress after each poll.
 func (o *Operator) WaitUntilSettled(ctx context.Context, version uint64, onProgress func(topology.Progress)) error {
 	var lastErr error
+	var earlier *topology.Progress
 	for {
 		description, err := o.Describe(ctx)
 		if err == nil && description.Topology.GetVersion() >= max(version, 1) {
 			progress := topology.ComputeProgress(description)
+			if earlier != nil {
+				progress = progress.Intersect(*earlier)
+			}
+			earlier = &progress
 			if onProgress(progress); len(progress.Pending) == 0 {
 				return nil
 			}

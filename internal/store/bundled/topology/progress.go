@@ -22,6 +22,8 @@ func FindReplicaReport(report *clusterpb.Report, partition uint32) *clusterpb.Re
 type Progress struct {
 	// Pending has one line per partition or copy that is not where the topology assigns it.
 	Pending []string
+	// subjects has, for each line, the partition, shard or store that it is about.
+	subjects []string
 	// CopiedBytes is the size of the running copies so far.
 	CopiedBytes uint64
 }
@@ -29,8 +31,10 @@ type Progress struct {
 // ComputeProgress requires that description has a topology.
 func ComputeProgress(description *clusterpb.Description) Progress {
 	var progress Progress
+	var subject string
 	addPending := func(format string, arguments ...any) {
 		progress.Pending = append(progress.Pending, fmt.Sprintf(format, arguments...))
+		progress.subjects = append(progress.subjects, subject)
 	}
 	reports := make(map[string]*clusterpb.Report)
 	for _, report := range description.Reports {
@@ -38,6 +42,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 		progress.CopiedBytes += report.Import.GetCopiedBytes()
 	}
 	for index, partition := range description.Topology.Partitions {
+		subject = fmt.Sprint("partition ", index)
 		isSettled := func(name string) bool {
 			return reports[name].GetTopologyVersion() == description.Topology.Version &&
 				FindReplicaReport(reports[name], uint32(index)).GetIsSettled()
@@ -48,6 +53,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 		}
 	}
 	for _, shard := range description.Topology.Shards {
+		subject = "shard " + string(shard.Extent.Start)
 		pendingCount := len(progress.Pending)
 		for _, name := range shard.Placement.Members {
 			if report := reports[name]; report == nil {
@@ -62,10 +68,23 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 	}
 	for _, process := range description.Topology.Processes {
 		if process.IsRemoving {
+			subject = "store " + process.Name
 			addPending("store %q: being removed", process.Name)
 		}
 	}
 	return progress
+}
+
+// Intersect returns the part of p that is about what was also pending in earlier. It leaves out the moves that began
+// later, of which automatic placement may always have some.
+func (p Progress) Intersect(earlier Progress) Progress {
+	common := Progress{CopiedBytes: p.CopiedBytes}
+	for index, subject := range p.subjects {
+		if slices.Contains(earlier.subjects, subject) {
+			common.Pending, common.subjects = append(common.Pending, p.Pending[index]), append(common.subjects, subject)
+		}
+	}
+	return common
 }
 
 // ComputeDurableSequences returns the last batch that every process with a shard has made durable,
