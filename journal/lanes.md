@@ -1,0 +1,72 @@
+# Lanes for large messages
+
+## Problem
+
+One ordered stream per hop meant that everything waited behind a 4 MiB message: on the node's connection, on the
+link to the queue leader, and in the Raft log, where 32 MiB per store could precede a lease renewal. At 300 Mbit/s
+one such entry takes 112 ms per hop, and 224 ms to reach two followers. Priorities between whole messages therefore
+cannot give a p99 of 100 ms. The message has to be split, in the log too.
+
+`seqkv bench --nodes 6 --node-cores 0 --players 100000 --rate 2000 --link-mbit 300 --flood K`, on 8 cores of a
+machine that was busy with other work, one run of 8 to 12 s each:
+
+| Flood | Step | `trade` p50, p99 | Failed | Flood's goodput | Epoch changes |
+|---|---|---|---|---|---|
+| Commits | Before | Failed | 15,956 of 16,109 | 10.0 MB/s | 4 |
+| | Slots, fragments and windows | 28, 78 ms | 0 | 10.5 MB/s | 0 |
+| | No fallback resend of a waiting entry | 26, 68 ms and 33, 82 ms | 0 | 14.7 and 11.0 MB/s | 3 and 4 |
+| | The lane's queue is not slowness | 27, 54 ms | 0 | 15.0 MB/s | 0 |
+| | The same, sequencer on a node | 36, 63 ms | 0 | 15.4 MB/s | 0 |
+| Scans | Before | 306, 771 ms | 23 | 97 MB/s; 53 of 238 timed out | 0 |
+| | After | 37, 61 ms | 0 | 104 MB/s | 0 |
+
+The limits are 18.75 MB/s for commits, because the leader sends each byte twice, and 112.5 MB/s for scans from three
+stores. Both include what `trade` needs.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A second connection for large frames | TCP fills the bottleneck's queue, 200 ms here, and the small connection waits in it. It doubles the connections. |
+| `TCP_NOTSENT_LOWAT` | It bounds unsent bytes only, not those in the network's queue, and does nothing for the log. An acknowledged window covers both. |
+| A queue partition for large entries | Another Raft group and its syncs, with the same unpaced bytes on the link. Reads on the replica that is not in the quorum would wait for the whole entry. |
+| A fixed window | 128 KiB suits 300 Mbit/s, and is 43 MB/s at a 3 ms round trip. |
+
+None of these was built.
+
+## Design
+
+- **Slots before bytes.** 100 senders that share a link fairly all miss their 5 s. So a store admits two large
+  messages at a time, and refuses the rest before they are sent. Messages of up to 512 KiB have their own 16 slots.
+- **One window type** serves connections and the log. Its reference is the delay of a fragment that had none ahead of
+  it, not the lowest delay ever: a log whose syncs take 10 ms for other reasons would otherwise starve the lane.
+- **A read runs up to three times,** with limits of 32 KiB, 512 KiB and none. The request cannot tell: the scan of one
+  player has the same row limit as one of 4 MiB. A 4 MiB scan wastes 13% that way.
+- **Fragments in the log** carry their term. A leader that loses and regains its leadership between two calls could
+  otherwise commit an assembly whose fragments were overwritten.
+
+## Wrong guesses
+
+- The first control law scaled the error by the 3 ms margin. On a simulated path whose delay rose to 15 ms it
+  oscillated, with a queue of 27 ms, or 18 ms with pacing. Scaling by the whole delay gave 15 ms.
+- Emptying the window to measure the idle delay was followed by a burst of the whole window: a queue of 27 ms on a
+  20 ms path. Pacing gave 13 ms.
+- The node's fallback timer resent entries that were only waiting for their turn.
+- The lane's own queue made the leader the slowest store, so the leadership and the lease moved every 4 to 6 s.
+- The store first repeated a large read by itself. The node then charged it to the window of its small requests for
+  the whole wait, so the node now asks again.
+- Each window adds its 3 ms. With 16 scans of 400 kB per store, `trade` had p50 64 and p99 190 ms. Dividing 6 ms among
+  the sending connections of a process gave 36 and 64 ms at the same 105 MB/s.
+
+## Not solved
+
+Same command and machine.
+
+| Case | Result | Cause |
+|---|---|---|
+| Commits, `--stores 6` | p50 438 ms, 24% refused, 23 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, and the wait for storage to 24%. The fix is to stream the fragments as they commit. |
+| Commits, `--flood-bytes 30000` | p50 502 ms, 9% failed, 4 changes of the leader for slowness | These are small, and their blocks have a fixed window of 2 MiB per store. A lower threshold would put the tail of `documents` behind a reservation. |
+| Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 476 ms and 1 failure, from 52% failed | The gateway's own queue and its flushes are in order. |
+
+The client's backoff after a late heartbeat, and its test for a large frame in progress, remain for stores of protocol
+version 3 only.
