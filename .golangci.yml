@@ -76,22 +76,34 @@ linters:
             - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/feed
-        below-shard:
+        below-rowcache:
           list-mode: lax
           files:
             - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/rowcache
+        below-engine:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/engine
+        below-shard:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
         below-router:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,shard}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine,shard}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
         below-admin:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,shard,router}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine,shard,router}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:

@@ -4,7 +4,7 @@
 
 At 180,000 tx/s each of three replicas applies 1.2 M puts/s and reads 750,000 keys/s, on one machine whose whole budget is 177 µs of CPU per transaction and 600 MB/s of disk, most of which the Raft logs need. The aim was 10 µs per transaction per replica.
 
-All figures are from a 32-core AMD EPYC VM with 10 M rows, from the benchmarks in `internal/store/storage`. They are single runs unless stated, and repeats of a micro-benchmark differed by up to 30%.
+All figures are from a 32-core AMD EPYC VM with 10 M rows, from the benchmarks in `internal/store/bundled/engine`. They are single runs unless stated, and repeats of a micro-benchmark differed by up to 30%.
 
 ## Options
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -99,7 +99,7 @@ func (c *Config) applyDefaults() {
 func (c *Config) getStorageBytes() int64 { return c.MemoryBytes * 5 / 8 }
 
 // GetOffHeapBytes returns the part of MemoryBytes that the Go runtime does not count.
-func (c *Config) GetOffHeapBytes() int64 { return storage.GetOffHeapBytes(c.getStorageBytes()) }
+func (c *Config) GetOffHeapBytes() int64 { return engine.GetOffHeapBytes(c.getStorageBytes()) }
 
 // getLogCacheBytes is the share of each of replicaCount replicas.
 func (c *Config) getLogCacheBytes(replicaCount int) int {

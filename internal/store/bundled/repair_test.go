@@ -17,8 +17,8 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -205,7 +205,7 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 			{Scan: &pb.ScanRange{End: append(lostKey, 0), Limit: 1, Reverse: true}},
 			{Scan: &pb.ScanRange{Limit: txn.MaxScanRows}},
 		} {
-			require.ErrorIs(t, wire.DecodeError(read(request).Error), storage.ErrCorrupt)
+			require.ErrorIs(t, wire.DecodeError(read(request).Error), engine.ErrCorrupt)
 		}
 		for _, index := range []int{0, lostIndex - 200, lostIndex + 200} {
 			result := read(&pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte(getMarkedKey(index)), Limit: 1}})

@@ -5,9 +5,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -63,7 +63,7 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 	if err := send(&pb.Dump{}); err != nil {
 		return err
 	}
-	return export.Emit(d.ctx, storage.Selection{
+	return export.Emit(d.ctx, engine.Selection{
 		Ranges:         []txn.Range{topology.GetRange(request.Extent)},
 		IncludeOutcome: func(id txn.ID) bool { return topology.ContainsSlot(request.Extent, topology.GetSlot(id[:])) },
 	}, send)

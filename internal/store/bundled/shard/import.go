@@ -12,9 +12,9 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -174,7 +174,7 @@ type importer struct {
 	// prefetched is the other extents whose outcomes are imported too.
 	prefetched topology.ExtentSet
 	// pending is not imported yet. No source had the ranges in skipped.
-	pending, skipped storage.Loss
+	pending, skipped engine.Loss
 	// sequence is the latest snapshot that contributed.
 	sequence    uint64
 	copiedBytes uint64
@@ -192,7 +192,7 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 		return err
 	}
 	d.setCopySet(newCopySet(d.copies.Load().served, extent))
-	job := &importer{Store: d, extent: extent, maxVersion: d.getMaxVersion(), pending: storage.Loss{
+	job := &importer{Store: d, extent: extent, maxVersion: d.getMaxVersion(), pending: engine.Loss{
 		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{{Start: roundUpToID(nil)}},
 	}}
 	if topology.FindExtent(d.prefetch.complete, extent) != nil || extent.SlotStart == extent.SlotEnd {

@@ -7,14 +7,14 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
-	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // maxLostRanges limits the ranges of rows, and of outcomes, in a clusterpb.Loss, which every report has.
 const maxLostRanges = 64
 
-var errLost = storage.ErrCorrupt.Withf("the copy lost a part of the requested range to disk damage")
+var errLost = engine.ErrCorrupt.Withf("the copy lost a part of the requested range to disk damage")
 
 // rangeSet is disjoint ranges in key order.
 type rangeSet []*clusterpb.KeyRange
@@ -73,7 +73,7 @@ func (s rangeSet) add(ranges []txn.Range) rangeSet {
 }
 
 // addLoss returns the union of known, which may be nil, and added. It returns nil if both are empty.
-func addLoss(known *clusterpb.Loss, added storage.Loss) *clusterpb.Loss {
+func addLoss(known *clusterpb.Loss, added engine.Loss) *clusterpb.Loss {
 	var outcomes []txn.Range
 	for _, keyRange := range added.Outcomes {
 		start, end := roundUpToID(keyRange.Start), roundUpToID(keyRange.End)
@@ -95,7 +95,7 @@ func addLoss(known *clusterpb.Loss, added storage.Loss) *clusterpb.Loss {
 
 // mergeLosses returns the union of first and second, which may be nil.
 func mergeLosses(first, second *clusterpb.Loss) *clusterpb.Loss {
-	return addLoss(first, storage.Loss{
+	return addLoss(first, engine.Loss{
 		Rows: rangeSet(second.GetRows()).getRanges(), Outcomes: rangeSet(second.GetOutcomes()).getRanges(),
 	})
 }

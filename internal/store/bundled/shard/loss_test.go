@@ -9,7 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
-	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -30,7 +30,7 @@ func TestLossCoversWhatWasAddedWithinItsLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for count := range 200 {
 		added := drawRanges(random, 1+count, 1)
-		loss := addLoss(addLoss(nil, storage.Loss{Rows: added[:count/2]}), storage.Loss{Rows: added[count/2:]})
+		loss := addLoss(addLoss(nil, engine.Loss{Rows: added[:count/2]}), engine.Loss{Rows: added[count/2:]})
 		require.LessOrEqual(t, len(loss.Rows), maxLostRanges)
 		for _, keyRange := range added {
 			require.True(t, rangeSet(loss.Rows).containsKey(keyRange.Start))
@@ -44,7 +44,7 @@ func TestImportSkipsExactlyWhatEverySourceHasLost(t *testing.T) {
 		sources := map[string]rangeSet{}
 		var list []importSource
 		for _, address := range []string{"a", "b"} {
-			loss := addLoss(nil, storage.Loss{Rows: drawRanges(random, 5, 60)})
+			loss := addLoss(nil, engine.Loss{Rows: drawRanges(random, 5, 60)})
 			sources[address], list = loss.Rows, append(list, importSource{address: address, loss: loss})
 		}
 		for remaining, isDone := (txn.Range{}), false; !isDone; {
@@ -74,7 +74,7 @@ func TestOutcomeBoundsAreRoundedToIDs(t *testing.T) {
 
 func TestEarlierReleaseFindsNoCopyInDamagedStorage(t *testing.T) {
 	served := []*clusterpb.Extent{{SlotEnd: 5}}
-	metadata := encodeMetadata(served, addLoss(nil, storage.Loss{Rows: []txn.Range{{Start: []byte("a")}}}), nil)
+	metadata := encodeMetadata(served, addLoss(nil, engine.Loss{Rows: []txn.Range{{Start: []byte("a")}}}), nil)
 	var stored clusterpb.Holdings
 	require.NoError(t, codec.Decode("metadata", metadata, &stored))
 	require.Empty(t, stored.Extents)

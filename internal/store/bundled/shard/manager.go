@@ -15,10 +15,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -106,13 +106,13 @@ func (m *Manager) Run(ctx context.Context) error {
 	for mustSkipLog := false; ctx.Err() == nil; {
 		err := m.runEngine(ctx, mustSkipLog)
 		mustSkipLog = errors.Is(err, txn.ErrTruncated)
-		if ctx.Err() == nil && errors.Is(err, storage.ErrCorrupt) {
+		if ctx.Err() == nil && errors.Is(err, engine.ErrCorrupt) {
 			err = m.repairStorage(ctx, err)
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		if mustSkipLog || errors.Is(err, storage.ErrCorrupt) {
+		if mustSkipLog || errors.Is(err, engine.ErrCorrupt) {
 			slog.Warn("setting storage aside until it has been rebuilt from its peers", "cause", err)
 			storageRebuilds.Inc()
 			err = m.setAside(m.config.Directory.QuarantineStorage)
@@ -127,9 +127,9 @@ func (m *Manager) Run(ctx context.Context) error {
 	return nil
 }
 
-func (m *Manager) getEngineOptions() storage.Options {
+func (m *Manager) getEngineOptions() engine.Options {
 	directory := m.config.Directory
-	return storage.Options{Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes}
+	return engine.Options{Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes}
 }
 
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and
@@ -140,7 +140,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	defer d.cancel(waitlist.ErrClosed)
 	options := m.getEngineOptions()
 	options.OnCorruption = d.cancel
-	if d.engine, err = storage.Open(options); err != nil {
+	if d.engine, err = engine.Open(options); err != nil {
 		return err
 	}
 	defer func() {

@@ -42,7 +42,10 @@ func (d *Store) setPrefetchedExtents(applied topology.ExtentSet, copies *copySet
 
 // prunePrefetch keeps the complete prefetches of the missing shards. It returns the other shards outside
 // kept to which a prefetch may have added rows.
-func (d *Store) prunePrefetch(shards []*clusterpb.Shard, kept, missing topology.ExtentSet) (orphaned topology.ExtentSet) {
+func (d *Store) prunePrefetch(
+	shards []*clusterpb.Shard,
+	kept, missing topology.ExtentSet,
+) (orphaned topology.ExtentSet) {
 	complete := slices.DeleteFunc(slices.Clone(missing), func(extent *clusterpb.Extent) bool {
 		return topology.FindExtent(d.prefetch.complete, extent) == nil
 	})
@@ -96,5 +99,8 @@ func (j *importer) selectPrefetchSources(sources []importSource) []importSource 
 }
 
 func containsExtents(outer, inner topology.ExtentSet) bool {
-	return !slices.ContainsFunc(inner, func(extent *clusterpb.Extent) bool { return topology.FindExtent(outer, extent) == nil })
+	return !slices.ContainsFunc(
+		inner,
+		func(extent *clusterpb.Extent) bool { return topology.FindExtent(outer, extent) == nil },
+	)
 }

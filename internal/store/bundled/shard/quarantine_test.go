@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/storage"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 )
 
 // fixedTopology is a Cluster that knows only a topology.
@@ -19,7 +19,7 @@ type fixedTopology struct {
 func (c fixedTopology) GetTopology() *clusterpb.Topology { return c.layout }
 
 func TestStorageThatWasSetAsideIsKeptWhileItsShardIsLeaving(t *testing.T) {
-	engine, err := storage.Open(storage.Options{Dir: "storage", FS: vfs.NewMem()})
+	engine, err := engine.Open(engine.Options{Dir: "storage", FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer engine.Close()
 	placement := &clusterpb.Placement{Members: []string{"b", "c", "d"}, Leaving: []string{"a"}}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -27,13 +27,13 @@ const (
 	firstScrubDivisor = 100
 )
 
-// repairStorage removes the damage that cause reports. It returns storage.ErrCorrupt if the engine must
+// repairStorage removes the damage that cause reports. It returns engine.ErrCorrupt if the engine must
 // be rebuilt as a whole.
 func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 	slog.Warn("repairing storage; its files are set aside until the repair is complete", "cause", cause)
-	recordLoss := func(metadata []byte, added storage.Loss) ([]byte, error) {
+	recordLoss := func(metadata []byte, added engine.Loss) ([]byte, error) {
 		if metadata == nil {
-			return nil, storage.ErrCorrupt.Withf("storage is damaged before its first checkpoint")
+			return nil, engine.ErrCorrupt.Withf("storage is damaged before its first checkpoint")
 		}
 		// A partial copy starts again, because it may have lost rows too.
 		served, loss, _, err := decodeMetadata(metadata)
@@ -46,14 +46,14 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 			isSetAside = err == nil
 		}
 		if isSetAside {
-			err = storage.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
+			err = engine.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
 		}
 		switch {
 		case err == nil:
 			storageRepairs.Inc()
 			return nil
 		case isDiskFull(err) && m.arePeersIntact():
-			return storage.ErrCorrupt.Withf("there is no space for a repair: %v", err)
+			return engine.ErrCorrupt.Withf("there is no space for a repair: %v", err)
 		case !isDiskFull(err) || !wakeup.Sleep(ctx, diskFullRetryDelay):
 			return err
 		}
@@ -64,7 +64,7 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 // has failed.
 func (d *Store) importLoss() error {
 	before, served := d.loss.Load(), d.copies.Load().served
-	var remaining storage.Loss
+	var remaining engine.Loss
 	var sequence uint64
 	for _, extent := range served {
 		job := &importer{Store: d, extent: extent}
@@ -117,7 +117,7 @@ func (d *Store) runScrubs() {
 		start := time.Now()
 		err := d.engine.Scrub(d.ctx, scrubBytesPerSecond)
 		delay = d.config.ScrubInterval - time.Since(start)
-		if err != nil && d.ctx.Err() == nil && !errors.Is(err, storage.ErrCorrupt) {
+		if err != nil && d.ctx.Err() == nil && !errors.Is(err, engine.ErrCorrupt) {
 			slog.Error("scrub could not read all of storage and will be repeated", "error", err)
 			delay = d.config.ScrubInterval / firstScrubDivisor
 		}

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -46,8 +46,8 @@ func (d *Store) resumeCopy() error {
 	for !d.hasCaughtUp.Load() && wakeup.Sleep(d.ctx, membership.TickInterval) {
 	}
 	resumedCopies.Inc()
-	getRanges := func(loss *clusterpb.Loss) storage.Loss {
-		return storage.Loss{Rows: rangeSet(loss.GetRows()).getRanges(), Outcomes: rangeSet(loss.GetOutcomes()).getRanges()}
+	getRanges := func(loss *clusterpb.Loss) engine.Loss {
+		return engine.Loss{Rows: rangeSet(loss.GetRows()).getRanges(), Outcomes: rangeSet(loss.GetOutcomes()).getRanges()}
 	}
 	job := &importer{
 		Store: d, extent: partial.Extent, pending: getRanges(partial.Pending), skipped: getRanges(partial.Skipped),

@@ -13,12 +13,12 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
-	"github.com/seqkv/seqkv/internal/store/storage"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -33,7 +33,7 @@ const (
 // Store is this process's copies of shards, for the lifetime of one storage engine.
 type Store struct {
 	config *Config
-	engine *storage.Engine
+	engine *engine.Engine
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
@@ -75,7 +75,7 @@ func (d *Store) loadCopies() (*copySet, *clusterpb.Loss) {
 }
 
 // GetEngine returns the storage engine, which is closed when d is replaced.
-func (d *Store) GetEngine() *storage.Engine { return d.engine }
+func (d *Store) GetEngine() *engine.Engine { return d.engine }
 
 // GetFilters returns the write filters of the latest batches. It is empty unless the layout is sharded.
 func (d *Store) GetFilters() *feed.FilterHistory { return &d.filters }
@@ -109,7 +109,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 		)
 	case mustSkipLog:
 		state := cluster.GetState()
-		position = storage.Position{
+		position = engine.Position{
 			Sequence:    state.Sequence,
 			Version:     state.Version,
 			Horizon:     state.Horizon,

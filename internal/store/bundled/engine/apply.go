@@ -1,0 +1,188 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxExpiriesPerWrite bounds the time that one write spends on expired snapshots.
+const maxExpiriesPerWrite = 16
+
+// Apply makes the next batch visible atomically. It does not retain changes. metadata, unless nil,
+// becomes Position.Metadata and is retained. Apply blocks while memory is full of unwritten rows,
+// for example on a full disk; after an error the batch is not applied.
+func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []byte) error {
+	if err := validateChanges(changes); err != nil {
+		return err
+	}
+	return e.writeWithinBudget(
+		ctx,
+		writeOptions{isAccessed: true, batchTime: changes.Batch.Time},
+		func(position *Position) error {
+			batch := changes.Batch
+			if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
+				return txn.ErrBatchGap.Withf(
+					"batch %d with last version %d does not follow applied batch %d at version %d",
+					batch.Sequence,
+					batch.LastVersion,
+					position.Sequence,
+					position.Version,
+				)
+			}
+			position.Sequence, position.Version, position.Horizon = batch.Sequence, batch.LastVersion, max(
+				position.Horizon,
+				batch.Horizon,
+			)
+			if batch.Restore != nil {
+				position.RestoreTime = batch.Restore.RestoreTime
+			}
+			if metadata != nil {
+				position.Metadata = metadata
+			}
+			e.cache.ApplyChanges(changes)
+			return nil
+		},
+	)
+}
+
+// SetCaughtUp tells the engine whether the next batch is the last one that is waiting.
+func (e *Engine) SetCaughtUp(isCaughtUp bool) { e.cache.SetCaughtUp(isCaughtUp) }
+
+// SetMetadata replaces Position.Metadata without a batch. It retains metadata.
+func (e *Engine) SetMetadata(metadata []byte) error {
+	return e.write(writeOptions{}, func(position *Position) error {
+		position.Metadata = metadata
+		return nil
+	})
+}
+
+// SetPosition moves the engine to position and discards all earlier snapshots. It completes the
+// import of a whole engine.
+func (e *Engine) SetPosition(position Position) error {
+	return e.write(writeOptions{discardsHistory: true}, func(target *Position) error {
+		*target = position
+		return nil
+	})
+}
+
+// Backfill adds the writes and outcomes of changes to the latest snapshot without moving the
+// position. It brings an imported range up to date. Earlier versions do not see the writes.
+func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
+	if err := validateChanges(changes); err != nil {
+		return err
+	}
+	return e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
+		e.cache.ApplyChanges(changes)
+		return nil
+	})
+}
+
+// DropRange deletes the rows in keyRange without moving the position. It is not atomic: it works
+// in steps, between which Apply can run and checkpoints can be made.
+func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
+	if err := keyRange.Validate(); err != nil {
+		return err
+	}
+	var err error
+	for start, end := keyRange.Start, rowcache.NormalizeEnd(keyRange.End); err == nil && rowcache.IsBelow(start, end); {
+		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
+			start = e.cache.DeleteRangeStep(start, end)
+			return nil
+		})
+	}
+	return err
+}
+
+// validateChanges checks what the layout of rows relies on.
+func validateChanges(changes *store.Changes) error {
+	for index := range changes.Writes {
+		write := &changes.Writes[index]
+		isValid := len(write.Key) <= rowcache.MaxBoundBytes
+		switch write.Kind {
+		case txn.MutationPut:
+			isValid = isValid && len(write.Value) <= txn.MaxValueBytes && write.Version != rowcache.VersionAbsent &&
+				write.Version != rowcache.VersionUncached
+		case txn.MutationDelete:
+		case txn.MutationDeleteRange:
+			isValid = isValid && len(write.Value) <= rowcache.MaxBoundBytes
+		default:
+			isValid = false
+		}
+		if !isValid {
+			return txn.ErrMalformed.Withf(
+				"write %d is invalid: kind %d, version %d, key of %d bytes, value of %d bytes",
+				index,
+				write.Kind,
+				write.Version,
+				len(write.Key),
+				len(write.Value),
+			)
+		}
+	}
+	for index, record := range changes.Outcomes {
+		if len(record) < txn.RecordHeaderBytes {
+			return txn.ErrMalformed.Withf(
+				"outcome %d has %d bytes, minimum is %d",
+				index,
+				len(record),
+				txn.RecordHeaderBytes,
+			)
+		}
+	}
+	return nil
+}
+
+type writeOptions struct {
+	// isAccessed treats the written rows as recently used.
+	isAccessed bool
+	batchTime  int64
+	// discardsHistory makes all earlier snapshots expire.
+	discardsHistory bool
+}
+
+func (e *Engine) writeWithinBudget(ctx context.Context, options writeOptions, change func(*Position) error) error {
+	if err := e.waitForMemory(ctx); err != nil {
+		return err
+	}
+	return e.write(options, change)
+}
+
+// write publishes the snapshot that change makes in e.cache. change must not fail after it has
+// written a row.
+func (e *Engine) write(options writeOptions, change func(*Position) error) error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	h := &e.history
+	h.mutex.Lock()
+	latest, checkpointStamp, isClosed := h.getLatest(), h.checkpointStamp, h.isClosed
+	h.mutex.Unlock()
+	if isClosed {
+		return ErrClosed
+	}
+	next := &snapshot{
+		Position:  latest.Position,
+		stamp:     latest.stamp + 1,
+		batchTime: max(latest.batchTime, options.batchTime),
+	}
+	e.cache.BeginWrite(rowcache.WriteContext{
+		Stamp:           next.stamp,
+		BaseStamp:       e.base.Load().stamp,
+		CheckpointStamp: checkpointStamp,
+		IsAccessed:      options.isAccessed,
+	})
+	if err := change(&next.Position); err != nil {
+		return err
+	}
+	result := e.cache.FinishWrite()
+	next.garbage, next.dirtiedBytes = result.Garbage, result.DirtiedBytes
+	now := time.Now()
+	h.publish(next, now, options.discardsHistory)
+	e.expireSnapshots(now, maxExpiriesPerWrite)
+	e.scheduleMaintenance(next)
+	e.reportDeleteSamples(result.DeleteSamples)
+	return nil
+}

@@ -1,0 +1,133 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// baseSnapshot is a checkpoint in Pebble. The engine's base is the last checkpoint that is not
+// newer than any readable snapshot. Rows written after it stay in memory, so whatever memory lacks
+// is the same in the base and in every snapshot.
+type baseSnapshot struct {
+	stamp rowcache.Stamp
+	data  *pebble.Snapshot
+}
+
+// advanceBase makes next the base, unless a concurrent call has installed a later one.
+func (e *Engine) advanceBase(next *baseSnapshot) {
+	e.baseMutex.Lock()
+	obsolete := next
+	if next.stamp > e.base.Load().stamp {
+		obsolete = e.base.Swap(next)
+	}
+	e.baseMutex.Unlock()
+	_ = obsolete.data.Close()
+	wakeup.Notify(e.evictionSignal)
+}
+
+// storedReader reads one keyspace of a Pebble snapshot with one iterator.
+type storedReader struct {
+	keyspace keyspace
+	iterator *pebble.Iterator
+	// engine and base are set if the snapshot is a base.
+	engine       *Engine
+	base         *baseSnapshot
+	lower, upper []byte
+}
+
+func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, error) {
+	iterator, err := data.NewIter(nil)
+	return &storedReader{keyspace: space, iterator: iterator}, err
+}
+
+// openBase returns a reader for the current base. It must be called after the cache miss that it
+// serves, because eviction may have removed rows that an earlier base does not have.
+func (e *Engine) openBase(space keyspace) (*storedReader, error) {
+	e.baseMutex.RLock()
+	defer e.baseMutex.RUnlock()
+	base := e.base.Load()
+	reader, err := newStoredReader(base.data, space)
+	reader.engine, reader.base = e, base
+	return reader, err
+}
+
+func (r *storedReader) close() { _ = r.iterator.Close() }
+
+// iterate calls visit for the rows in [start, end) until it returns false.
+func (r *storedReader) iterate(
+	start, end []byte,
+	reverse bool,
+	visit func(key, value []byte, version uint64) bool,
+) error {
+	if !rowcache.IsBelow(start, end) {
+		return nil
+	}
+	r.lower, r.upper = r.keyspace.appendKey(r.lower[:0], start), r.keyspace.appendEnd(r.upper[:0], end)
+	r.iterator.SetBounds(r.lower, r.upper)
+	first, next := r.iterator.First, r.iterator.Next
+	if reverse {
+		first, next = r.iterator.Last, r.iterator.Prev
+	}
+	r.iterator.ResetStats()
+	for isValid := first(); ; isValid = next() {
+		if r.engine != nil && r.keyspace == rowKeyspace {
+			r.reportTombstones(start, end, reverse)
+		}
+		if !isValid {
+			return r.iterator.Error()
+		}
+		version, value, err := decodeStoredValue(r.iterator.Value())
+		if err != nil || !visit(r.iterator.Key()[1:], value, version) {
+			return err
+		}
+	}
+}
+
+// reportTombstones tells the engine if the iterator's last move within [start, end) passed a run of
+// tombstones.
+func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
+	pointCount := r.iterator.Stats().InternalStats.PointCount
+	if r.iterator.ResetStats(); pointCount < rowcache.MinTombstoneRun {
+		return
+	}
+	var key []byte
+	if r.iterator.Valid() {
+		key = r.iterator.Key()[1:]
+	}
+	r.engine.reportTombstones(getKeyInRun(key, start, end, reverse), tombstonesInPebble)
+}
+
+// get returns versionAbsent for a missing key. The value is valid until the next call.
+func (r *storedReader) get(key []byte) (version uint64, value []byte, err error) {
+	r.lower = r.keyspace.appendKey(r.lower[:0], key)
+	// The bounds keep Pebble from opening the next table of each level that has none for key.
+	r.upper = append(append(r.upper[:0], r.lower...), 0)
+	r.iterator.SetBounds(r.lower, r.upper)
+	if !r.iterator.SeekPrefixGE(r.lower) {
+		return rowcache.VersionAbsent, nil, r.iterator.Error()
+	}
+	return decodeStoredValue(r.iterator.Value())
+}
+
+// readWindow fills w from one end of [start, end). It stops after maxRows rows or once it has
+// maxBytes, and narrows the bounds of w accordingly.
+func (r *storedReader) readWindow(w *rowcache.Window, start, end []byte, reverse bool, maxRows, maxBytes int) error {
+	w.Reset()
+	w.Start, w.End = start, end
+	return r.iterate(start, end, reverse, func(key, value []byte, version uint64) bool {
+		switch {
+		case w.GetRowCount() < maxRows && w.GetByteCount() < maxBytes:
+			w.Append(key, value, version)
+			return true
+		case reverse:
+			w.Start = bytes.Clone(w.GetKey(w.GetRowCount() - 1))
+		default:
+			w.End = bytes.Clone(key)
+		}
+		return false
+	})
+}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Sizes after which no further row or outcome is added to a chunk of an export.
+const (
+	maxDumpBytes = 1 << 20
+	maxDumpRows  = 16 << 10
+)
+
+// Export is a long-lived snapshot for a backup or a shard copy. It is a checkpoint in Pebble, so it
+// holds no memory and does not block Apply.
+type Export struct {
+	Position Position
+
+	engine  *Engine
+	request *checkpointRequest
+}
+
+// Selection is the part of an export to emit.
+type Selection struct {
+	// Ranges selects rows. One zero Range selects all.
+	Ranges []txn.Range
+	// IncludeOutcome selects outcomes. Nil selects none.
+	IncludeOutcome func(txn.ID) bool
+}
+
+// OpenExport pins the snapshot after the batch with sequence, or the latest one if sequence is nil.
+// It does not block. It returns txn.ErrSnapshotExpired if sequence is no longer available, which
+// can happen to any superseded batch; retry with a later one. The caller must close the export.
+func (e *Engine) OpenExport(sequence *uint64) (*Export, error) {
+	export := &Export{engine: e}
+	// Nothing expires until the horizon of the snapshot is known.
+	e.history.retainOutcomes(export, 0)
+	request, err := e.requestCheckpoint(sequence, true)
+	if err != nil {
+		e.history.releaseOutcomes(export)
+		return nil, err
+	}
+	export.Position, export.request = request.snapshot.Position, request
+	e.history.retainOutcomes(export, export.Position.Horizon)
+	return export, nil
+}
+
+// Emit emits the selected rows in range and key order, and then the selected outcomes. The last
+// chunk has Last set. emit may retain the chunks. Emit may be called more than once.
+func (x *Export) Emit(ctx context.Context, selection Selection, emit func(*pb.Dump) error) error {
+	if err := x.request.wait(ctx); err != nil {
+		return err
+	}
+	estimatedBytes := uint64(x.engine.db.Metrics().Total().TablesSize)
+	emitDump := func(dump *pb.Dump) error {
+		if err := ctx.Err(); err != nil {
+			return txn.AsError(err)
+		}
+		dump.EstimatedBytes = estimatedBytes
+		return emit(dump)
+	}
+	for _, keyRange := range selection.Ranges {
+		if err := x.emitRange(rowKeyspace, keyRange, nil, emitDump); err != nil {
+			return err
+		}
+	}
+	if selection.IncludeOutcome != nil {
+		unexpired := txn.Range{Start: encodeIDBound(x.Position.Horizon)}
+		if err := x.emitRange(outcomeKeyspace, unexpired, selection.IncludeOutcome, emitDump); err != nil {
+			return err
+		}
+	}
+	last := x.Position.newDump(rowKeyspace, &rowcache.RowBuffer{})
+	last.Last = true
+	return emitDump(last)
+}
+
+func (x *Export) emitRange(
+	space keyspace,
+	keyRange txn.Range,
+	includeOutcome func(txn.ID) bool,
+	emit func(*pb.Dump) error,
+) error {
+	var w rowcache.Window
+	for start, end := keyRange.Start, rowcache.NormalizeEnd(keyRange.End); rowcache.IsBelow(start, end); start = w.End {
+		if x.engine.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		// An iterator per chunk lets Pebble delete compacted files during a long export.
+		reader, err := newStoredReader(x.request.data, space)
+		if err == nil {
+			err = reader.readWindow(&w, start, end, false, maxDumpRows, maxDumpBytes)
+			reader.close()
+		}
+		if err != nil {
+			return x.engine.reportError(err)
+		}
+		dump := x.Position.newDump(space, &w.RowBuffer)
+		dump.Outcomes = slices.DeleteFunc(
+			dump.Outcomes,
+			func(record []byte) bool { return !includeOutcome(txn.ID(record)) },
+		)
+		if len(dump.Rows)+len(dump.Outcomes) > 0 {
+			if err := emit(dump); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Close releases the snapshot. It must be called exactly once, after Emit has returned.
+func (x *Export) Close() {
+	x.engine.history.releaseOutcomes(x)
+	go func() {
+		defer x.engine.users.Done()
+		if <-x.request.done; x.request.data != nil {
+			_ = x.request.data.Close()
+		}
+	}()
+}
+
+// newDump returns a chunk of the snapshot at p with a copy of rows.
+func (p Position) newDump(space keyspace, rows *rowcache.RowBuffer) *pb.Dump {
+	dump := &pb.Dump{Version: p.Version, Sequence: p.Sequence, Horizon: p.Horizon, RestoreTime: p.RestoreTime}
+	if space == rowKeyspace {
+		dump.Rows = rows.CloneRows()
+		return dump
+	}
+	dump.Outcomes = rows.CloneRecords()
+	return dump
+}
+
+// ReadRowPage returns the first rows of keyRange in the latest snapshot: at most maxBytes, but at
+// least one row if there is any. Last means that no more follow. It bypasses the cache.
+func (e *Engine) ReadRowPage(keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
+	if err := keyRange.Validate(); err != nil {
+		return nil, err
+	}
+	return e.readPage(e.rows, keyRange, maxBytes)
+}
+
+// ReadOutcomePage is like ReadRowPage for the unexpired outcomes with an ID above after.
+func (e *Engine) ReadOutcomePage(after txn.ID, maxBytes int) (*pb.Dump, error) {
+	return e.readPage(e.outcomes, txn.Range{Start: rowcache.GetSuccessor(after[:])}, maxBytes)
+}
+
+func (e *Engine) readPage(t table, keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
+	s, err := e.pinSnapshot(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer e.unpinSnapshot(s)
+	if horizon := encodeIDBound(s.Horizon); t == e.outcomes && rowcache.IsBelow(keyRange.Start, horizon) {
+		keyRange.Start = horizon
+	}
+	page := new(scanner).configure(t, s.stamp, math.MaxInt32, max(maxBytes, 1))
+	if err := e.scan(page, keyRange); err != nil {
+		return nil, e.reportError(err)
+	}
+	dump := s.newDump(t.keyspace, &page.Result)
+	dump.Last = !page.HasMore
+	return dump, nil
+}

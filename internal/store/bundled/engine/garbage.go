@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble leaves tombstones above the rows that they delete for as long as no level is full. The
+// engine compacts a table whose tombstones free at least minGarbageBytes, and a share of the bytes in
+// its key range. The share is higher under writes, whose compactions soon free the space anyway.
+const (
+	minGarbageBytes       = 1 << 20
+	minIdleGarbagePercent = 15
+	minGarbagePercent     = 50
+	// Pebble has no event for the end of a snapshot or for a new estimate of garbage.
+	garbagePollInterval = 2 * time.Second
+)
+
+// garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range
+// tombstone covers, and compacts the tombstones that have reached the last level.
+type garbageCompactor struct {
+	engine *Engine
+	// isDue is set by each poll, and stays set while there is something to compact.
+	isDue bool
+	// spanBytes caches the bytes in the key range of each table with garbage, which take reads to estimate.
+	spanBytes map[pebble.TableNum]uint64
+}
+
+func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
+	// A snapshot other than the base may need the deleted rows.
+	if !g.isDue || sample.Compact.NumInProgress > 0 || sample.Snapshots.Count > 1 {
+		return nil
+	}
+	g.isDue = false
+	garbage := sample.Table.Garbage
+	if garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate < minGarbageBytes {
+		return nil
+	}
+	span, err := g.findSpan()
+	if err != nil || span.end == nil {
+		return err
+	}
+	g.isDue = true
+	return g.engine.startCompaction(span, func(pebble.CompactionInfo) bool { return true })
+}
+
+// findSpan returns the span of the first table of rows that is worth a compaction, if there is one.
+func (g *garbageCompactor) findSpan() (keySpan, error) {
+	e := g.engine
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rowKeyspace.getBounds()))
+	if err != nil {
+		return keySpan{}, err
+	}
+	minPercent := uint64(minIdleGarbagePercent)
+	if e.history.getCheckpointAge() > 0 {
+		minPercent = minGarbagePercent
+	}
+	spanBytes := map[pebble.TableNum]uint64{}
+	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
+		garbageBytes := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
+		if garbageBytes < minGarbageBytes {
+			continue
+		}
+		span := getTableSpan(table)
+		totalBytes, isCached := g.spanBytes[table.FileNum]
+		if !isCached {
+			if totalBytes, err = e.db.EstimateDiskUsage(span.start, span.end); err != nil {
+				return keySpan{}, err
+			}
+		}
+		if spanBytes[table.FileNum] = totalBytes; garbageBytes*100 >= totalBytes*minPercent {
+			return span, nil
+		}
+	}
+	g.spanBytes = spanBytes
+	return keySpan{}, nil
+}

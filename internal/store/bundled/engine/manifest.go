@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits.
+
+// isDiskFull reports whether err means that the file system or the user's quota has no space.
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// waitForSpace reports whether the operation that returned err should be repeated.
+func (f *pacedFS) waitForSpace(err error) bool {
+	if !isDiskFull(err) || !f.isOpen.Load() {
+		return false
+	}
+	f.engine.sleep(writeErrorDelay)
+	return f.engine.lifetime.Err() == nil
+}
+
+// createMetadataFile creates a manifest, a marker or another file that is not a table.
+func (f *pacedFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for {
+		file, err := f.FS.Create(name, category)
+		if err == nil {
+			return &metadataFile{File: file, fs: f}, nil
+		}
+		if !f.waitForSpace(err) {
+			return nil, err
+		}
+	}
+}
+
+type metadataFile struct {
+	vfs.File
+	fs *pacedFS
+}
+
+func (f *metadataFile) Write(data []byte) (int, error) {
+	for writtenBytes := 0; ; {
+		length, err := f.File.Write(data[writtenBytes:])
+		if writtenBytes += length; !f.fs.waitForSpace(err) {
+			return writtenBytes, err
+		}
+	}
+}

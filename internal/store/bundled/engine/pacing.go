@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+const (
+	tableFileSuffix                          = ".sst"
+	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
+
+	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
+	// files are written back every bytesPerSync, and written and deleted at a limited rate.
+	bytesPerSync         = 512 << 10
+	writeBytesPerSecond  = 128 << 20
+	deleteBytesPerSecond = 256 << 20
+	// The write rate is not limited for compactions once level 0 has urgentSublevels, or for
+	// checkpoints once memory usage exceeds urgentPercent.
+	urgentSublevels = 12
+	urgentPercent   = 92
+
+	// Work that nothing waits for also pauses before each write, so that it takes neither whole cores
+	// nor the disk in bursts. A full pause lasts pauseFactor times as long as the work since the last
+	// one, up to maxPause, and at least pausePerMiB. See journal/checkpoint-pacing.md.
+	pauseFactor = 2
+	maxPause    = 200 * time.Millisecond
+	pausePerMiB = 16 * time.Millisecond
+	// compactionSublevels starts a compaction of level 0. Its pauses end at urgentSublevels.
+	compactionSublevels = 8
+
+	// writeBufferBytes saves system calls: Pebble writes one block at a time.
+	writeBufferBytes = 128 << 10
+	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
+	writeErrorDelay = 200 * time.Millisecond
+)
+
+// pacedFS buffers the writes to table files and limits their rate.
+type pacedFS struct {
+	vfs.FS
+	engine  *Engine
+	limiter *rate.Limiter
+	// isOpen is set once pebble.Open, which reports a full disk as an error, has returned.
+	isOpen atomic.Bool
+}
+
+func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
+
+func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(name, tableFileSuffix) {
+		return f.createMetadataFile(name, category)
+	}
+	file, err := f.FS.Create(name, category)
+	if err != nil {
+		f.engine.sleep(writeErrorDelay)
+		return nil, err
+	}
+	writer := &pacedWriter{file: file, fs: f, isCheckpoint: category == checkpointCategory, runStart: time.Now()}
+	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(writer, writeBufferBytes)}, nil
+}
+
+type pacedWriter struct {
+	file         vfs.File
+	fs           *pacedFS
+	isCheckpoint bool
+	// runStart is when the last wait ended.
+	runStart time.Time
+}
+
+// getPauseShare returns how much of a full pause applies. It falls from 1 to 0 as the work
+// approaches its deadline.
+func (w *pacedWriter) getPauseShare() float64 {
+	e := w.fs.engine
+	if !w.isCheckpoint {
+		return float64(
+			urgentSublevels-max(e.sublevelCount.Load(), compactionSublevels),
+		) / (urgentSublevels - compactionSublevels)
+	}
+	deadline := e.checkpointDeadline.Load()
+	if deadline == nil {
+		return 0
+	}
+	share := float64(time.Until(*deadline)) / float64(e.options.CheckpointInterval)
+	if e.isUsageAbove(dirtyUsagePercent) {
+		// The next checkpoint is then due once dirtyPercent of the pool is dirty.
+		share = min(share, 1-float64(e.dirtyBytes.Load()*100)/float64(e.poolBytes*dirtyPercent))
+	}
+	return share
+}
+
+func (w *pacedWriter) Write(data []byte) (int, error) {
+	e := w.fs.engine
+	// pebble.DB.Close waits for running compactions, which would keep the store down for seconds.
+	if e.lifetime.Err() != nil {
+		return 0, ErrClosed
+	}
+	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
+	if w.isCheckpoint {
+		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
+	}
+	if !isUrgent && !e.options.isUnpaced {
+		// Both waits end early when the engine closes.
+		if share := w.getPauseShare(); share > 0 {
+			pause := max(min(pauseFactor*time.Since(w.runStart), maxPause), time.Duration(len(data))*pausePerMiB>>20)
+			e.sleep(time.Duration(share * float64(pause)))
+		}
+		_ = w.fs.limiter.WaitN(e.lifetime, min(len(data), w.fs.limiter.Burst()))
+	}
+	w.runStart = time.Now()
+	length, err := w.file.Write(data)
+	if err != nil {
+		e.sleep(writeErrorDelay)
+	}
+	counter.Add(float64(length))
+	return length, err
+}
+
+// bufferedFile is a file that is only appended to.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f *bufferedFile) flushBefore(sync func() error) error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return sync()
+}
+
+func (f *bufferedFile) Sync() error { return f.flushBefore(f.File.Sync) }
+
+func (f *bufferedFile) SyncData() error { return f.flushBefore(f.File.SyncData) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }

@@ -1,0 +1,271 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// When several siblings are missing, all rows with their common prefix are loaded, within these limits.
+	maxSiblingRows  = 32
+	maxSiblingBytes = 16 << 10
+
+	// maxPooledBytes is the largest buffer that is kept for the next read.
+	maxPooledBytes = 1 << 20
+)
+
+// miss is a requested key that memory could not answer.
+type miss struct {
+	key []byte
+	// offset is where the key's record belongs in reader.values.
+	offset int
+	// record is the key's store.AppendValue record.
+	record []byte
+}
+
+// reader has the reusable buffers of one Read.
+type reader struct {
+	engine    *Engine
+	snapshot  *snapshot
+	scanner   scanner
+	keyReader rowcache.KeyReader
+
+	values, loadedValues      []byte
+	misses                    []miss
+	sortedMisses              []*miss
+	valueBytes, maxValueBytes int
+	summarize                 bool
+}
+
+var readerPool = sync.Pool{New: func() any { return new(reader) }}
+
+// Read serves request from the latest snapshot or from request.Version. It does not wait for
+// batches and ignores MinSequence: call WaitForSequence first.
+func (e *Engine) Read(request *pb.ReadRequest) *pb.ReadResult {
+	if err := validateRequest(request); err != nil {
+		return store.NewFailedResult(err)
+	}
+	s, err := e.pinSnapshot(request.Version)
+	if err != nil {
+		return store.NewFailedResult(err)
+	}
+	defer e.unpinSnapshot(s)
+	result := &pb.ReadResult{Version: s.Version}
+	if request.Version == nil {
+		result.Sequence = s.Sequence
+	}
+	r := readerPool.Get().(*reader)
+	r.engine, r.snapshot = e, s
+	err = r.read(request, result)
+	if max(
+		cap(r.values),
+		cap(r.loadedValues),
+		r.scanner.Result.GetCapacity(),
+		r.scanner.window.GetCapacity(),
+	) <= maxPooledBytes {
+		r.engine, r.snapshot, r.scanner.Table = nil, nil, nil
+		readerPool.Put(r)
+	}
+	if err != nil {
+		return store.NewFailedResult(e.reportError(err))
+	}
+	return result
+}
+
+func validateRequest(request *pb.ReadRequest) error {
+	for index, key := range request.Keys {
+		if len(key) > txn.MaxKeyBytes {
+			return txn.ErrInvalidArgument.Withf("keys[%d] has %d bytes, limit is %d", index, len(key), txn.MaxKeyBytes)
+		}
+	}
+	for index, id := range request.OutcomeIds {
+		if len(id) != idBytes {
+			return txn.ErrInvalidArgument.Withf("outcome_ids[%d] has %d bytes, expected %d", index, len(id), idBytes)
+		}
+	}
+	if len(request.OutcomeIds) > 0 && request.Version != nil {
+		return txn.ErrInvalidArgument.Withf("outcome_ids cannot be combined with version")
+	}
+	scan := request.Scan
+	if scan == nil {
+		return nil
+	}
+	if scan.Limit < 1 || scan.Limit > txn.MaxScanRows {
+		return txn.ErrInvalidArgument.Withf("limit is %d, expected 1 to %d", scan.Limit, txn.MaxScanRows)
+	}
+	return txn.Range{Start: scan.Start, End: scan.End}.Validate()
+}
+
+func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error) {
+	if len(request.Keys) > 0 {
+		r.maxValueBytes = store.GetByteLimit(request, txn.MaxReadBytes)
+		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
+			return err
+		}
+	}
+	if len(request.OutcomeIds) > 0 {
+		r.maxValueBytes = store.MaxOutcomeBytes
+		if result.Outcomes, err = r.readOutcomes(request.OutcomeIds); err != nil {
+			return err
+		}
+	}
+	if scan, s := request.Scan, &r.scanner; scan != nil {
+		s.configure(r.engine.rows, r.snapshot.stamp, int(scan.Limit), store.GetByteLimit(request, txn.MaxScanBytes))
+		s.Reverse, s.IsCached = scan.Reverse, true
+		s.Prefetch(scan.Start)
+		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
+		result.Rows, result.More = s.Result.CloneRows(), s.HasMore
+	}
+	return err
+}
+
+func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
+	values, err := r.readValues(r.engine.outcomes, ids, false)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, decoder := make([][]byte, len(ids)), txn.NewReader(values)
+	for index, id := range ids {
+		var record txn.Record
+		if version, value := store.ReadValue(&decoder); version != rowcache.VersionAbsent {
+			record = slices.Concat(id, value)
+		}
+		outcomes[index] = store.SelectOutcome(txn.ID(id), record, r.snapshot.Horizon, r.snapshot.RestoreTime)
+	}
+	return outcomes, nil
+}
+
+// readValues returns one store.AppendValue record per key, in new memory.
+func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, error) {
+	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
+	r.keyReader.ReadKeys(t.Table, r.snapshot.stamp, keys, func(key, value []byte, version uint64) bool {
+		if version == rowcache.VersionUncached {
+			r.misses = append(r.misses, miss{key: key, offset: len(r.values)})
+		} else {
+			r.values = r.appendRecord(r.values, version, value)
+		}
+		return !r.isTooLarge()
+	})
+	if t.keyspace == rowKeyspace {
+		cacheHitCounter.Add(float64(len(keys) - len(r.misses)))
+		if len(r.misses) > 0 {
+			cacheMissCounter.Add(float64(len(r.misses)))
+		}
+	}
+	r.loadedValues = r.loadedValues[:0]
+	if len(r.misses) > 0 {
+		if err := r.loadMisses(t); err != nil {
+			return nil, err
+		}
+	}
+	if r.isTooLarge() {
+		return nil, store.ErrReadTooLarge
+	}
+	values, offset := make([]byte, 0, len(r.values)+len(r.loadedValues)), 0
+	for _, m := range r.misses {
+		values, offset = append(append(values, r.values[offset:m.offset]...), m.record...), m.offset
+	}
+	return append(values, r.values[offset:]...), nil
+}
+
+func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
+
+func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byte {
+	if r.summarize {
+		var summary [binary.MaxVarintLen64 * 3]byte
+		return store.AppendValue(values, version, txn.AppendValueSummary(summary[:0], value))
+	}
+	r.valueBytes += len(value)
+	return store.AppendValue(values, version, value)
+}
+
+// loadMisses reads the missing keys from the base in key order. It caches rows, but not outcomes,
+// which are rarely read twice.
+func (r *reader) loadMisses(t table) error {
+	stored, err := r.engine.openBase(t.keyspace)
+	if err != nil {
+		return err
+	}
+	defer stored.close()
+	r.sortedMisses = r.sortedMisses[:0]
+	for index := range r.misses {
+		r.sortedMisses = append(r.sortedMisses, &r.misses[index])
+	}
+	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
+	for misses := r.sortedMisses; len(misses) > 0; {
+		siblingCount, prefix := countSiblings(misses)
+		w := &r.scanner.window
+		w.End = nil
+		if siblingCount > 1 && t.keyspace == rowKeyspace {
+			if err := r.loadSiblings(stored, prefix); err != nil {
+				return err
+			}
+		}
+		for _, m := range misses[:siblingCount] {
+			if r.isTooLarge() {
+				return nil
+			}
+			version, value, err := r.loadRow(stored, m.key)
+			if err != nil {
+				return err
+			}
+			start := len(r.loadedValues)
+			r.loadedValues = r.appendRecord(r.loadedValues, version, value)
+			m.record = r.loadedValues[start:]
+		}
+		misses = misses[siblingCount:]
+	}
+	return nil
+}
+
+// countSiblings returns how many of the first misses are siblings, and their common prefix.
+func countSiblings(misses []*miss) (count int, prefix []byte) {
+	prefix = misses[0].key
+	for count = 1; count < len(misses); count++ {
+		length := rowcache.GetCommonPrefixLength(prefix, misses[count].key)
+		if length == 0 || max(len(misses[0].key), len(misses[count].key))-length > rowcache.MaxSiblingSuffixBytes {
+			break
+		}
+		prefix = prefix[:length]
+	}
+	return count, prefix
+}
+
+// loadSiblings reads the rows with prefix into the window, and caches them if they all fit.
+func (r *reader) loadSiblings(stored *storedReader, prefix []byte) error {
+	w, end := &r.scanner.window, rowcache.NormalizeEnd(txn.PrefixRange(prefix).End)
+	if err := stored.readWindow(w, prefix, end, false, maxSiblingRows, maxSiblingBytes); err != nil {
+		return err
+	}
+	if !bytes.Equal(w.End, end) {
+		w.End = nil
+		return nil
+	}
+	r.engine.populateWindow(stored.base, w, true)
+	return nil
+}
+
+// loadRow reads key from the window if that is set, and otherwise from stored.
+func (r *reader) loadRow(stored *storedReader, key []byte) (version uint64, value []byte, err error) {
+	if w := &r.scanner.window; w.End != nil {
+		if index, isFound := sort.Find(
+			w.GetRowCount(),
+			func(index int) int { return bytes.Compare(key, w.GetKey(index)) },
+		); isFound {
+			return w.GetVersion(index), w.GetValue(index), nil
+		}
+		return rowcache.VersionAbsent, nil, nil
+	}
+	if version, value, err = stored.get(key); err == nil && stored.keyspace == rowKeyspace {
+		r.engine.populateRow(stored.base, key, version, value)
+	}
+	return version, value, err
+}

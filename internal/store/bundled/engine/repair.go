@@ -1,0 +1,353 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+
+	tableblock "github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Repair replaces the key span of a damaged table file, in all levels, with what can still be read
+// there. The result is an intact database that lacks the keys around each damaged block. See
+// journal/storage-repair.md.
+
+// errSpanExtended means that damage was found in a table that reaches beyond the span.
+var errSpanExtended = errors.New("the span of the repair was extended")
+
+// Loss is what a repair could not read. An empty End is unbounded.
+type Loss struct {
+	Rows []txn.Range
+	// Outcomes are ranges of transaction IDs. A bound can have any length.
+	Outcomes []txn.Range
+}
+
+// LossRecorder returns the Position.Metadata that replaces metadata, atomically with the loss.
+type LossRecorder func(metadata []byte, loss Loss) ([]byte, error)
+
+// Repair removes from the closed engine in options.Dir the damage that cause reports, and that of
+// missing and truncated table files. The position stays the same. Lost keys then read as absent, so the
+// caller must not serve them until it has imported them. Repair deletes the damaged files, and returns
+// ErrCorrupt if the damage is not in a table file or the position is lost.
+func Repair(ctx context.Context, options Options, cause error, recordLoss LossRecorder) error {
+	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
+	e := &Engine{options: options, cache: rowcache.New(true, nil)}
+	e.readFailures.isRepairing = errors.Is(cause, errUnreadable)
+	e.lifetime, e.endLifetime = context.WithCancel(ctx)
+	defer e.endLifetime()
+	defer e.cache.Close()
+	if err := e.createMissingTables(); err != nil {
+		return classifyError(err)
+	}
+	if err := e.openDatabase(e.configureRepair); err != nil {
+		return classifyError(err)
+	}
+	err := e.repairTables(cause, recordLoss)
+	return errors.Join(classifyError(err), e.db.Close())
+}
+
+func (e *Engine) repairTables(cause error, recordLoss LossRecorder) error {
+	for isRepaired := false; ; isRepaired = true {
+		tables, err := e.listTables()
+		if err != nil {
+			return err
+		}
+		span, err := e.findDamagedSpan(tables, findDamagedPath(cause))
+		switch {
+		case err != nil:
+			return err
+		case span.end == nil && (isRepaired || findDamagedPath(cause) != ""):
+			return nil
+		case span.end == nil:
+			return ErrCorrupt.Withf("the damage is not in a table file: %w", cause)
+		}
+		// Each attempt extends the span by another table.
+		for err = errSpanExtended; errors.Is(err, errSpanExtended); {
+			rewrite := &spanRewrite{engine: e, tables: tables, span: span, files: runWriter{engine: e}}
+			err = rewrite.run(recordLoss)
+			span = rewrite.span
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// configureRepair keeps Pebble from reading tables by itself, and from refusing missing ones.
+func (e *Engine) configureRepair(options *pebble.Options) {
+	options.ErrorIfNotExists, options.DisableConsistencyCheck = true, true
+	// A repair reads each block once.
+	options.CacheSize = 1
+	options.DisableAutomaticCompactions, options.DisableTableStats = true, true
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { e.abortExcise(info.Details) }
+}
+
+// abortExcise ends the process if a read fails while a span is removed. Pebble reads each table that
+// crosses a bound of the span. Version 2.1 ignores an error there, and would drop the rest of the table.
+func (e *Engine) abortExcise(cause error) {
+	if e.isExcising.Load() {
+		abortProcess(fmt.Sprintf("storage: a table that was just verified cannot be read during a repair: %v", cause))
+	}
+}
+
+// abortProcess is replaced in tests.
+var abortProcess = func(message string) { panic(message) }
+
+// createMissingTables creates an empty file for each missing one. Pebble reports an empty file as a
+// damaged table, but does not name the table if the file was missing when it opened.
+func (e *Engine) createMissingTables() error {
+	if err := e.openDatabase(e.configureRepair); err != nil {
+		return err
+	}
+	// pebble.DB.SSTables fails if a file is missing. Nothing changes the version during a repair.
+	var err error
+	for _, level := range e.db.DebugCurrentVersion().Levels {
+		for info := range level.All() {
+			path := e.getTablePath(info.TableBacking.DiskFileNum)
+			if _, statErr := e.fs.Stat(path); errors.Is(statErr, fs.ErrNotExist) && err == nil {
+				var file vfs.File
+				if file, err = e.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+					err = file.Close()
+				}
+			}
+		}
+	}
+	return errors.Join(err, e.db.Close())
+}
+
+// findDamagedSpan returns the span of the table at damagedPath or of an incomplete one, if there is any.
+func (e *Engine) findDamagedSpan(tables map[string]storedTable, damagedPath string) (keySpan, error) {
+	for path, stored := range tables {
+		info, err := e.fs.Stat(path)
+		if err != nil {
+			return keySpan{}, err
+		}
+		if path == damagedPath || info.Size() < max(stored.size, 1) || (stored.size != 0 && info.Size() > stored.size) {
+			return stored.span, nil
+		}
+	}
+	return keySpan{}, nil
+}
+
+// spanRewrite is one attempt to replace a span.
+type spanRewrite struct {
+	engine *Engine
+	tables map[string]storedTable
+	span   keySpan
+	files  runWriter
+	// lost is in key order.
+	lost []keySpan
+}
+
+func (r *spanRewrite) run(recordLoss LossRecorder) error {
+	e := r.engine
+	defer r.files.removeFiles()
+	position, _, err := e.readPosition()
+	if err != nil {
+		return err
+	}
+	if err := r.verifyAdjacentTables(); err != nil {
+		return err
+	}
+	// The position gets a file of its own, which no other may overlap.
+	for _, part := range []keySpan{
+		r.span.intersect(keySpan{end: []byte{byte(positionKeyspace)}}),
+		r.span.intersect(keySpan{start: []byte{byte(positionKeyspace) + 1}, end: r.span.end}),
+	} {
+		if err := cmp.Or(r.copyAroundDamage(part), r.files.finishFile()); err != nil {
+			return err
+		}
+	}
+	loss := Loss{Rows: r.getLostRanges(rowKeyspace), Outcomes: r.getLostRanges(outcomeKeyspace)}
+	if position.Metadata, err = recordLoss(position.Metadata, loss); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.files.set(positionKeyspace, nil, position.encode()), r.files.finishFile()); err != nil {
+		return err
+	}
+	span := pebble.KeyRange{Start: r.span.start, End: r.span.end}
+	e.isExcising.Store(true)
+	_, err = e.db.IngestAndExcise(e.lifetime, r.files.paths, nil, nil, span)
+	e.isExcising.Store(false)
+	if err != nil {
+		return err
+	}
+	e.options.Logger.Warn("repaired storage", "directory", e.options.Dir,
+		"lost_row_ranges", fmt.Sprintf("%.64q", loss.Rows[:min(len(loss.Rows), maxLoggedRanges)]),
+		"lost_row_range_count", len(loss.Rows), "lost_outcome_range_count", len(loss.Outcomes))
+	return nil
+}
+
+// maxLoggedRanges limits the lost ranges in one line of the log.
+const maxLoggedRanges = 8
+
+func (s keySpan) intersect(other keySpan) keySpan {
+	return keySpan{
+		start: slices.MaxFunc([][]byte{s.start, other.start}, bytes.Compare),
+		end:   slices.MinFunc([][]byte{s.end, other.end}, bytes.Compare),
+	}
+}
+
+// verifyAdjacentTables extends the span by a damaged table among those that the ingestion reads: the
+// ones that cross a bound of the span or contain the position.
+func (r *spanRewrite) verifyAdjacentTables() error {
+	positionKey := positionKeyspace.appendKey(nil, nil)
+	for path, stored := range r.tables {
+		overlap := stored.span.intersect(r.span)
+		hasPosition := !rowcache.IsBelow(positionKey, stored.span.start) &&
+			rowcache.IsBelow(positionKey, stored.span.end)
+		if r.span.contains(stored.span) || (!rowcache.IsBelow(overlap.start, overlap.end) && !hasPosition) {
+			continue
+		}
+		if err := r.engine.verifyTable(r.engine.lifetime, path, rate.NewLimiter(rate.Inf, 0)); err != nil {
+			return cmp.Or(r.extendSpan(err), err)
+		}
+	}
+	return nil
+}
+
+func (s keySpan) contains(other keySpan) bool {
+	return !rowcache.IsBelow(other.start, s.start) && !rowcache.IsBelow(s.end, other.end)
+}
+
+// extendSpan returns errSpanExtended if cause reports a table that was not within r.span.
+func (r *spanRewrite) extendSpan(cause error) error {
+	stored, isFound := r.tables[findDamagedPath(cause)]
+	if !isFound || r.span.contains(stored.span) {
+		return nil
+	}
+	r.span = r.span.extend(stored.span)
+	return errSpanExtended
+}
+
+// copyAroundDamage copies the readable keys of span, and adds the others to r.lost.
+func (r *spanRewrite) copyAroundDamage(span keySpan) error {
+	// skipCount doubles while nothing is readable, because each read of a damaged block is slow.
+	for skipCount := 1; rowcache.IsBelow(span.start, span.end); {
+		next, err := r.copyUntilError(span)
+		path := findDamagedPath(err)
+		damaged, isFound := r.tables[path]
+		if !isFound {
+			return err
+		}
+		if err := r.extendSpan(err); err != nil {
+			return err
+		}
+		if rowcache.IsBelow(span.start, next) {
+			span.start, skipCount = next, 1
+		}
+		if rowcache.IsBelow(span.start, damaged.span.start) {
+			// An iterator reads the first block of the next table in each level ahead of time.
+			if !rowcache.IsBelow(damaged.span.start, span.end) {
+				return err
+			}
+			if err := r.copyAroundDamage(keySpan{start: span.start, end: damaged.span.start}); err != nil {
+				return err
+			}
+			span.start = damaged.span.start
+			continue
+		}
+		lost := span.intersect(damaged.span)
+		if end, err := r.findBlockEnd(path, span.start, skipCount); err != nil {
+			return err
+		} else if end != nil && rowcache.IsBelow(end, lost.end) {
+			lost.end = end
+		}
+		if !rowcache.IsBelow(lost.start, lost.end) {
+			return err
+		}
+		if last := len(r.lost) - 1; last >= 0 && bytes.Equal(r.lost[last].end, lost.start) {
+			r.lost[last].end, skipCount = lost.end, 2*skipCount
+		} else {
+			r.lost = append(r.lost, lost)
+		}
+		span.start = lost.end
+	}
+	return nil
+}
+
+// copyUntilError returns the first key of span that it has not passed.
+func (r *spanRewrite) copyUntilError(span keySpan) (next []byte, err error) {
+	iterator, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: span.start, UpperBound: span.end})
+	if err != nil {
+		return span.start, err
+	}
+	next = bytes.Clone(span.start)
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		key := iterator.Key()
+		next = append(append(next[:0], key...), 0)
+		err = cmp.Or(r.files.set(keyspace(key[0]), key[1:], iterator.Value()), r.engine.lifetime.Err())
+		if err == nil {
+			err = r.files.finishFullFile()
+		}
+	}
+	return next, cmp.Or(err, iterator.Close())
+}
+
+// findBlockEnd returns the first key after blockCount data blocks of the table at path, counted from
+// the one that would have key. It returns nil if the table ends before that or its index is damaged.
+func (r *spanRewrite) findBlockEnd(path string, key []byte, blockCount int) (end []byte, err error) {
+	ctx := r.engine.lifetime
+	err = r.engine.readTable(ctx, path, rate.NewLimiter(rate.Inf, 0), func(reader *sstable.Reader) error {
+		layout, err := reader.Layout()
+		if err != nil || layout.Format.BlockColumnar() {
+			return err
+		}
+		for _, handle := range layout.Index {
+			ignoreMetadata := func(*tableblock.Metadata, []byte) error { return nil }
+			buffer, err := reader.BlockReader().Read(
+				ctx, tableblock.NoReadEnv, nil, handle, blockkind.SSTableIndex, ignoreMetadata)
+			if err != nil {
+				return err
+			}
+			var index rowblk.IndexIter
+			err = index.InitHandle(reader.Comparer, buffer, tableblock.NoTransforms)
+			for isValid := err == nil && index.SeekGE(key); isValid && end == nil; isValid = index.Next() {
+				if blockCount--; blockCount == 0 {
+					end = rowcache.GetSuccessor(index.Separator())
+				}
+			}
+			if err := cmp.Or(err, index.Close()); err != nil || end != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if pebble.IsCorruptionError(err) {
+		return nil, nil
+	}
+	return end, err
+}
+
+// getLostRanges returns the parts of r.lost in space, without its prefix.
+func (r *spanRewrite) getLostRanges(space keyspace) (ranges []txn.Range) {
+	for _, lost := range r.lost {
+		part := lost.intersect(keySpan{start: []byte{byte(space)}, end: []byte{byte(space) + 1}})
+		if rowcache.IsBelow(part.start, part.end) {
+			// The end of the keyspace becomes the empty end.
+			ranges = append(ranges, txn.Range{Start: limitBound(part.start[1:]), End: limitBound(part.end[1:])})
+		}
+	}
+	return ranges
+}
+
+// limitBound returns a valid range bound that divides the valid keys as bound does.
+func limitBound(bound []byte) []byte {
+	return bytes.Clone(bound[:min(len(bound), rowcache.MaxBoundBytes)])
+}

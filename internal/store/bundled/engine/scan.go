@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// minWindowRows keeps a scan with a small limit from reading many deleted rows one at a time.
+	minWindowRows  = 8
+	maxWindowRows  = 2048
+	maxWindowBytes = 1 << 20
+	// maxCachedScanRows keeps long scans from evicting the working set.
+	maxCachedScanRows = 256
+)
+
+// scanner reads a range of one snapshot. It reads memory until it meets something uncached, then
+// merges memory with a window of the base that starts there, and repeats.
+type scanner struct {
+	rowcache.Scanner
+	keyspace keyspace
+	window   rowcache.Window
+}
+
+// configure sets the table and the snapshot that s reads, and the limits of its result.
+func (s *scanner) configure(t table, at rowcache.Stamp, maxRows, maxBytes int) *scanner {
+	s.Table, s.keyspace, s.Stamp, s.MaxRows, s.MaxBytes = t.Table, t.keyspace, at, maxRows, maxBytes
+	return s
+}
+
+// scan replaces s.Result with the first rows of keyRange.
+func (e *Engine) scan(s *scanner, keyRange txn.Range) error {
+	start, end := keyRange.Start, rowcache.NormalizeEnd(keyRange.End)
+	err := e.scanBounds(s, start, end)
+	if s.LeadingTombstoneCount >= rowcache.MinTombstoneRun && s.keyspace == rowKeyspace {
+		var key []byte
+		if s.Result.GetRowCount() > 0 {
+			key = s.Result.GetKey(0)
+		}
+		e.reportTombstones(getKeyInRun(key, start, end, s.Reverse), tombstonesInMemory)
+	}
+	return err
+}
+
+func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
+	s.Reset()
+	isMiss := false
+	for !s.HasMore && rowcache.IsBelow(start, end) {
+		boundary, isComplete := s.ScanCached(start, end)
+		if isComplete {
+			break
+		}
+		if s.Reverse {
+			end = boundary
+		} else {
+			start = boundary
+		}
+		if err := e.mergeWindow(s, start, end); err != nil {
+			return err
+		}
+		if s.Reverse {
+			end = s.window.Start
+		} else {
+			start = s.window.End
+		}
+		isMiss = true
+	}
+	if s.IsCached {
+		countLookup(isMiss)
+	}
+	return nil
+}
+
+func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
+	for {
+		reader, err := e.openBase(s.keyspace)
+		if err != nil {
+			return err
+		}
+		maxRows := min(max(s.MaxRows-s.Result.GetRowCount()+1, minWindowRows, s.LeadingTombstoneCount), maxWindowRows)
+		err = reader.readWindow(&s.window, start, end, s.Reverse, maxRows, min(s.MaxBytes, maxWindowBytes))
+		reader.close()
+		if err != nil {
+			return err
+		}
+		rowCount := s.Result.GetRowCount()
+		// Eviction may have removed rows that only a new base has.
+		if !s.MergeWindow(&s.window, func() bool { return e.base.Load() == reader.base }) {
+			continue
+		}
+		if s.IsCached && rowCount+s.window.GetRowCount() <= maxCachedScanRows {
+			if s.Reverse {
+				s.window.Reverse()
+			}
+			e.populateWindow(reader.base, &s.window, true)
+		}
+		return nil
+	}
+}

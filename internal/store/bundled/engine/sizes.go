@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxBisections limits the estimates that one search for a key takes.
+const maxBisections = 48
+
+// EstimateRowBytes returns the size of keyRange in the table files, without the rows since the last checkpoint.
+func (e *Engine) EstimateRowBytes(keyRange txn.Range) (uint64, error) {
+	return e.estimateBytes(rowKeyspace, keyRange)
+}
+
+// EstimateOutcomeBytes is EstimateRowBytes for all outcomes.
+func (e *Engine) EstimateOutcomeBytes() (uint64, error) {
+	return e.estimateBytes(outcomeKeyspace, txn.Range{})
+}
+
+func (e *Engine) estimateBytes(space keyspace, keyRange txn.Range) (uint64, error) {
+	s, err := e.pinSnapshot(nil)
+	if err != nil {
+		return 0, err
+	}
+	defer e.unpinSnapshot(s)
+	start, end := space.appendKey(nil, keyRange.Start), space.appendEnd(nil, rowcache.NormalizeEnd(keyRange.End))
+	byteCount, err := e.db.EstimateDiskUsage(start, end)
+	if err != nil {
+		return 0, e.reportError(err)
+	}
+	return byteCount, nil
+}
+
+// FindKeyAtSize returns a stored key before which keyRange has from minBytes to maxBytes, or one that is close to
+// that. It returns nil if the table files have no row in keyRange.
+func (e *Engine) FindKeyAtSize(keyRange txn.Range, minBytes, maxBytes uint64) (key []byte, err error) {
+	s, err := e.pinSnapshot(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer e.unpinSnapshot(s)
+	iterator, err := e.db.NewIter(&pebble.IterOptions{
+		LowerBound: rowKeyspace.appendKey(nil, keyRange.Start),
+		UpperBound: rowKeyspace.appendEnd(nil, rowcache.NormalizeEnd(keyRange.End)),
+	})
+	if err != nil {
+		return nil, e.reportError(err)
+	}
+	defer func() {
+		if closeErr := iterator.Close(); closeErr != nil {
+			key, err = nil, e.reportError(closeErr)
+		}
+	}()
+	getKey := func(isValid bool) []byte {
+		if !isValid {
+			return nil
+		}
+		return bytes.Clone(iterator.Key()[1:])
+	}
+	low, high := getKey(iterator.First()), getKey(iterator.Last())
+	for count := 0; count < maxBisections && rowcache.IsBelow(low, high); count++ {
+		middle := txn.FindMiddleKey(low, high)
+		if middle == nil {
+			break
+		}
+		if key = getKey(iterator.SeekGE(rowKeyspace.appendKey(nil, middle))); key == nil {
+			break
+		}
+		switch byteCount, err := e.EstimateRowBytes(txn.Range{Start: keyRange.Start, End: key}); {
+		case err != nil:
+			return nil, err
+		case byteCount < minBytes:
+			low = key
+		case byteCount > maxBytes:
+			high = getKey(iterator.SeekLT(rowKeyspace.appendKey(nil, middle)))
+		default:
+			return key, nil
+		}
+	}
+	return low, nil
+}

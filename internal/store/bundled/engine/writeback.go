@@ -1,0 +1,171 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+)
+
+const (
+	// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
+	maxSublevels         = 24
+	sublevelPollInterval = 50 * time.Millisecond
+)
+
+// ingestChanges writes what changed between the last checkpoint and s as sorted files, and adds
+// them to Pebble in one step together with the position.
+func (e *Engine) ingestChanges(s *snapshot) error {
+	for e.getSublevelCount() >= maxSublevels && e.lifetime.Err() == nil {
+		e.sleep(sublevelPollInterval)
+	}
+	files := &runWriter{engine: e}
+	defer files.removeFiles()
+	steps := []func() error{
+		func() (err error) {
+			if files.getFileLimit, err = e.newOutcomeCutter(s); err != nil {
+				return err
+			}
+			defer func() { files.getFileLimit = nil }()
+			return e.writeTable(files, e.outcomes, encodeIDBound(s.Horizon), s.stamp)
+		},
+		func() error { return files.set(positionKeyspace, nil, s.encode()) },
+		func() error { return e.writeTable(files, e.rows, nil, s.stamp) },
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+		if err := files.finishFile(); err != nil {
+			return err
+		}
+	}
+	return e.db.Ingest(e.lifetime, files.paths)
+}
+
+// writeTable writes the changes of the keys of t from start on.
+func (e *Engine) writeTable(files *runWriter, t table, start []byte, until rowcache.Stamp) error {
+	var changes rowcache.RowBuffer
+	var value []byte
+	for rowcache.IsBelow(start, rowcache.MaxKey) {
+		if err := e.lifetime.Err(); err != nil {
+			return err
+		}
+		changes.Reset()
+		start = t.CollectChanges(&changes, start, e.durableStamp, until)
+		for index := range changes.GetRowCount() {
+			var err error
+			switch key, version := changes.GetKey(index), changes.GetVersion(index); version {
+			case rowcache.VersionDeletedGap:
+				err = files.deleteRange(t.keyspace, key, changes.GetValue(index))
+			case rowcache.VersionAbsent:
+				err = files.delete(t.keyspace, key)
+			default:
+				value = appendStoredValue(value[:0], version, changes.GetValue(index))
+				err = files.set(t.keyspace, key, value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if err := files.finishFullFile(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runWriter writes ascending keys to a sequence of files.
+type runWriter struct {
+	engine   *Engine
+	paths    []string
+	writer   *sstable.Writer
+	key, end []byte
+	// getFileLimit, if set, returns the key before which a file that begins with start must end.
+	getFileLimit func(start []byte) []byte
+	fileLimit    []byte
+}
+
+// prepare opens a file if none is open, and sets w.key.
+func (w *runWriter) prepare(space keyspace, key []byte) error {
+	w.key = space.appendKey(w.key[:0], key)
+	if w.writer != nil && (w.getFileLimit == nil || rowcache.IsBelow(w.key, w.fileLimit)) {
+		return nil
+	}
+	if err := w.finishFile(); err != nil {
+		return err
+	}
+	if w.getFileLimit != nil {
+		w.fileLimit = w.getFileLimit(w.key)
+	}
+	e := w.engine
+	e.ingestedFileCount++
+	path := e.fs.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%06d%s", e.ingestedFileCount, tableFileSuffix))
+	w.paths = append(w.paths, path)
+	file, err := e.fs.Create(path, checkpointCategory)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	level := 0
+	if space == outcomeKeyspace {
+		level = len(e.pebbleOptions.Levels) - 1
+	}
+	options := e.pebbleOptions.MakeWriterOptions(level, e.db.TableFormat())
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	return nil
+}
+
+func (w *runWriter) set(space keyspace, key, value []byte) error {
+	if err := w.prepare(space, key); err != nil {
+		return err
+	}
+	return w.writer.Set(w.key, value)
+}
+
+func (w *runWriter) delete(space keyspace, key []byte) error {
+	if err := w.prepare(space, key); err != nil {
+		return err
+	}
+	return w.writer.Delete(w.key)
+}
+
+func (w *runWriter) deleteRange(space keyspace, start, end []byte) error {
+	if !rowcache.IsBelow(start, end) {
+		return nil
+	}
+	if err := w.prepare(space, start); err != nil {
+		return err
+	}
+	w.end = space.appendEnd(w.end[:0], end)
+	return w.writer.DeleteRange(w.key, w.end)
+}
+
+// finishFile syncs and closes the open file, if any.
+func (w *runWriter) finishFile() error {
+	writer := w.writer
+	if w.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}
+
+// finishFullFile finishes the open file if it has the size of a table.
+func (w *runWriter) finishFullFile() error {
+	if w.writer == nil || w.writer.Raw().EstimatedSize() < w.engine.options.getTableBytes() {
+		return nil
+	}
+	return w.finishFile()
+}
+
+// removeFiles removes the files that Pebble has not taken.
+func (w *runWriter) removeFiles() {
+	_ = w.finishFile()
+	for _, path := range w.paths {
+		_ = w.engine.fs.Remove(path)
+	}
+}

@@ -1,0 +1,75 @@
+package rowcache
+
+import "bytes"
+
+// fillRow gives the current row, which is uncached, its content.
+func fillRow(c *cursor, key []byte, version uint64, value []byte, accessedFlag uint32) {
+	header := newRow(version, c.getRow().getGap())
+	header.flagsAndValueLength = accessedFlag
+	c.store(true, header, key, value)
+}
+
+// PopulateRow caches the state that the base has for key. canPopulate runs under the lock of the key's
+// segment, and must return false once another base has replaced the one that was read.
+func (t *Table) PopulateRow(key []byte, version uint64, value []byte, canPopulate func() bool) {
+	c := cursor{table: t, stamp: stampLatest}
+	defer c.release()
+	isExact := c.seek(key)
+	switch {
+	case !canPopulate():
+	case isExact && c.getRow().version == VersionUncached:
+		fillRow(&c, key, version, value, flagAccessed)
+	case !isExact && c.getRow().getGap() == gapUncached:
+		header := newRow(version, gapUncached)
+		header.markAccessed()
+		c.store(false, header, key, value)
+	}
+}
+
+// PopulateWindow caches the rows of w, which is in ascending order, and records that the gaps
+// between them are empty. It reports whether it reached the end of w. canPopulate is as in PopulateRow.
+func (t *Table) PopulateWindow(w *Window, isAccessed bool, canPopulate func() bool) bool {
+	accessedFlag := getAccessedFlag(isAccessed)
+	c := cursor{table: t, stamp: stampLatest}
+	defer c.release()
+	index := 0
+	for start := w.Start; IsBelow(start, w.End); start = c.segment.upper {
+		c.seek(start)
+		if !canPopulate() {
+			return false
+		}
+		c.materialize(start)
+		for hasRow := true; hasRow; {
+			r := c.getRow()
+			if !IsBelow(r.getKey(), w.End) {
+				return true
+			}
+			// Rows of w that were passed lie in gaps that are cached or deleted.
+			for index < w.GetRowCount() && IsBelow(w.GetKey(index), r.getKey()) {
+				index++
+			}
+			if index < w.GetRowCount() && bytes.Equal(w.GetKey(index), r.getKey()) {
+				if r.version == VersionUncached {
+					fillRow(&c, w.GetKey(index), w.rows[index].version, w.GetValue(index), accessedFlag)
+				}
+				index++
+			} else if r.version == VersionUncached {
+				r.version = VersionAbsent
+			}
+			r = c.getRow()
+			r.flagsAndValueLength |= accessedFlag
+			switch {
+			case r.getGap() != gapUncached:
+			case index < w.GetRowCount() && IsBelow(w.GetKey(index), c.getGapEnd()):
+				r.setGap(gapEmpty)
+				c.store(false, newRow(w.rows[index].version, gapUncached), w.GetKey(index), w.GetValue(index))
+				continue
+			case c.setGapUntil(w.End, gapEmpty):
+				c.getRow().flagsAndValueLength |= accessedFlag
+				return true
+			}
+			hasRow = c.moveForward()
+		}
+	}
+	return true
+}
