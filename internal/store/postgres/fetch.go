@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -65,6 +66,7 @@ type lookup struct {
 	summarize bool
 	outcomes  []outcomeLookup
 	page      *page
+	expiries  *expiryPage
 	// valueBytes is the size of the fetched values. Those beyond txn.MaxReadBytes are not stored.
 	valueBytes int
 }
@@ -73,6 +75,9 @@ func (l *lookup) getCost() int {
 	cost := len(l.keys) + len(l.outcomes)
 	if l.page != nil {
 		cost += min(l.page.limit, scanCost)
+	}
+	if l.expiries != nil {
+		cost += scanCost
 	}
 	return cost
 }
@@ -163,6 +168,9 @@ func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables ta
 		if current.page != nil {
 			current.page.queueQuery(batch)
 		}
+		if current.expiries != nil {
+			current.expiries.queueQuery(batch)
+		}
 	}
 	batch.Queue(`SELECT sequence, target_sequence FROM checkpoint`).QueryRow(scanInto(&tables.flushed, &tables.target))
 	err = s.send(ctx, batch)
@@ -200,11 +208,12 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 			columns := rows.RawValues()
 			for next := lastWaiters[viewString(columns[0])]; next != 0; next = waiters[next-1].previous {
 				current, value := &waiters[next-1], columns[1]
+				version := binary.BigEndian.Uint64(columns[2])
 				if current.owner.summarize {
-					value = txn.AppendValueSummary(nil, value)
+					value = store.AppendPackedSummary(nil, version, value)
 				}
 				if current.owner.valueBytes += len(value); current.owner.valueBytes <= txn.MaxReadBytes {
-					*current.destination = cell{values.clone(value), binary.BigEndian.Uint64(columns[2])}
+					*current.destination = cell{values.clone(value), version}
 				}
 			}
 		}
@@ -249,7 +258,8 @@ func (p *page) queueQuery(batch *pgx.Batch) {
 		valueBytes := 0
 		for rows.Next() {
 			columns := rows.RawValues()
-			p.rows = append(p.rows, &pb.Row{Key: data.clone(columns[0]), Value: data.clone(columns[1]), Version: binary.BigEndian.Uint64(columns[2])})
+			content := cell{data.clone(columns[1]), binary.BigEndian.Uint64(columns[2])}
+			p.rows = append(p.rows, newRow(data.clone(columns[0]), content))
 			valueBytes += len(columns[1])
 		}
 		p.isCut = len(p.rows) == p.limit || valueBytes > p.maxBytes

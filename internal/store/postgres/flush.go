@@ -156,6 +156,9 @@ func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
 	if err := f.writeRows(ctx, due); err != nil {
 		return err
 	}
+	if err := f.deleteExpiries(ctx, last.ExpiredThrough); err != nil {
+		return err
+	}
 	times, lists := packOutcomes(due, f.claimed.state.Sequence)
 	return f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
 		batch.Queue(`INSERT INTO outcomes SELECT * FROM unnest($1::bigint[], $2::bytea[])`, times, lists)
@@ -224,7 +227,10 @@ func (f *flusher) writeRows(ctx context.Context, due *segment) error {
 		group.Go(func() error {
 			defer func() { idleSessions <- s }()
 			flushedRows.Add(float64(len(current.keys)))
-			return f.runFenced(ctx, s, func(batch *pgx.Batch) { batch.Queue(mergeQuery, current.keys, current.values, current.versions) })
+			return f.runFenced(ctx, s, func(batch *pgx.Batch) {
+				batch.Queue(mergeQuery, current.keys, current.values, current.versions)
+				current.queueExpiries(batch)
+			})
 		})
 	}
 	// Unless flushes have fallen behind, the writes are spread over most of the time until the next one.

@@ -127,6 +127,11 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 			r.lookup.page = r.scanner.getNextPage()
 		}
 	}
+	if err := store.ValidateExpiryScan(r.request); err != nil {
+		return err
+	} else if r.request.ExpiryScan != nil {
+		r.lookup.expiries = &expiryPage{scan: r.request.ExpiryScan}
+	}
 	r.cells, r.outcomes = make([]cell, len(r.request.Keys)), make([][]byte, len(r.request.OutcomeIds))
 	r.lookup.keys, r.lookup.summarize = make([]keyLookup, 0, len(r.cells)), r.request.Summarize
 	r.snapshot.mutex.RLock()
@@ -136,7 +141,7 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 		if !isKnown {
 			r.lookup.keys = append(r.lookup.keys, keyLookup{key, &r.cells[index]})
 		} else if r.request.Summarize {
-			content.value = txn.AppendValueSummary(nil, content.value)
+			content.value = store.AppendPackedSummary(nil, content.version, content.value)
 		}
 		r.cells[index] = content
 	}
@@ -199,6 +204,9 @@ func (r *read) buildResult() *pb.ReadResult {
 	}
 	if r.scanner != nil {
 		result.Rows, result.More = r.scanner.rows, r.scanner.hasMore
+	}
+	if r.lookup.expiries != nil {
+		r.lookup.expiries.setResult(result, r.snapshot)
 	}
 	return result
 }

@@ -58,7 +58,7 @@ func encodeLease(state *pb.State) []byte {
 func encodeProgress(state *pb.State) []byte {
 	return marshal(&pb.State{
 		Version: state.Version, Cursors: state.Cursors, Horizon: state.Horizon, MaxIdTime: state.MaxIdTime, RestoreTime: state.RestoreTime,
-		Restoring: state.Restoring,
+		Restoring: state.Restoring, ExpiredThrough: state.ExpiredThrough, MaxExpireTime: state.MaxExpireTime,
 	})
 }
 

@@ -119,7 +119,7 @@ func (s *scanner) mergePage(p *page) {
 			row, stored = stored[0], stored[1:]
 		}
 		if content, isKnown := s.snapshot.getCell(key); isKnown {
-			row = &pb.Row{Key: []byte(key), Value: content.value, Version: content.version}
+			row = newRow([]byte(key), content)
 		}
 		if row.GetVersion() != 0 && !s.addRow(row) {
 			return

@@ -83,7 +83,11 @@ func (s *session) createSchema(ctx context.Context) error {
 		var hasSchema, hasTables bool
 		err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
 			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`, d.schema).Scan(&hasSchema, &hasTables)
-		if err != nil || hasTables {
+		if err != nil {
+			return err
+		}
+		if hasTables {
+			_, err = transaction.Exec(ctx, expiryTableStatement)
 			return err
 		}
 		statements, err := formatSchema()
@@ -93,7 +97,7 @@ func (s *session) createSchema(ctx context.Context) error {
 		if !hasSchema {
 			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + statements
 		}
-		if _, err := transaction.Exec(ctx, statements+tableOptionStatements); err != nil {
+		if _, err := transaction.Exec(ctx, statements+tableOptionStatements+expiryTableStatement); err != nil {
 			return err
 		}
 		batch := &pgx.Batch{}

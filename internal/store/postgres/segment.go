@@ -45,7 +45,7 @@ func (a *arena) clone(data []byte) []byte {
 	return (*a)[start:len(*a):len(*a)]
 }
 
-// cell is a value and the version that wrote it. Version 0 means absent.
+// cell is a value and the version that wrote it, in the form of store.PackValue. Version 0 means absent.
 type cell struct {
 	value   []byte
 	version uint64
@@ -83,6 +83,9 @@ type segment struct {
 	// intervalVersions has one element per batch with a range delete, oldest first.
 	intervalVersions []intervalVersion
 	outcomes         map[txn.ID]storedOutcome
+	// expiries has the entries of the expiry index.
+	expiries btree.Set[string]
+	buffer   []byte
 
 	// keys has the first orderedCount of newKeys. Only scans and flushes need it, so it is updated
 	// in the background.
@@ -112,7 +115,7 @@ func (s *segment) apply(changes *store.Changes, state *pb.State) {
 		case txn.MutationDelete:
 			s.addWrite(write.Key, cell{}, state.Sequence)
 		default:
-			s.addWrite(write.Key, cell{s.valueArena.clone(write.Value), write.Version}, state.Sequence)
+			s.addPut(write, state.Sequence)
 		}
 	}
 	for _, record := range changes.Outcomes {

@@ -134,6 +134,9 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 			slices.Reverse(r.scanShards)
 		}
 	}
+	if request.ExpiryScan != nil {
+		r.addExpiryParts(table)
+	}
 	if request.Version != nil && len(r.parts) == 0 && len(r.scanShards) == 0 {
 		// Some copy must check that the snapshot exists.
 		r.findPart(0, true)
@@ -201,7 +204,9 @@ func (r *shardedRead) mergeParts() {
 			failure = part.result.Error
 		}
 	}
-	if failure == nil {
+	if failure == nil && r.request.ExpiryScan != nil {
+		r.mergeExpiryParts()
+	} else if failure == nil {
 		if err := r.mergeValues(byteCount); err != nil {
 			failure = store.NewFailedResult(err).Error
 		}
