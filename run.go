@@ -27,6 +27,8 @@ type TransactionOption struct {
 	retryTimeout      time.Duration
 	hasRetryTimeout   bool
 	hasIdempotencyKey bool
+	idempotencyTTL    time.Duration
+	hasIdempotencyTTL bool
 }
 
 // WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
@@ -58,6 +60,11 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 				return merged, err
 			}
 			merged.idempotencyKey = option.idempotencyKey
+		case option.hasIdempotencyTTL:
+			if err := txn.ValidateTTL("idempotency_ttl", option.idempotencyTTL); err != nil {
+				return merged, err
+			}
+			merged.idempotencyTTL = option.idempotencyTTL
 		case option.maxAttempts > 0:
 			merged.maxAttempts = option.maxAttempts
 		case option.hasRetryTimeout:
@@ -94,7 +101,7 @@ func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, 
 	var firstLossTime time.Time
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
-		tx.isRetry = attempt > 1
+		tx.isRetry, tx.request.IdempotencyTTL = attempt > 1, settings.idempotencyTTL
 		outcome, err := tx.runAttempt(ctx, function)
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
 		if outcome != nil {

@@ -90,9 +90,16 @@ func (tx *Txn) ID() ID {
 	return tx.id
 }
 
-// Put sets key to value.
-func (tx *Txn) Put(key, value []byte) {
-	tx.addMutation(Mutation{Kind: MutationPut, Key: tx.copyBytes(key), Value: tx.copyBytes(value)})
+// Put sets key to value. Without [WithTTL] or [WithExpireTime], the key no longer expires.
+func (tx *Txn) Put(key, value []byte, options ...PutOption) {
+	mutation := Mutation{Kind: MutationPut, Key: tx.copyBytes(key), Value: tx.copyBytes(value)}
+	for _, option := range options {
+		mutation.TTL, mutation.ExpireTime = option.ttl, option.expireTime
+		if option.err != nil && tx.err == nil {
+			tx.err = option.err
+		}
+	}
+	tx.addMutation(mutation)
 }
 
 // Delete removes key.

@@ -68,7 +68,11 @@ func mapToJSON[T any](elements []T, convert func(T) jsonObject) []jsonObject {
 }
 
 func newItemJSON(item seqkv.Item) jsonObject {
-	return jsonObject{"version": item.Version, "exists": item.Exists}.setBytes("key", item.Key).setBytes("value", item.Value)
+	object := jsonObject{"version": item.Version, "exists": item.Exists}
+	if item.ExpireTime != 0 {
+		object["expire_time"] = time.UnixMicro(item.ExpireTime).UTC()
+	}
+	return object.setBytes("key", item.Key).setBytes("value", item.Value)
 }
 
 func formatItem(item seqkv.Item) string {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/txntext"
 )
 
@@ -25,6 +26,7 @@ func (app *application) newMutationCommand(command *cobra.Command, parseMutation
 	command.GroupID = groupData
 	client := app.addClientFlags(command)
 	idempotencyKey := command.Flags().String("idempotency-key", "", "key that names this operation; repeating it then has no effect")
+	idempotencyTTL := command.Flags().Duration("idempotency-ttl", 0, "time after which the idempotency key expires")
 	version := command.Flags().Uint64("if-version", 0, "commit only if KEY has this version; 0 means absent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mutation, err := parseMutation(arguments)
@@ -35,6 +37,11 @@ func (app *application) newMutationCommand(command *cobra.Command, parseMutation
 		transaction := &seqkv.Transaction{Mutations: []seqkv.Mutation{mutation}}
 		if command.Flags().Changed("idempotency-key") {
 			transaction.IdempotencyKey = []byte(*idempotencyKey)
+		}
+		if transaction.IdempotencyTTL = *idempotencyTTL; command.Flags().Changed("idempotency-ttl") {
+			if err := txn.ValidateTTL("--idempotency-ttl", *idempotencyTTL); err != nil {
+				return err
+			}
 		}
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []seqkv.Condition{{Kind: seqkv.ConditionVersion, Key: mutation.Key, Version: *version}}
@@ -68,8 +75,12 @@ func newPutCommand(app *application) *cobra.Command {
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	valuePath := command.Flags().String("value-file", "", "file whose bytes replace the argument VALUE; - is standard input")
+	ttl := command.Flags().Duration("ttl", 0, "time after which the key expires, such as 30s; without it, never")
 	return app.newMutationCommand(command, func(arguments []string) (mutation seqkv.Mutation, err error) {
-		mutation.Kind = seqkv.MutationPut
+		mutation.Kind, mutation.TTL = seqkv.MutationPut, *ttl
+		if err := txn.ValidateTTL("--ttl", *ttl); err != nil && command.Flags().Changed("ttl") {
+			return mutation, err
+		}
 		switch {
 		case (len(arguments) == 2) == (*valuePath != ""):
 			err = newUsageError("expected either the argument VALUE or --value-file")

@@ -52,6 +52,16 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 
 // Read returns the requested keys from one snapshot. Each Item.Key aliases the request.
 func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	response, err := n.readKeys(ctx, request)
+	if err != nil || request.HasReadVersion || !hasDeadline(response) {
+		return response, err
+	}
+	return repeatWithoutExpiredKeys(ctx, n, response, func(ctx context.Context) (*txn.ReadResponse, error) {
+		return n.readKeys(ctx, request)
+	}, func(response *txn.ReadResponse) *txn.ReadResponse { return response }), nil
+}
+
+func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
 	if err := txn.ValidateKeys(request.Keys); err != nil {
 		return nil, err
 	}
@@ -66,8 +76,8 @@ func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResp
 	entries := make([]txn.Item, len(request.Keys))
 	values := txn.NewReader(result.Values)
 	for index, key := range request.Keys {
-		version, value := store.ReadValue(&values)
-		entries[index] = txn.Item{Key: key, Value: value, Version: version, Exists: version != 0}
+		version, value, expireTime := store.UnpackValue(store.ReadValue(&values))
+		entries[index] = txn.Item{Key: key, Value: value, Version: version, Exists: version != 0, ExpireTime: expireTime}
 	}
 	if values.Failed() || values.Len() > 0 {
 		return nil, txn.ErrMalformed.Withf("read result does not have %d values", len(entries))
@@ -77,6 +87,16 @@ func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResp
 
 // Scan returns one page of a range from one snapshot.
 func (n *Node) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
+	page, err := n.scanPage(ctx, request)
+	if err != nil || request.HasReadVersion || !hasDeadline(&page.ReadResponse) {
+		return page, err
+	}
+	return repeatWithoutExpiredKeys(ctx, n, page, func(ctx context.Context) (*txn.ScanResponse, error) {
+		return n.scanPage(ctx, request)
+	}, func(page *txn.ScanResponse) *txn.ReadResponse { return &page.ReadResponse }), nil
+}
+
+func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
 	keyRange, err := request.GetRange()
 	if err != nil {
 		return nil, err
@@ -95,7 +115,10 @@ func (n *Node) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResp
 	response.ReadResponse = txn.ReadResponse{ReadVersion: result.Version, TransactionID: n.NewID(), Entries: make([]txn.Item, len(result.Rows))}
 	for index, row := range result.Rows {
 		// The rows share one buffer, so a caller's append must not extend into the next row.
-		response.Entries[index] = txn.Item{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Version: row.Version, Exists: true}
+		response.Entries[index] = txn.Item{
+			Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Version: row.Version, Exists: true,
+			ExpireTime: row.ExpireTime,
+		}
 	}
 	if response.More {
 		response.ContinueKey = bytes.Clone(result.Rows[len(result.Rows)-1].Key)

@@ -26,6 +26,7 @@ type pendingWrite struct {
 	// hasBase is set once exists and value replace the stored state of the key.
 	hasBase, exists bool
 	value           []byte
+	expireTime      int64
 	// addIndexes are the adds that have not been applied to the base yet.
 	addIndexes []int
 }
@@ -40,7 +41,7 @@ func (w *Index) Update(mutations []txn.Mutation) {
 		switch mutation.Kind {
 		case txn.MutationPut, txn.MutationDelete:
 			isPut := mutation.Kind == txn.MutationPut
-			w.keys.Set(key, &pendingWrite{hasBase: true, exists: isPut, value: mutation.Value})
+			w.keys.Set(key, &pendingWrite{hasBase: true, exists: isPut, value: mutation.Value, expireTime: mutation.ExpireTime})
 		case txn.MutationDeleteRange:
 			w.deleteRange(key, string(mutation.End))
 		case txn.MutationAdd:
@@ -112,7 +113,7 @@ func (w *Index) ApplyTo(item *txn.Item) *txn.Failure {
 		return nil
 	}
 	if !write.hasBase {
-		write.hasBase, write.exists, write.value = true, item.Exists, item.Value
+		write.hasBase, write.exists, write.value, write.expireTime = true, item.Exists, item.Value, item.ExpireTime
 	}
 	for _, index := range write.addIndexes {
 		number, reason := w.mutations[index].EvaluateAdd(write.value, write.exists)
@@ -122,7 +123,7 @@ func (w *Index) ApplyTo(item *txn.Item) *txn.Failure {
 		write.exists, write.value = true, strconv.AppendInt(nil, number, 10)
 	}
 	write.addIndexes = nil
-	*item = txn.Item{Key: item.Key, Value: bytes.Clone(write.value), Exists: write.exists}
+	*item = txn.Item{Key: item.Key, Value: bytes.Clone(write.value), Exists: write.exists, ExpireTime: write.expireTime}
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (w *Write) convertToChange() txn.Change {
 	if w.Kind == txn.MutationDeleteRange {
 		return txn.Change{Kind: w.Kind, Key: w.Key, End: w.Value}
 	}
-	return txn.Change{Kind: w.Kind, Key: w.Key, Value: w.Value}
+	return txn.Change{Kind: w.Kind, Key: w.Key, Value: w.Value, ExpireTime: w.ExpireTime}
 }
 
 // findCommitID returns the ID of the commit with version, or zero, and the outcomes after that version.

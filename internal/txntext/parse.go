@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -25,8 +26,10 @@ type statement struct {
 }
 
 var statements = []statement{
-	{"put KEY VALUE", func(t *txn.Transaction, arguments [][]byte) error {
-		return addMutation(t, txn.Mutation{Kind: txn.MutationPut, Key: arguments[0], Value: arguments[1]})
+	{"put KEY VALUE [ttl=DURATION]", func(t *txn.Transaction, arguments [][]byte) error {
+		ttl, err := parseTTL(arguments[2:])
+		put := txn.Mutation{Kind: txn.MutationPut, Key: arguments[0], Value: arguments[1], TTL: ttl}
+		return errors.Join(err, addMutation(t, put))
 	}},
 	{"delete KEY", func(t *txn.Transaction, arguments [][]byte) error {
 		return addMutation(t, txn.Mutation{Kind: txn.MutationDelete, Key: arguments[0]})
@@ -48,12 +51,13 @@ var statements = []statement{
 		version, err := parseVersion(arguments[1])
 		return errors.Join(err, addCondition(t, txn.Condition{Kind: txn.ConditionVersion, Key: arguments[0], Version: version}))
 	}},
-	{"idempotency-key KEY", func(t *txn.Transaction, arguments [][]byte) error {
+	{"idempotency-key KEY [ttl=DURATION]", func(t *txn.Transaction, arguments [][]byte) (err error) {
 		if t.IdempotencyKey != nil {
 			return errRepeated
 		}
 		t.IdempotencyKey = arguments[0]
-		return txn.ValidateIdempotencyKey(t.IdempotencyKey)
+		t.IdempotencyTTL, err = parseTTL(arguments[1:])
+		return errors.Join(err, txn.ValidateIdempotencyKey(t.IdempotencyKey))
 	}},
 	{"transaction-id UUID", func(t *txn.Transaction, arguments [][]byte) (err error) {
 		if !t.ID.IsZero() {
@@ -206,6 +210,20 @@ func parseAdd(transaction *txn.Transaction, arguments [][]byte) (err error) {
 		}
 	}
 	return addMutation(transaction, mutation)
+}
+
+// parseTTL parses options, which is empty or one argument.
+func parseTTL(options [][]byte) (time.Duration, error) {
+	if len(options) == 0 {
+		return 0, nil
+	}
+	text, hasName := strings.CutPrefix(strings.ToLower(string(options[0])), "ttl=")
+	ttl, err := time.ParseDuration(text)
+	if !hasName || err != nil {
+		return 0, fmt.Errorf("option is %.64q, expected ttl=DURATION, such as ttl=30s; "+
+			"quote an argument that is empty or has spaces", options[0])
+	}
+	return ttl, txn.ValidateTTL("ttl", ttl)
 }
 
 func parseInteger(name, text string) (int64, error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 )
 
 // maxKeywordBytes exceeds the longest name of a command, a statement or an option.
@@ -62,6 +63,14 @@ var commandSpecs = map[string]*commandSpec{
 	"PING":   {maxArguments: 1, parse: parseEcho},
 	"ECHO":   {minArguments: 1, maxArguments: 1, parse: parseEcho},
 	"SCAN":   {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScan},
+
+	"SETEX":   {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("setex", time.Second)},
+	"PSETEX":  {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("psetex", time.Millisecond)},
+	"EXPIRE":  {minArguments: 2, maxArguments: unlimited, parse: newExpireParser("expire", time.Second)},
+	"PEXPIRE": {minArguments: 2, maxArguments: unlimited, parse: newExpireParser("pexpire", time.Millisecond)},
+	"PERSIST": {minArguments: 1, maxArguments: 1, parse: newKeysParser(operationExpire)},
+	"TTL":     {minArguments: 1, maxArguments: 1, parse: newGetTTLParser(time.Second)},
+	"PTTL":    {minArguments: 1, maxArguments: 1, parse: newGetTTLParser(time.Millisecond)},
 
 	"WATCH":   {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationWatch)},
 	"UNWATCH": {parse: newKeysParser(operationUnwatch)},

@@ -99,7 +99,7 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 	if response == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
-	reply.writeArrayHeader(3)
+	reply.writeArrayHeader(3 + countDeadlineElements(response.Entries))
 	reply.writeVersion(response.ReadVersion)
 	reply.writeID(response.TransactionID)
 	reply.writeArrayHeader(2 * len(response.Entries))
@@ -108,6 +108,7 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 		reply.writeOptionalBulk(item.Value, item.Exists)
 		reply.writeVersion(item.Version)
 	}
+	reply.writeDeadlines(response.Entries)
 	return nil
 }
 
@@ -161,7 +162,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	if page == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
-	reply.writeArrayHeader(6)
+	reply.writeArrayHeader(6 + countDeadlineElements(page.Entries))
 	reply.writeVersion(page.ReadVersion)
 	reply.writeID(page.TransactionID)
 	reply.writeArrayHeader(3 * len(page.Entries))
@@ -174,6 +175,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	reply.writeOptionalBulk(page.ContinueKey, page.More)
 	reply.writeBulk(page.Covered.Start)
 	reply.writeBulk(page.Covered.End)
+	reply.writeDeadlines(page.Entries)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -18,11 +19,13 @@ const (
 	operationGet
 	operationGetMany
 	operationExists
+	operationGetTTL
 	// The remaining kinds can write.
 	operationDelete
 	operationSet
 	operationSetMany
 	operationIncrement
+	operationExpire
 )
 
 func (k operationKind) canWrite() bool { return k >= operationDelete }
@@ -33,10 +36,14 @@ type operation struct {
 	// values correspond to keys. For operationEcho it has the message, if there is one.
 	values [][]byte
 	delta  int64
-	err    error
-	kind   operationKind
+	// ttl is the unit of the reply for operationGetTTL.
+	ttl  time.Duration
+	err  error
+	kind operationKind
 	// These are the options of operationSet.
-	requiresAbsent, requiresExists, returnsOldValue, returnsCount bool
+	requiresAbsent, requiresExists, returnsOldValue, returnsCount, keepsTTL bool
+	// These are options of operationExpire, where requiresAbsent and requiresExists refer to the deadline.
+	requiresLater, requiresEarlier bool
 }
 
 func newKeysParser(kind operationKind) func([][]byte) (operation, error) {
@@ -51,23 +58,40 @@ func parseEcho(arguments [][]byte) (operation, error) {
 
 func parseSet(arguments [][]byte) (operation, error) {
 	set := operation{kind: operationSet, keys: arguments[:1], values: arguments[1:2]}
-	for _, option := range arguments[2:] {
-		var name keyword
-		switch string(name.convertToUpper(option)) {
+	var ttlArgument []byte
+	var unit time.Duration
+	for index := 2; index < len(arguments); index++ {
+		var upperName keyword
+		option := arguments[index]
+		switch name := string(upperName.convertToUpper(option)); name {
+		case "EX", "PX":
+			previousUnit := unit
+			if unit = time.Second; name == "PX" {
+				unit = time.Millisecond
+			}
+			if index++; index == len(arguments) || (previousUnit != 0 && previousUnit != unit) {
+				return operation{err: errSyntax}, nil
+			}
+			ttlArgument = arguments[index]
+		case "KEEPTTL":
+			set.keepsTTL = true
 		case "NX":
 			set.requiresAbsent = true
 		case "XX":
 			set.requiresExists = true
 		case "GET":
 			set.returnsOldValue = true
-		case "EX", "PX", "EXAT", "PXAT", "KEEPTTL", "IFEQ":
+		case "EXAT", "PXAT", "IFEQ":
 			return set, txn.ErrInvalidArgument.Withf("option %s of SET is not supported", option)
 		default:
 			return operation{err: errSyntax}, nil
 		}
 	}
-	if set.requiresAbsent && set.requiresExists {
+	if (set.requiresAbsent && set.requiresExists) || (set.keepsTTL && unit != 0) {
 		return operation{err: errSyntax}, nil
+	}
+	if unit != 0 {
+		return addTTL(set, "set", ttlArgument, unit), txn.ValidateKeys(set.keys)
 	}
 	return set, txn.ValidateKeys(set.keys)
 }

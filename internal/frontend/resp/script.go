@@ -25,6 +25,7 @@ type keyState struct {
 	// isKnown is set if exists and value are valid at the current operation.
 	isKnown, exists bool
 	value           []byte
+	expiry          expiry
 }
 
 // script is one attempt to run operations as one transaction. It reads only what the replies depend
@@ -57,7 +58,8 @@ func (s *script) getState(key []byte) *keyState {
 // getDependency returns how the reply and the effect of o depend on the state of its keys.
 func (o *operation) getDependency() dependency {
 	switch {
-	case o.kind == operationGet || o.kind == operationGetMany || o.kind == operationWatch || o.returnsOldValue:
+	case o.kind == operationGet || o.kind == operationGetMany || o.kind == operationWatch || o.returnsOldValue,
+		o.kind == operationGetTTL || o.kind == operationExpire || o.keepsTTL:
 		return dependsOnValue
 	case o.kind == operationExists || o.kind == operationDelete || o.requiresAbsent || o.requiresExists:
 		return dependsOnExistence
@@ -78,7 +80,8 @@ func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 	s.states, s.keys = make([]keyState, 0, keyCount), make([][]byte, 0, keyCount)
 	for index := range s.operations {
 		o := &s.operations[index]
-		overwrites := o.kind.canWrite() && o.kind != operationIncrement && !o.requiresAbsent && !o.requiresExists
+		overwrites := o.kind.canWrite() && o.kind != operationIncrement && o.kind != operationExpire &&
+			!o.requiresAbsent && !o.requiresExists
 		for _, key := range o.keys {
 			if state := s.getState(key); !state.isOverwritten {
 				state.dependency, state.isOverwritten = max(state.dependency, o.getDependency()), overwrites
@@ -107,6 +110,7 @@ func (s *script) evaluate() error {
 		for _, item := range s.snapshot.Entries {
 			state := s.getState(item.Key)
 			state.isKnown, state.exists, state.value = true, item.Exists, item.Value
+			state.expiry.expireTime = item.ExpireTime
 		}
 	}
 	for index := range s.operations {
@@ -143,11 +147,10 @@ func (s *script) evaluateOperation(o *operation) {
 	case operationExists, operationDelete:
 		var count int64
 		for _, key := range o.keys {
-			if state := s.getState(key); state.exists {
+			if s.getState(key).exists {
 				count++
 				if o.kind == operationDelete {
-					state.exists, state.value = false, nil
-					s.mutations = append(s.mutations, txn.Mutation{Kind: txn.MutationDelete, Key: key})
+					s.deleteKey(key)
 				}
 			}
 		}
@@ -156,11 +159,15 @@ func (s *script) evaluateOperation(o *operation) {
 		s.evaluateSet(o)
 	case operationSetMany:
 		for index, key := range o.keys {
-			s.putValue(key, o.values[index])
+			s.putValue(key, o.values[index], expiry{})
 		}
 		s.replies.writeStatus("OK")
 	case operationIncrement:
 		s.evaluateIncrement(o)
+	case operationGetTTL:
+		s.evaluateGetTTL(o)
+	case operationExpire:
+		s.evaluateExpire(o)
 	}
 }
 
@@ -172,13 +179,21 @@ func (s *script) writeValue(key []byte) {
 	}
 }
 
-func (s *script) putValue(key, value []byte) {
+func (s *script) deleteKey(key []byte) {
 	state := s.getState(key)
-	state.isKnown, state.exists, state.value = true, true, value
+	state.exists, state.value, state.expiry = false, nil, expiry{}
+	s.mutations = append(s.mutations, txn.Mutation{Kind: txn.MutationDelete, Key: key})
+}
+
+func (s *script) putValue(key, value []byte, deadline expiry) {
+	state := s.getState(key)
+	state.isKnown, state.exists, state.value, state.expiry = true, true, value, deadline
 	if s.mutations == nil {
 		s.mutations = make([]txn.Mutation, 0, len(s.states))
 	}
-	s.mutations = append(s.mutations, txn.Mutation{Kind: txn.MutationPut, Key: key, Value: value})
+	s.mutations = append(s.mutations, txn.Mutation{
+		Kind: txn.MutationPut, Key: key, Value: value, TTL: deadline.ttl, ExpireTime: deadline.expireTime,
+	})
 }
 
 func (s *script) evaluateSet(o *operation) {
@@ -196,8 +211,12 @@ func (s *script) evaluateSet(o *operation) {
 	default:
 		s.replies.writeStatus("OK")
 	}
+	deadline := expiry{ttl: o.ttl}
+	if o.keepsTTL {
+		deadline = s.getState(o.keys[0]).expiry
+	}
 	if !isSkipped {
-		s.putValue(o.keys[0], o.values[0])
+		s.putValue(o.keys[0], o.values[0], deadline)
 	}
 }
 

@@ -98,6 +98,13 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 			addCondition(txn.Condition{Kind: txn.ConditionValue, Key: p.takeBytes(), Value: p.takeBytes()})
 		case "PUT":
 			addMutation(txn.Mutation{Kind: txn.MutationPut, Key: p.takeBytes(), Value: p.takeBytes()})
+		case "TTL":
+			p.getLastMutation(transaction, txn.MutationPut).TTL = p.takeTTL()
+		case "EXPIRE-TIME":
+			p.getLastMutation(transaction, txn.MutationPut).ExpireTime = int64(p.takeUnsigned())
+		case "IDEMPOTENCY-TTL":
+			p.checkFirstUse(transaction.IdempotencyTTL != 0)
+			transaction.IdempotencyTTL = p.takeTTL()
 		case "DELETE":
 			addMutation(txn.Mutation{Kind: txn.MutationDelete, Key: p.takeBytes()})
 		case "DELETE-RANGE":

@@ -1,0 +1,171 @@
+package resp
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Replies of TTL and PTTL.
+const (
+	replyNoDeadline = -1
+	replyAbsent     = -2
+)
+
+// expiry is the deadline of a key: none, a stored one, or a TTL that the script has set.
+type expiry struct {
+	expireTime int64
+	ttl        time.Duration
+}
+
+func (e expiry) isSet() bool { return e != expiry{} }
+
+// getRemainingTime returns the time until the deadline e, which must be set.
+func (s *script) getRemainingTime(e expiry) time.Duration {
+	if e.ttl != 0 {
+		return e.ttl
+	}
+	// The ID of a read is dated by cluster time. The limit keeps the product within a time.Duration.
+	milliseconds := (e.expireTime - s.snapshot.TransactionID.Time()) / 1000
+	return time.Duration(min(max(milliseconds, 0), math.MaxInt64/int64(time.Second)*999)) * time.Millisecond
+}
+
+// parseTTL parses the argument of commandName, which counts unit. It returns -1 for a number below 1.
+func parseTTL(commandName string, argument []byte, unit time.Duration) (time.Duration, error) {
+	switch count, isValid := parseRedisInteger(argument); {
+	case !isValid:
+		return 0, errNotInteger
+	case count > int64(txn.MaxTTL/unit) || count < math.MinInt64/int64(unit/time.Millisecond):
+		return 0, newExpireTimeError(commandName)
+	case count < 1:
+		return -1, nil
+	default:
+		return time.Duration(count) * unit, nil
+	}
+}
+
+func newExpireTimeError(commandName string) error {
+	return redisError(fmt.Sprintf("ERR invalid expire time in '%s' command", commandName))
+}
+
+// addTTL returns set with the TTL in argument, or an operation that replies with an error.
+func addTTL(set operation, commandName string, argument []byte, unit time.Duration) operation {
+	var err error
+	if set.ttl, err = parseTTL(commandName, argument, unit); err != nil {
+		return operation{err: err}
+	} else if set.ttl < 0 {
+		return operation{err: newExpireTimeError(commandName)}
+	}
+	return set
+}
+
+// newSetWithTTLParser returns the parser of SETEX or PSETEX.
+func newSetWithTTLParser(commandName string, unit time.Duration) func([][]byte) (operation, error) {
+	return func(arguments [][]byte) (operation, error) {
+		set := operation{kind: operationSet, keys: arguments[:1], values: arguments[2:]}
+		return addTTL(set, commandName, arguments[1], unit), txn.ValidateKeys(set.keys)
+	}
+}
+
+// newGetTTLParser returns the parser of TTL or PTTL.
+func newGetTTLParser(unit time.Duration) func([][]byte) (operation, error) {
+	return func(keys [][]byte) (operation, error) {
+		return operation{kind: operationGetTTL, keys: keys, ttl: unit}, txn.ValidateKeys(keys)
+	}
+}
+
+// newExpireParser returns the parser of EXPIRE or PEXPIRE.
+func newExpireParser(commandName string, unit time.Duration) func([][]byte) (operation, error) {
+	return func(arguments [][]byte) (operation, error) {
+		o := operation{kind: operationExpire, keys: arguments[:1]}
+		for _, option := range arguments[2:] {
+			var name keyword
+			switch string(name.convertToUpper(option)) {
+			case "NX":
+				o.requiresAbsent = true
+			case "XX":
+				o.requiresExists = true
+			case "GT":
+				o.requiresLater = true
+			case "LT":
+				o.requiresEarlier = true
+			default:
+				return operation{err: redisError(fmt.Sprintf("ERR Unsupported option %.64s", option))}, nil
+			}
+		}
+		var err error
+		switch {
+		case o.requiresAbsent && (o.requiresExists || o.requiresLater || o.requiresEarlier):
+			err = redisError("ERR NX and XX, GT or LT options at the same time are not compatible")
+		case o.requiresLater && o.requiresEarlier:
+			err = redisError("ERR GT and LT options at the same time are not compatible")
+		default:
+			o.ttl, err = parseTTL(commandName, arguments[1], unit)
+		}
+		if err != nil {
+			return operation{err: err}, nil
+		}
+		return o, txn.ValidateKeys(o.keys)
+	}
+}
+
+func (s *script) evaluateGetTTL(o *operation) {
+	switch state, unit := s.getState(o.keys[0]), o.ttl; {
+	case !state.exists:
+		s.replies.writeInteger(replyAbsent)
+	case !state.expiry.isSet():
+		s.replies.writeInteger(replyNoDeadline)
+	default:
+		s.replies.writeInteger(int64(s.getRemainingTime(state.expiry).Round(unit) / unit))
+	}
+}
+
+// evaluateExpire writes the value again with another deadline. PERSIST is an operation without a TTL.
+func (s *script) evaluateExpire(o *operation) {
+	state := s.getState(o.keys[0])
+	hasDeadline, remaining := state.expiry.isSet(), time.Duration(math.MaxInt64)
+	if hasDeadline {
+		remaining = s.getRemainingTime(state.expiry)
+	}
+	if !state.exists || (o.requiresAbsent && hasDeadline) || ((o.requiresExists || o.ttl == 0) && !hasDeadline) ||
+		(o.requiresLater && o.ttl <= remaining) || (o.requiresEarlier && o.ttl >= remaining) {
+		s.replies.writeInteger(0)
+		return
+	}
+	if o.ttl < 0 {
+		s.deleteKey(o.keys[0])
+	} else {
+		s.putValue(o.keys[0], state.value, expiry{ttl: o.ttl})
+	}
+	s.replies.writeInteger(1)
+}
+
+// takeTTL consumes a TTL in milliseconds.
+func (p *statementParser) takeTTL() time.Duration {
+	milliseconds := p.takeInteger()
+	if milliseconds < 1 || milliseconds > txn.MaxTTL.Milliseconds() {
+		p.fail("argument of %q is %d, expected 1 to %d milliseconds", p.name, milliseconds, txn.MaxTTL.Milliseconds())
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// countDeadlineElements returns the number of elements that writeDeadlines appends to a reply.
+func countDeadlineElements(items []txn.Item) int {
+	if slices.ContainsFunc(items, func(item txn.Item) bool { return item.ExpireTime != 0 }) {
+		return 1
+	}
+	return 0
+}
+
+// writeDeadlines writes an array of the deadlines of items, unless none has one.
+func (e *encoder) writeDeadlines(items []txn.Item) {
+	if countDeadlineElements(items) > 0 {
+		e.writeArrayHeader(len(items))
+		for index := range items {
+			e.writeInteger(items[index].ExpireTime)
+		}
+	}
+}
