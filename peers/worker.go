@@ -121,7 +121,7 @@ type write struct{ key, value []byte }
 // writeSet implements workload.Writer.
 type writeSet []write
 
-func (w *writeSet) Put(key, value []byte) {
+func (w *writeSet) Put(key, value []byte, _ ...seqkv.PutOption) {
 	*w = append(*w, write{key: key, value: slices.Clone(value)})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/test/history"
@@ -27,6 +28,9 @@ func startGoDriver(t *testing.T, config clientConfig) planRunner {
 		options := []seqkv.TransactionOption{seqkv.WithMaxAttempts(p.MaxAttempts)}
 		if p.IdempotencyKey != nil {
 			options = append(options, seqkv.WithIdempotencyKey([]byte(*p.IdempotencyKey)))
+		}
+		if p.IdempotencyTTL != nil {
+			options = append(options, seqkv.WithIdempotencyTTL(time.Duration(*p.IdempotencyTTL)*time.Millisecond))
 		}
 		var attempts []attempt
 		finished := newGoResult(db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
@@ -83,6 +87,12 @@ func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) err
 			return err
 		}
 		current.Reads = append(current.Reads, workload.DecodePage(page))
+	case string(history.Put):
+		option := seqkv.WithExpireTime(s.ExpireTime)
+		if s.TTL != nil {
+			option = seqkv.WithTTL(time.Duration(*s.TTL) * time.Millisecond)
+		}
+		tx.Put(key, []byte(s.Value), option)
 	case stepFail:
 		return errPlanFails
 	case string(history.RequireVersion):

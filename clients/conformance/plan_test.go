@@ -26,6 +26,8 @@ import (
 type plan struct {
 	Tag            int
 	IdempotencyKey *string
+	// IdempotencyTTL is in milliseconds.
+	IdempotencyTTL *int64
 	MaxAttempts    int
 	Steps          []step
 }
@@ -48,6 +50,9 @@ type step struct {
 	Min, Max              *int64
 	Clamp                 bool
 	Version               uint64
+	// TTL is in milliseconds.
+	TTL        *int64
+	ExpireTime int64
 }
 
 // attempt is one run of the transaction function.

@@ -50,7 +50,7 @@ func (tx *directTxn) addMutation(mutation seqkv.Mutation) {
 	tx.request.Mutations = append(tx.request.Mutations, mutation)
 }
 
-func (tx *directTxn) Put(key, value []byte) {
+func (tx *directTxn) Put(key, value []byte, _ ...seqkv.PutOption) {
 	tx.addMutation(seqkv.Mutation{Kind: seqkv.MutationPut, Key: key, Value: value})
 }
 

@@ -58,15 +58,14 @@ func SplitExpiryEntry(entry []byte) (expireTime int64, key []byte) {
 }
 
 // GetExpireTime returns the deadline that a put of batch with ttl or expireTime gives its key, or 0 if
-// it has neither. The deadline is after the commit time and after the expiries of the batch, even if
-// cluster time has stepped back.
+// it has neither. The deadline is after the commit time, which is never before Batch.ExpiredThrough.
 func GetExpireTime(batch *pb.Batch, ttl time.Duration, expireTime int64) int64 {
 	if ttl != 0 {
 		expireTime = batch.Time + (ttl + time.Microsecond - 1).Microseconds()
 	} else if expireTime == 0 {
 		return 0
 	}
-	return max(expireTime, batch.Time+1, batch.ExpiredThrough+1)
+	return max(expireTime, batch.Time+1)
 }
 
 // GetFirstWinnerVersion returns the version of the first transaction that batch commits, if any.

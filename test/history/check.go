@@ -37,6 +37,10 @@ const (
 	RuleSnapshot Rule = "snapshot"
 	// RuleJustified: the details of a losing outcome were true while its request was in progress.
 	RuleJustified Rule = "justified"
+	// RuleEarlyExpiry: a key expires only after its deadline, in cluster time and in elapsed time.
+	RuleEarlyExpiry Rule = "early-expiry"
+	// RuleExpiredKey: no transaction commits on a key whose deadline is at or before its commit time.
+	RuleExpiredKey Rule = "expired-key"
 	// RuleValidRequest: a valid request gets only the errors that the API allows for it.
 	RuleValidRequest Rule = "valid-request"
 	// RuleBoundedCall: every call returns within Options.MaxCallDuration.
@@ -86,6 +90,7 @@ type Report struct {
 	Violations      []Violation
 	ViolationCounts map[Rule]int
 	OperationCount  int
+	ExpiredKeyCount int
 	// StatusCounts counts transaction IDs by outcome, and ErrorCounts failed calls by kind.
 	StatusCounts map[Status]int
 	ErrorCounts  map[ErrorKind]int
@@ -119,6 +124,9 @@ type checker struct {
 	latestStarts []time.Duration
 	// observations ascend in both end and version.
 	observations []observation
+	// expiries has one commit of deletes per MethodExpiry.
+	expiries     []*record
+	hasDeadlines bool
 }
 
 // Check verifies operations, which must include every commit request that the cluster has ever
@@ -134,6 +142,7 @@ func Check(operations []Operation, options Options) *Report {
 	slices.SortStableFunc(sorted, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 
 	c.collectRecords(sorted)
+	c.collectExpiries(sorted)
 	ids := slices.Sorted(maps.Keys(c.records))
 	for _, id := range ids {
 		c.checkRecord(c.records[id])
@@ -141,6 +150,7 @@ func Check(operations []Operation, options Options) *Report {
 	c.orderCommits(ids)
 	c.replayCommits()
 	c.collectObservations(sorted)
+	c.checkExpiries()
 	for _, operation := range sorted {
 		c.checkOperation(operation)
 	}
@@ -166,7 +176,7 @@ func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
 }
 
 func (c *checker) orderCommits(ids []string) {
-	var commits []*record
+	commits := slices.Clone(c.expiries)
 	for _, id := range ids {
 		if record := c.records[id]; record.transaction != nil && record.outcome != nil && record.outcome.Status == Committed {
 			commits = append(commits, record)
@@ -221,6 +231,7 @@ func (c *checker) replayCommits() {
 		if key, version, found := c.model.findOverwrite(transaction, previous); found {
 			c.reportViolation(RuleSerializable, "%v committed although version %d wrote %q after its read: %v", commit.outcome, version, key, transaction)
 		}
+		c.checkUnexpired(commit)
 		result := c.model.evaluate(transaction, previous)
 		if len(result.failures) > 0 {
 			c.reportViolation(RuleSerializable, "%v committed despite the failures %v: %v", commit.outcome, result.failures, transaction)
@@ -228,9 +239,9 @@ func (c *checker) replayCommits() {
 			c.reportViolation(RuleSerializable, "%v should have the add results %v: %v", commit.outcome, result.addResults, transaction)
 		}
 		if transaction.IdempotencyKey != "" {
-			result.writes[transaction.IdempotencyKey] = cell{value: commit.id, exists: true}
+			result.writes[transaction.IdempotencyKey] = cell{value: commit.id, exists: true, ttl: transaction.IdempotencyTTL}
 		}
-		c.model.applyWrites(result.writes, previous+1)
+		c.model.applyWrites(result.writes, previous+1, commit.outcome.CommitTime)
 	}
 }
 
@@ -242,6 +253,9 @@ func (c *checker) isDuplicateAt(transaction *Transaction, version uint64) bool {
 func getObservedVersion(operation *Operation) uint64 {
 	if operation.Snapshot != nil {
 		return operation.Snapshot.Version
+	}
+	if operation.Expiry != nil {
+		return operation.Expiry.Version
 	}
 	outcome := operation.Outcome
 	if outcome == nil {

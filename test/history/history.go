@@ -22,6 +22,8 @@ const (
 	MethodCommit        Method = "commit"
 	MethodGetOutcome    Method = "get_outcome"
 	MethodLookupOutcome Method = "lookup_outcome"
+	// MethodExpiry is no call. It is an event of the change feed that has no transaction ID.
+	MethodExpiry Method = "expiry"
 )
 
 // ErrorKind classifies a failed call by what it promises.
@@ -65,6 +67,7 @@ type Operation struct {
 	// Outcome is nil after an error and for a lookup of an undecided ID.
 	Outcome   *Outcome  `json:",omitempty"`
 	Snapshot  *Snapshot `json:",omitempty"`
+	Expiry    *Expiry   `json:",omitempty"`
 	Error     ErrorKind `json:",omitempty"`
 	ErrorText string    `json:",omitempty"`
 }
@@ -86,6 +89,7 @@ type Item struct {
 	Key, Value string
 	Version    uint64
 	Exists     bool
+	ExpireTime int64 `json:",omitempty"`
 }
 
 // Snapshot is the response to a read or a scan.
@@ -100,12 +104,13 @@ type Snapshot struct {
 
 // Transaction is the content of a commit request.
 type Transaction struct {
-	IdempotencyKey string      `json:",omitempty"`
-	ReadVersion    *uint64     `json:",omitempty"`
-	ReadKeys       []string    `json:",omitempty"`
-	ReadRanges     []Range     `json:",omitempty"`
-	Conditions     []Condition `json:",omitempty"`
-	Mutations      []Mutation  `json:",omitempty"`
+	IdempotencyKey string        `json:",omitempty"`
+	IdempotencyTTL time.Duration `json:",omitempty"`
+	ReadVersion    *uint64       `json:",omitempty"`
+	ReadKeys       []string      `json:",omitempty"`
+	ReadRanges     []Range       `json:",omitempty"`
+	Conditions     []Condition   `json:",omitempty"`
+	Mutations      []Mutation    `json:",omitempty"`
 }
 
 // ConditionKind selects what a Condition compares.
@@ -142,11 +147,12 @@ const (
 type Mutation struct {
 	Kind     MutationKind
 	Key      string
-	Value    string `json:",omitempty"`
-	End      string `json:",omitempty"`
-	Delta    int64  `json:",omitempty"`
-	Min, Max *int64 `json:",omitempty"`
-	Clamp    bool   `json:",omitempty"`
+	Value    string        `json:",omitempty"`
+	End      string        `json:",omitempty"`
+	Delta    int64         `json:",omitempty"`
+	Min, Max *int64        `json:",omitempty"`
+	Clamp    bool          `json:",omitempty"`
+	TTL      time.Duration `json:",omitempty"`
 }
 
 // Status is the kind of an Outcome.

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+	"time"
 )
 
 // cell is the content of a key from version on.
@@ -12,6 +13,9 @@ type cell struct {
 	version uint64
 	value   string
 	exists  bool
+	// expireTime is the deadline or 0. ttl is set instead until the commit time is known.
+	expireTime int64
+	ttl        time.Duration
 }
 
 // model is a multi-version store to which transactions are applied one at a time.
@@ -55,7 +59,7 @@ func (m *model) getItem(key string, version uint64) Item {
 		return Item{Key: key}
 	}
 	last := earlier[len(earlier)-1]
-	return Item{Key: key, Value: last.value, Version: last.version, Exists: true}
+	return Item{Key: key, Value: last.value, Version: last.version, Exists: true, ExpireTime: last.expireTime}
 }
 
 func (m *model) scanItems(keyRange Range, version uint64) (items []Item) {
@@ -106,12 +110,12 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 			return written
 		}
 		item := m.getItem(key, version)
-		return cell{value: item.Value, exists: item.Exists}
+		return cell{value: item.Value, exists: item.Exists, expireTime: item.ExpireTime}
 	}
 	for index, mutation := range transaction.Mutations {
 		switch mutation.Kind {
 		case Put:
-			result.writes[mutation.Key] = cell{value: mutation.Value, exists: true}
+			result.writes[mutation.Key] = cell{value: mutation.Value, exists: true, ttl: mutation.TTL}
 		case Delete:
 			result.writes[mutation.Key] = cell{}
 		case DeleteRange:
@@ -128,16 +132,20 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 				})
 				continue
 			}
-			result.writes[mutation.Key] = cell{value: number.String(), exists: true}
+			sum := getCurrent(mutation.Key)
+			sum.value, sum.exists = number.String(), true
+			result.writes[mutation.Key] = sum
 			result.addResults = append(result.addResults, AddResult{Index: index, Number: number.Int64()})
 		}
 	}
 	return result
 }
 
-func (m *model) applyWrites(writes map[string]cell, version uint64) {
+func (m *model) applyWrites(writes map[string]cell, version uint64, commitTime int64) {
 	for key, written := range writes {
-		written.version = version
+		if written.version = version; written.ttl != 0 {
+			written.expireTime = commitTime + written.ttl.Microseconds()
+		}
 		m.cells[key] = append(m.cells[key], written)
 	}
 }

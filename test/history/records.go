@@ -85,6 +85,8 @@ func (c *checker) checkRecord(r *record) {
 	case r.firstSent > r.firstReported:
 		c.reportViolation(RuleNoEffect, "%v was reported at %d, when each request for it was refused or not yet sent", r.outcome, r.firstReported)
 		r.firstSent = 0 // Reported once, not again as a breach of real-time order.
+	case r.outcome.Status == Aborted && c.hasDeadlines && len(r.transaction.ReadRanges) > 0:
+		// While expiry is behind, the sequencer may be unable to check a range.
 	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait && !c.hasClockStep(r.firstSent, r.firstReported):
 		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome, r.firstReported-r.firstSent)
 	}

@@ -60,7 +60,7 @@ func encodeScan(scan history.Scan) seqkv.ScanRequest {
 
 func encodeTransaction(id seqkv.ID, transaction *history.Transaction) *seqkv.Transaction {
 	encoded := &seqkv.Transaction{
-		ID: id, IdempotencyKey: append([]byte(nil), transaction.IdempotencyKey...),
+		ID: id, IdempotencyKey: append([]byte(nil), transaction.IdempotencyKey...), IdempotencyTTL: transaction.IdempotencyTTL,
 		ReadKeys: mapSlice(transaction.ReadKeys, encodeKey), ReadRanges: mapSlice(transaction.ReadRanges, encodeRange),
 		Conditions: mapSlice(transaction.Conditions, func(c history.Condition) seqkv.Condition {
 			return seqkv.Condition{Kind: conditionKinds[c.Kind], Key: []byte(c.Key), Value: []byte(c.Value), Version: c.Version}
@@ -68,6 +68,7 @@ func encodeTransaction(id seqkv.ID, transaction *history.Transaction) *seqkv.Tra
 		Mutations: mapSlice(transaction.Mutations, func(m history.Mutation) seqkv.Mutation {
 			mutation := seqkv.Mutation{
 				Kind: mutationKinds[m.Kind], Key: []byte(m.Key), Value: []byte(m.Value), End: []byte(m.End), Delta: m.Delta, Clamp: m.Clamp,
+				TTL: m.TTL,
 			}
 			mutation.Min, mutation.HasMin = splitOptional(m.Min)
 			mutation.Max, mutation.HasMax = splitOptional(m.Max)
@@ -84,7 +85,10 @@ func decodeRange(keyRange seqkv.Range) history.Range {
 
 func decodeSnapshot(version uint64, items []seqkv.Item) *history.Snapshot {
 	return &history.Snapshot{Version: version, Items: mapSlice(items, func(item seqkv.Item) history.Item {
-		return history.Item{Key: string(item.Key), Value: string(item.Value), Version: item.Version, Exists: item.Exists}
+		return history.Item{
+			Key: string(item.Key), Value: string(item.Value), Version: item.Version, Exists: item.Exists,
+			ExpireTime: item.ExpireTime,
+		}
 	})}
 }
 

@@ -82,7 +82,11 @@ func applyMutation(tx *seqkv.Txn, mutation history.Mutation) {
 	key := []byte(mutation.Key)
 	switch mutation.Kind {
 	case history.Put:
-		tx.Put(key, []byte(mutation.Value))
+		var options []seqkv.PutOption
+		if mutation.TTL != 0 {
+			options = append(options, seqkv.WithTTL(mutation.TTL))
+		}
+		tx.Put(key, []byte(mutation.Value), options...)
 	case history.Delete:
 		tx.Delete(key)
 	case history.DeleteRange:

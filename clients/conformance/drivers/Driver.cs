@@ -21,6 +21,7 @@ async Task RunPlanAsync(Plan plan)
     var attempts = new List<Dictionary<string, object?>>();
     var result = new Dictionary<string, object?> { ["Tag"] = plan.Tag, ["Attempts"] = attempts };
     var options = new TransactionOptions { MaxAttempts = plan.MaxAttempts };
+    options.IdempotencyTtl = DecodeTtl(plan.IdempotencyTTL);
     if (plan.IdempotencyKey != null) options.IdempotencyKey = plan.IdempotencyKey;
     try
     {
@@ -62,7 +63,7 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
                 Covered = EncodeRange(page.CoveredStart, page.CoveredEnd),
             });
             break;
-        case "put": transaction.Put(step.Key, step.Value); break;
+        case "put": transaction.Put(step.Key, step.Value, DecodeTtl(step.TTL), step.ExpireTime); break;
         case "delete": transaction.Delete(step.Key); break;
         case "delete_range": transaction.DeleteRange(step.Key, step.End); break;
         case "add": transaction.Add(step.Key, step.Delta, step.Min, step.Max, step.Clamp); break;
@@ -74,8 +75,16 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
     }
 }
 
-static object EncodeItems(IEnumerable<Item> items) =>
-    items.Select(item => new { Key = $"{item.Key}", Value = item.Text, item.Version, Exists = item.Value != null });
+static TimeSpan? DecodeTtl(long? milliseconds) => milliseconds * TimeSpan.FromMilliseconds(1);
+
+static object EncodeItems(IEnumerable<Item> items) => items.Select(item => new
+{
+    Key = $"{item.Key}",
+    Value = item.Text,
+    item.Version,
+    Exists = item.Value != null,
+    ExpireTime = item.ExpireTimeMicroseconds,
+});
 
 static object EncodeRange(Bytes start, Bytes end) => new { Start = $"{start}", End = $"{end}" };
 
@@ -99,6 +108,6 @@ static object EncodeOutcome(Outcome outcome) => new
 };
 
 record Step(string Kind, string Key, string Value, string End, string[] Keys, int Limit, bool Reverse,
-    long Delta, long? Min, long? Max, bool Clamp, long Version);
+    long Delta, long? Min, long? Max, bool Clamp, long Version, long? TTL, long ExpireTime);
 
-record Plan(int Tag, string? IdempotencyKey, int MaxAttempts, Step[] Steps);
+record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps);

@@ -17,9 +17,12 @@ json EncodeRange(const seqkv::Range& range) { return {{"Start", range.start}, {"
 
 json EncodeSnapshot(const seqkv::Transaction& transaction, const std::vector<seqkv::Item>& items) {
   json snapshot = {{"Version", transaction.GetReadVersion().value()}};
-  for (const auto& [key, value, version] : items) {
-    snapshot["Items"].push_back(
-        {{"Key", key}, {"Value", value.value_or("")}, {"Version", version}, {"Exists", value.has_value()}});
+  for (const auto& [key, value, version, expire_time] : items) {
+    snapshot["Items"].push_back({{"Key", key},
+                                 {"Value", value.value_or("")},
+                                 {"Version", version},
+                                 {"Exists", value.has_value()},
+                                 {"ExpireTime", expire_time}});
   }
   return snapshot;
 }
@@ -48,6 +51,10 @@ std::optional<Value> GetOptional(const json& value) {
   return value.is_null() ? std::nullopt : std::optional(value.get<Value>());
 }
 
+std::optional<std::chrono::milliseconds> DecodeTtl(const json& value) {
+  return std::optional<std::chrono::milliseconds>(GetOptional<std::int64_t>(value));
+}
+
 void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transaction, std::size_t index) {
   for (; index < run->plan["Steps"].size(); ++index) {
     const json& step = run->plan["Steps"][index];
@@ -67,7 +74,7 @@ void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transac
         add_read(snapshot);
       });
     } else if (kind == "put") {
-      transaction.Put(key, value);
+      transaction.Put(key, value, {DecodeTtl(step["TTL"]), step["ExpireTime"]});
     } else if (kind == "delete") {
       transaction.Delete(key);
     } else if (kind == "delete_range") {
@@ -98,6 +105,7 @@ void StartPlan(seqkv::Client& client, const json& plan) {
     RunSteps(run, transaction, 0);
   };
   seqkv::TransactionOptions options{GetOptional<std::string>(plan["IdempotencyKey"]), plan["MaxAttempts"]};
+  options.idempotency_ttl = DecodeTtl(plan["IdempotencyTTL"]);
   client.RunTransaction(run_attempt, options, [run](const seqkv::Result& result) {
     if (result.outcome) run->result["Outcome"] = EncodeOutcome(*result.outcome);
     if (const auto& error = result.error) {

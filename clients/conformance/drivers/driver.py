@@ -13,9 +13,19 @@ output_lock = threading.Lock()
 
 def encode_items(items: list[seqkv.Item]) -> list[dict[str, Any]]:
     return [
-        {"Key": key.decode(), "Value": (value or b"").decode(), "Version": version, "Exists": value is not None}
-        for key, value, version in items
+        {
+            "Key": key.decode(),
+            "Value": (value or b"").decode(),
+            "Version": version,
+            "Exists": value is not None,
+            "ExpireTime": expire_time,
+        }
+        for key, value, version, expire_time in items
     ]
+
+
+def decode_ttl(milliseconds: int | None) -> float | None:
+    return None if milliseconds is None else milliseconds / 1000
 
 
 def encode_range(start: bytes, end: bytes) -> dict[str, str]:
@@ -63,7 +73,8 @@ def run_step(transaction: seqkv.Transaction, step: dict[str, Any], reads: list[d
                 }
             )
         case "put":
-            transaction.put(key, step["Value"])
+            ttl = decode_ttl(step["TTL"])
+            transaction.put(key, step["Value"], ttl=ttl, expire_time_microseconds=step["ExpireTime"])
         case "delete":
             transaction.delete(key)
         case "delete_range":
@@ -94,7 +105,10 @@ def run_plan(client: seqkv.Client, plan: dict[str, Any]) -> None:
 
     try:
         outcome = client.run_transaction(
-            run_attempt, idempotency_key=plan["IdempotencyKey"], max_attempts=plan["MaxAttempts"]
+            run_attempt,
+            idempotency_key=plan["IdempotencyKey"],
+            idempotency_ttl=decode_ttl(plan["IdempotencyTTL"]),
+            max_attempts=plan["MaxAttempts"],
         )
         result["Outcome"] = encode_outcome(outcome)
     except seqkv.OutcomeError as error:

@@ -3,10 +3,10 @@
 namespace seqkv {
 namespace internal {
 
-Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const std::optional<std::string>& idempotency_key,
-                 Client::ResultCallback on_end)
+Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Client::ResultCallback on_end)
     : nodes_(std::move(nodes)), on_end_(std::move(on_end)) {
-  if (idempotency_key) idempotency_.Add("IDEMPOTENCY-KEY", *idempotency_key);
+  if (options.idempotency_key) idempotency_.Add("IDEMPOTENCY-KEY", *options.idempotency_key);
+  if (options.idempotency_ttl) idempotency_.Add("IDEMPOTENCY-TTL", std::int64_t{options.idempotency_ttl->count()});
 }
 
 Attempt::~Attempt() {
@@ -86,6 +86,17 @@ void Attempt::SendCommit() {
 using internal::Command;
 using internal::Reply;
 
+namespace {
+
+// Sets the deadlines of items from fields[field_index], which a reply lacks if no key has one.
+void SetDeadlines(std::vector<Item>& items, const std::vector<Reply>& fields, std::size_t field_index) {
+  for (std::size_t index = 0; index < items.size() && field_index < fields.size(); ++index) {
+    items[index].expire_time_microseconds = fields[field_index].elements.at(index).number;
+  }
+}
+
+}  // namespace
+
 void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items) const {
   if (!attempt_->CheckUsable()) return;
   Command command;
@@ -103,6 +114,7 @@ void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vec
     for (std::size_t index = 0; index < keys.size(); ++index) {
       items.push_back({std::move(keys[index]), parts.at(2 * index).TakeOptionalText(), parts.at(2 * index + 1).number});
     }
+    SetDeadlines(items, fields, 3);
     on_items(std::move(items));
   };
   attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
@@ -120,15 +132,18 @@ void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_
     for (std::size_t index = 0; index + 2 < parts.size(); index += 3) {
       page.items.push_back({std::move(parts[index].text), std::move(parts[index + 1].text), parts[index + 2].number});
     }
+    SetDeadlines(page.items, fields, 6);
     attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
     on_page(std::move(page));
   };
   attempt_->Read(std::move(command), true, std::move(on_fields));
 }
 
-void Transaction::Put(std::string_view key, std::string_view value) const {
+void Transaction::Put(std::string_view key, std::string_view value, const PutOptions& options) const {
   if (!attempt_->CheckUsable()) return;
-  attempt_->mutations_.Add("PUT", key, value);
+  Command& mutations = attempt_->mutations_.Add("PUT", key, value);
+  if (options.ttl) mutations.Add("TTL", std::int64_t{options.ttl->count()});
+  if (options.expire_time_microseconds != 0) mutations.Add("EXPIRE-TIME", options.expire_time_microseconds);
   attempt_->written_keys_.emplace(key);
 }
 

@@ -11,8 +11,7 @@ namespace seqkv::internal {
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
   // on_end gets an outcome or an error, once, on the transport's thread.
-  Attempt(std::shared_ptr<NodeSet> nodes, const std::optional<std::string>& idempotency_key,
-          Client::ResultCallback on_end);
+  Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Client::ResultCallback on_end);
   ~Attempt();
 
   // Runs the caller's code. An exception ends the attempt.

@@ -25,6 +25,8 @@ namespace Seqkv
         /// Names the business operation. A later transaction with the same key has no effect and gets Duplicate.
         /// </summary>
         public Bytes? IdempotencyKey { get; set; }
+        /// <summary>The idempotency key expires this long after the commit.</summary>
+        public TimeSpan? IdempotencyTtl { get; set; }
         /// <summary>0 means no limit.</summary>
         public int MaxAttempts { get; set; }
         /// <summary>How long after the first lost attempt another may start.</summary>
@@ -56,7 +58,7 @@ namespace Seqkv
             Stopwatch? sinceFirstLoss = null;
             for (int attempt = 1; ; attempt++)
             {
-                var transaction = new Transaction(nodes, options.IdempotencyKey, cancellation);
+                var transaction = new Transaction(nodes, options, cancellation);
                 (Outcome? outcome, SeqkvException? error) = await transaction.RunAsync(function);
                 if (outcome?.Status is Status.Committed or Status.Duplicate) return outcome;
                 error ??= new OutcomeException(outcome!);

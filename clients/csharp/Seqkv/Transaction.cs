@@ -20,10 +20,11 @@ namespace Seqkv
         private bool deletesRange, isReading;
         private SeqkvException? readError;
 
-        internal Transaction(NodeSet nodes, Bytes? idempotencyKey, CancellationToken cancellation)
+        internal Transaction(NodeSet nodes, TransactionOptions options, CancellationToken cancellation)
         {
             (this.nodes, this.cancellation) = (nodes, cancellation);
-            if (idempotencyKey is Bytes key) idempotency.Add("IDEMPOTENCY-KEY").Add(key);
+            if (options.IdempotencyKey is Bytes key) idempotency.Add("IDEMPOTENCY-KEY").Add(key);
+            if (options.IdempotencyTtl is TimeSpan ttl) idempotency.Add("IDEMPOTENCY-TTL").Add(GetMilliseconds(ttl));
         }
 
         /// <summary>The ID under which this attempt commits. The first read sets it.</summary>
@@ -46,8 +47,9 @@ namespace Seqkv
                 if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
             }
             bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
-            Reply fields = (await ReadAsync(command, seesOwnWrites).ConfigureAwait(false))[2];
-            return keys.Select((key, index) => new Item(key, fields[2 * index], fields[2 * index + 1])).ToArray();
+            Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false), fields = reply[2];
+            return keys.Select(
+                (key, index) => new Item(key, fields[2 * index], fields[2 * index + 1], reply[3][index])).ToArray();
         }
 
         /// <summary>
@@ -63,7 +65,15 @@ namespace Seqkv
             return page;
         }
 
-        public void Put(Bytes key, Bytes value) => AddWrite("PUT", key).Add(value);
+        /// <summary>
+        /// Sets key to value. It expires ttl after the commit, at expireTimeMicroseconds if that is not 0, or never.
+        /// </summary>
+        public void Put(Bytes key, Bytes value, TimeSpan? ttl = null, long expireTimeMicroseconds = 0)
+        {
+            AddWrite("PUT", key).Add(value);
+            if (ttl != null) mutations.Add("TTL").Add(GetMilliseconds(ttl.Value));
+            if (expireTimeMicroseconds != 0) mutations.Add("EXPIRE-TIME").Add(expireTimeMicroseconds);
+        }
 
         public void Delete(Bytes key) => AddWrite("DELETE", key);
 
@@ -94,6 +104,8 @@ namespace Seqkv
         public void RequireAbsent(Bytes key) => conditions.Add("REQUIRE-ABSENT").Add(key);
 
         public void RequireValue(Bytes key, Bytes value) => conditions.Add("REQUIRE-VALUE").Add(key).Add(value);
+
+        private static long GetMilliseconds(TimeSpan ttl) => (long)Math.Round(ttl.TotalMilliseconds);
 
         private Command AddWrite(string statement, Bytes key)
         {

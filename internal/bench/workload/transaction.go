@@ -28,7 +28,7 @@ const (
 type Txn interface {
 	GetMany(ctx context.Context, keys [][]byte) ([]seqkv.Item, error)
 	Scan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error)
-	Put(key, value []byte)
+	Put(key, value []byte, options ...seqkv.PutOption)
 	Delete(key []byte)
 }
 
@@ -168,7 +168,9 @@ func (t *Transaction) Run(ctx context.Context, tx Txn) error {
 }
 
 // Writer receives the writes of Rewrite. Put must copy value.
-type Writer interface{ Put(key, value []byte) }
+type Writer interface {
+	Put(key, value []byte, options ...seqkv.PutOption)
+}
 
 // Rewrite checks the values in items, which correspond to Keys, and changes the first WriteCount
 // counters by random amounts that sum to zero.

@@ -29,7 +29,7 @@ type memoryStore struct {
 
 func newMemoryStore(dataset *Dataset, playerCount int) *memoryStore {
 	store := &memoryStore{}
-	dataset.GenerateRows(0, playerCount, store.Put)
+	dataset.GenerateRows(0, playerCount, func(key, value []byte) { store.Put(key, value) })
 	return store
 }
 
@@ -53,7 +53,7 @@ func (s *memoryStore) Scan(_ context.Context, request seqkv.ScanRequest) (*seqkv
 	return response, nil
 }
 
-func (s *memoryStore) Put(key, value []byte) {
+func (s *memoryStore) Put(key, value []byte, _ ...seqkv.PutOption) {
 	if !s.skipsPut {
 		s.rows.Set(string(key), bytes.Clone(value))
 	}

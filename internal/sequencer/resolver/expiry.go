@@ -36,9 +36,14 @@ type rangeCheck struct {
 // between any other change of r and the IsStale that precedes Resolve, with the time of that Resolve.
 func (r *Resolver) ObserveTime(now int64) {
 	q := &r.deadlines
+	now = r.getCommitTime(now)
 	r.isExpiryBehind = q.mayHaveDeadlines() &&
 		(q.cursorTime <= now || q.subtractDue(r.limits.ExpiryKeys, 0, now, r.window.floor) < 0)
 }
+
+// getCommitTime returns now, unless an earlier holder's clock was ahead. The store drops the index entries
+// up to expiredThrough, so new deadlines must be later.
+func (r *Resolver) getCommitTime(now int64) int64 { return max(now, r.deadlines.expiredThrough) }
 
 // GetExpiryTime returns the cluster time at which a batch is due, even an empty one, to delete a key.
 func (r *Resolver) GetExpiryTime() int64 { return r.deadlines.getFirstTime() }

@@ -167,7 +167,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
-		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: now.Cluster, Horizon: r.horizon,
+		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.Cluster), Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}
 	r.write = write

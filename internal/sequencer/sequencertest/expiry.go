@@ -14,19 +14,19 @@ import (
 
 func (r row) isExpired(now int64) bool { return r.expireTime != 0 && r.expireTime <= now }
 
-func (m *model) getExpireTime(commitTime int64, ttl time.Duration, expireTime int64) int64 {
+func getExpireTime(commitTime int64, ttl time.Duration, expireTime int64) int64 {
 	if ttl == 0 && expireTime == 0 {
 		return 0
 	}
 	if ttl != 0 {
 		expireTime = commitTime + ttl.Microseconds()
 	}
-	return max(expireTime, m.minExpireTime)
+	return max(expireTime, commitTime+1)
 }
 
 // expireKeys deletes the expired keys of batch, and checks that they are due and that no key is overdue.
 func (m *model) expireKeys(batch *pb.Batch) error {
-	m.minExpireTime, m.rows = max(batch.Time, batch.ExpiredThrough)+1, maps.Clone(m.rows)
+	m.rows = maps.Clone(m.rows)
 	var written []txn.Range
 	for _, key := range batch.ExpiredKeys {
 		if current := m.rows[string(key)]; !current.isExpired(batch.Time) {

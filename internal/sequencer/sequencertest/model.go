@@ -26,8 +26,6 @@ type model struct {
 	// winnerIDs[v-1] is the ID of version v. Conflicts have it if namesWinners is set.
 	winnerIDs    []txn.ID
 	namesWinners bool
-	// minExpireTime is the earliest deadline that a put of the current batch can set.
-	minExpireTime int64
 	// hasUsedDeadlines says that a key has had a deadline.
 	hasUsedDeadlines bool
 }
@@ -156,7 +154,7 @@ func (m *model) applyMutations(
 		key, keyRange := string(mutation.Key), getKeyRange(mutation.Key)
 		switch mutation.Kind {
 		case txn.MutationPut:
-			rows[key] = row{mutation.Value, version, m.getExpireTime(commitTime, mutation.TTL, mutation.ExpireTime)}
+			rows[key] = row{mutation.Value, version, getExpireTime(commitTime, mutation.TTL, mutation.ExpireTime)}
 		case txn.MutationDelete:
 			delete(rows, key)
 		case txn.MutationDeleteRange:
@@ -175,7 +173,7 @@ func (m *model) applyMutations(
 		written = append(written, keyRange)
 	}
 	if len(t.IdempotencyKey) > 0 {
-		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, m.getExpireTime(commitTime, t.IdempotencyTTL, 0)}
+		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, getExpireTime(commitTime, t.IdempotencyTTL, 0)}
 		written = append(written, getKeyRange(t.IdempotencyKey))
 	}
 	return rows, written

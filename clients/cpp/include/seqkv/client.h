@@ -21,6 +21,8 @@ struct Item {
   std::string key;
   std::optional<std::string> value;
   std::int64_t version = 0;
+  // The deadline of the key in Unix microseconds of cluster time, or 0 if it has none.
+  std::int64_t expire_time_microseconds = 0;
 };
 
 // The keys from start up to but excluding end. An empty end means no upper bound.
@@ -41,6 +43,12 @@ struct Page {
   // The start of the next page, or its end in a reverse scan. It is empty after the last page.
   std::optional<std::string> continue_key;
   Range covered;
+};
+
+// The key expires ttl after the commit, at expire_time_microseconds if that is not 0, or never.
+struct PutOptions {
+  std::optional<std::chrono::milliseconds> ttl = std::nullopt;
+  std::int64_t expire_time_microseconds = 0;
 };
 
 // A sum outside the bounds fails the transaction, or with clamp stops at the bound.
@@ -124,7 +132,7 @@ class Transaction {
   // Reads one page. The transaction conflicts if another one first writes into Page::covered.
   void Scan(const ScanOptions& options, std::function<void(Page)> on_page) const;
 
-  void Put(std::string_view key, std::string_view value) const;
+  void Put(std::string_view key, std::string_view value, const PutOptions& options = {}) const;
   void Delete(std::string_view key) const;
   // The end must not be empty.
   void DeleteRange(std::string_view start, std::string_view end) const;
@@ -156,6 +164,8 @@ struct TransactionOptions {
   int max_attempts = 0;
   // How long after the first lost attempt another may start.
   std::chrono::milliseconds retry_timeout{10000};
+  // The idempotency key expires this long after the commit.
+  std::optional<std::chrono::milliseconds> idempotency_ttl = std::nullopt;
 };
 
 struct ClientOptions {

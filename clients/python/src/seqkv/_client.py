@@ -48,18 +48,20 @@ class Client:
         function: Callable[[Transaction], object],
         *,
         idempotency_key: bytes | str | None = None,
+        idempotency_ttl: float | None = None,
         max_attempts: int | None = None,
         retry_timeout: float = 10.0,
     ) -> Outcome:
         """Runs `function` and commits its writes as one serializable transaction.
 
         After a conflict it runs `function` again, for up to `retry_timeout` seconds, so `function` must have no
-        other side effects. The result is COMMITTED, or DUPLICATE if `idempotency_key` was committed before.
+        other side effects. The result is COMMITTED, or DUPLICATE if `idempotency_key` was committed before
+        and has not expired, which it does after `idempotency_ttl` seconds.
         After any exception but `OutcomeUnknownError` or `KeyboardInterrupt`, nothing was written.
         """
         deadline = None
         for attempt in itertools.count(1):
-            result = Transaction(self._nodes, idempotency_key)._run(function)
+            result = Transaction(self._nodes, idempotency_key, idempotency_ttl)._run(function)
             if isinstance(result, Outcome) and result.status in (Status.COMMITTED, Status.DUPLICATE):
                 return result
             error = OutcomeError(result) if isinstance(result, Outcome) else result

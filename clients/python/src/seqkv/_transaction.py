@@ -1,5 +1,6 @@
 """One attempt of a transaction."""
 
+import itertools
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -12,19 +13,32 @@ RESOLVE_TIMEOUT = 30.0
 RESOLVE_RETRY_REASONS = FAILOVER_REASONS | {"OVERLOADED", "DISK_FULL"}
 
 
+def convert_to_milliseconds(seconds: float) -> int:
+    """Rounds a TTL, which the node checks."""
+    return round(seconds * 1000)
+
+
+def get_deadlines(reply: Any, index: int) -> Iterable[int]:
+    """Returns the deadlines at `index` of a read's reply, which lacks them if no key has one."""
+    deadlines: Iterable[int] = reply[index] if len(reply) > index else itertools.repeat(0)
+    return deadlines
+
+
 class Transaction:
     """Reads see one snapshot and the transaction's own writes. Writes and conditions are buffered.
 
     Text is encoded as UTF-8. Once a read has failed, the attempt cannot commit. Use it from one thread.
     """
 
-    def __init__(self, nodes: NodeSet, idempotency_key: bytes | str | None) -> None:
+    def __init__(self, nodes: NodeSet, idempotency_key: bytes | str | None, idempotency_ttl: float | None) -> None:
         self.id: str | None = None
         """The ID under which this attempt commits. The first read sets it."""
         self.read_version: int | None = None
         """The version of the snapshot. The first read sets it."""
         self._nodes = nodes
         self._idempotency: list[Argument] = [] if idempotency_key is None else ["IDEMPOTENCY-KEY", idempotency_key]
+        if idempotency_ttl is not None:
+            self._idempotency += ("IDEMPOTENCY-TTL", convert_to_milliseconds(idempotency_ttl))
         self._read_keys: dict[bytes, None] = {}
         self._read_ranges: list[Argument] = []
         self._conditions: list[Argument] = []
@@ -43,9 +57,9 @@ class Transaction:
             raise TypeError(f"keys is {keys!r}, expected a collection of keys")
         encoded_keys = [encode_argument(key) for key in keys]
         sees_own_writes = self._deletes_range or not self._written_keys.isdisjoint(encoded_keys)
-        fields = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)[2]
+        reply = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)
         self._read_keys.update(dict.fromkeys(encoded_keys))
-        return list(map(Item, encoded_keys, fields[0::2], fields[1::2]))
+        return list(map(Item, encoded_keys, reply[2][0::2], reply[2][1::2], get_deadlines(reply, 3)))
 
     def scan(
         self,
@@ -64,11 +78,17 @@ class Transaction:
         reply = self._read([*command, "REVERSE"] if reverse else command, sees_own_writes=True)
         fields, continue_key, covered_start, covered_end = reply[2:6]
         self._read_ranges += ("READ-RANGE", covered_start, covered_end)
-        return Page(list(map(Item, fields[0::3], fields[1::3], fields[2::3])), continue_key, covered_start, covered_end)
+        items = list(map(Item, fields[0::3], fields[1::3], fields[2::3], get_deadlines(reply, 6)))
+        return Page(items, continue_key, covered_start, covered_end)
 
-    def put(self, key: bytes | str, value: bytes | str) -> None:
-        """Sets key to value."""
-        self._write("PUT", key, value)
+    def put(
+        self, key: bytes | str, value: bytes | str, *, ttl: float | None = None, expire_time_microseconds: int = 0
+    ) -> None:
+        """Sets key to value. It expires `ttl` seconds after the commit, at `expire_time_microseconds`, or never."""
+        expiry: list[Argument] = [] if ttl is None else ["TTL", convert_to_milliseconds(ttl)]
+        if expire_time_microseconds:
+            expiry += ("EXPIRE-TIME", expire_time_microseconds)
+        self._write("PUT", key, value, *expiry)
 
     def delete(self, key: bytes | str) -> None:
         """Removes key."""

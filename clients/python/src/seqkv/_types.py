@@ -11,6 +11,8 @@ class Item(NamedTuple):
     key: bytes
     value: bytes | None
     version: int
+    expire_time_microseconds: int = 0
+    """The deadline of the key in Unix microseconds of cluster time, or 0 if it has none."""
 
 
 @dataclass(frozen=True)
