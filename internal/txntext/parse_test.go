@@ -63,7 +63,7 @@ func TestParseGivesSameResultForEverySavedForm(t *testing.T) {
 func TestParseErrorsNameLineAndCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		"set a b":              `unknown statement "set"`,
-		"put a two words":      "found 3 arguments, expected 'put KEY VALUE'",
+		"put a two words":      "option is \"words\", expected ttl=DURATION, such as ttl=30s; quote an argument",
 		"put a":                "found 1 arguments",
 		`put a "b`:             "no closing quote",
 		`put a "b"c`:           "expected a space",

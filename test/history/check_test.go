@@ -50,7 +50,7 @@ func setInterval(operation Operation, start, end time.Duration) Operation {
 func TestCheck(t *testing.T) {
 	first := Transaction{IdempotencyKey: "once", Mutations: newPut("a", "5").Mutations}
 	prefix := []Operation{newCommit(first, newWinner("1", 1)), newCommit(newPut("b", "x"), newWinner("2", 2))}
-	itemA, itemB := Item{"a", "5", 1, true}, Item{"b", "x", 2, true}
+	itemA, itemB := Item{"a", "5", 1, true, 0}, Item{"b", "x", 2, true, 0}
 	letters := Range{"a", "c"}
 	readsB := Transaction{ReadVersion: new(uint64(1)), ReadKeys: []string{"b"}}
 	readsA := Transaction{ReadVersion: new(uint64(1)), ReadKeys: []string{"a"}}
@@ -77,7 +77,7 @@ func TestCheck(t *testing.T) {
 		"read concurrent with put":  {"", []Operation{setInterval(newRead(1, Item{Key: "b"}), 12, 30)}},
 		"stale read":                {RuleFreshRead, []Operation{newRead(1, Item{Key: "b"})}},
 		"lost write":                {RuleSnapshot, []Operation{newRead(2, Item{Key: "b"})}},
-		"wrong key version":         {RuleSnapshot, []Operation{newRead(2, Item{"b", "x", 1, true})}},
+		"wrong key version":         {RuleSnapshot, []Operation{newRead(2, Item{"b", "x", 1, true, 0})}},
 		"empty value is not absent": {RuleSnapshot, []Operation{newCommit(put, third), newRead(3, Item{Key: "c"})}},
 		"read from the future":      {RuleRealTime, []Operation{setInterval(newRead(2, itemB), 6, 7)}},
 		"unknown version":           {RuleGapFree, []Operation{newRead(3, itemB)}},
@@ -103,7 +103,7 @@ func TestCheck(t *testing.T) {
 		"missed condition":     {RuleSerializable, []Operation{newCommit(requiresAbsentB, third)}},
 		"missed duplicate":     {RuleSerializable, []Operation{newCommit(first, third)}},
 		"future read version":  {RuleSerializable, []Operation{newCommit(Transaction{ReadVersion: new(uint64(9))}, third)}},
-		"add":                  {"", []Operation{newCommit(subtracts(5), added(0)), newRead(3, Item{"a", "0", 3, true})}},
+		"add":                  {"", []Operation{newCommit(subtracts(5), added(0)), newRead(3, Item{"a", "0", 3, true, 0})}},
 		"wrong add result":     {RuleSerializable, []Operation{newCommit(subtracts(5), added(1))}},
 		"add passes its bound": {RuleSerializable, []Operation{newCommit(subtracts(6), added(-1))}},
 
@@ -131,7 +131,7 @@ func TestCheck(t *testing.T) {
 		"query before commit":    {"", []Operation{newQuery(aborted), newCommit(put, aborted)}},
 		"commit then abort":      {RuleFinalOutcome, []Operation{newCommit(put, third), newQuery(aborted)}},
 		"abort without cause":    {RuleJustified, []Operation{newCommit(put, aborted)}},
-		"aborted but visible":    {RuleSnapshot, []Operation{newQuery(aborted), newCommit(put, aborted), newRead(2, Item{"c", "", 2, true})}},
+		"aborted but visible":    {RuleSnapshot, []Operation{newQuery(aborted), newCommit(put, aborted), newRead(2, Item{"c", "", 2, true, 0})}},
 		"commit time changes":    {RuleFinalOutcome, []Operation{newQuery(Outcome{ID: "2", Status: Committed, Version: 2, CommitTime: 1})}},
 		"lookup misses outcome":  {RuleFinalOutcome, []Operation{{Method: MethodLookupOutcome, ID: "2"}}},
 
@@ -162,7 +162,7 @@ func TestCheck(t *testing.T) {
 func TestOtherWritersExplainOnlyGaps(t *testing.T) {
 	first := setInterval(newCommit(newPut("a", "1"), newWinner("1", 10)), 0, 5)
 	for expected, operation := range map[Rule]Operation{
-		"":            newRead(99, Item{"a", "1", 10, true}),
+		"":            newRead(99, Item{"a", "1", 10, true, 0}),
 		RuleSnapshot:  newRead(99, Item{Key: "a"}),
 		RuleFreshRead: newRead(9, Item{Key: "a"}),
 		RuleGapFree:   newCommit(newPut("b", ""), newWinner("2", 10)),

@@ -20,7 +20,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void StartAttempt() {
     ++attempt_count_;
     auto on_end = [self = shared_from_this()](Result result) { self->EndAttempt(std::move(result)); };
-    auto attempt = std::make_shared<internal::Attempt>(nodes_, options_.idempotency_key, on_end);
+    auto attempt = std::make_shared<internal::Attempt>(nodes_, options_, on_end);
     attempt->RunGuarded([&] { function_(Transaction(attempt)); });
   }
 

@@ -48,8 +48,8 @@ namespace Seqkv
             }
             bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
             Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false), fields = reply[2];
-            return keys.Select(
-                (key, index) => new Item(key, fields[2 * index], fields[2 * index + 1], reply[3][index])).ToArray();
+            return keys.Select((key, index) =>
+                new Item(key, fields[2 * index], fields[2 * index + 1], Item.GetDeadline(reply, 3, index))).ToArray();
         }
 
         /// <summary>

@@ -33,8 +33,12 @@ namespace Seqkv
     /// <summary>A key with its value.</summary>
     public readonly struct Item
     {
-        internal Item(Bytes key, Reply value, Reply version) =>
-            (Key, Value, Version) = (key, value.Data, version.Number);
+        internal Item(Bytes key, Reply value, Reply version, long expireTime) =>
+            (Key, Value, Version, ExpireTimeMicroseconds) = (key, value.Data, version.Number, expireTime);
+
+        /// <summary>A read's reply has the deadlines of its rows at index, unless no key has one.</summary>
+        internal static long GetDeadline(Reply reply, int index, int row) =>
+            index < reply.Elements.Length ? reply[index][row].Number : 0;
 
         public Bytes Key { get; }
         /// <summary>Null if the key is absent.</summary>
@@ -43,6 +47,8 @@ namespace Seqkv
         public string? Text => Value == null ? null : Encoding.UTF8.GetString(Value);
         /// <summary>0 for an absent key and for the transaction's own writes.</summary>
         public long Version { get; }
+        /// <summary>The deadline of the key in Unix microseconds of cluster time, or 0 if it has none.</summary>
+        public long ExpireTimeMicroseconds { get; }
     }
 
     /// <summary>Selects Prefix, or the keys from Start up to but excluding End (empty: no bound).</summary>
@@ -62,8 +68,9 @@ namespace Seqkv
         internal Page(Reply reply)
         {
             Reply fields = reply[2];
-            Items = Enumerable.Range(0, fields.Elements.Length / 3)
-                .Select(row => new Item(fields[3 * row].Bytes, fields[3 * row + 1], fields[3 * row + 2])).ToArray();
+            Items = Enumerable.Range(0, fields.Elements.Length / 3).Select(row => new Item(
+                fields[3 * row].Bytes, fields[3 * row + 1], fields[3 * row + 2], Item.GetDeadline(reply, 6, row)))
+                .ToArray();
             (ContinueKey, CoveredStart, CoveredEnd) = (reply[3].Data, reply[4].Bytes, reply[5].Bytes);
         }
 

@@ -254,7 +254,7 @@ type fixedStore struct {
 	items []seqkv.Item
 }
 
-func (s *fixedStore) Put(_, _ []byte) {}
+func (s *fixedStore) Put(_, _ []byte, _ ...seqkv.PutOption) {}
 
 func (s *fixedStore) GetMany(_ context.Context, keys [][]byte) ([]seqkv.Item, error) {
 	random := rand.New(&rand.PCG{})

@@ -57,5 +57,8 @@ func (c *copySet) canServe(request *pb.ReadRequest) bool {
 	if scan := request.Scan; scan != nil {
 		return isReadable(c.served.FindRange(txn.Range{Start: scan.Start, End: scan.End}))
 	}
+	if scan := request.ExpiryScan; scan != nil {
+		return isReadable(c.served.FindRange(txn.Range{Start: scan.KeyStart, End: scan.KeyEnd}))
+	}
 	return true
 }

@@ -135,6 +135,9 @@ func isAffected(loss *clusterpb.Loss, request *pb.ReadRequest, result *pb.ReadRe
 		slices.ContainsFunc(request.OutcomeIds, rangeSet(loss.Outcomes).containsKey) {
 		return true
 	}
+	if scan := request.ExpiryScan; scan != nil {
+		return rows.findOverlap(txn.Range{Start: scan.KeyStart, End: scan.KeyEnd}) != nil
+	}
 	scan := request.Scan
 	if scan == nil {
 		return false
