@@ -20,6 +20,7 @@ type Database interface {
 	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	// LookupOutcome returns nil, nil while the ID is undecided.
 	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
 	// NewID returns the zero ID until CheckReady has returned nil once.
 	NewID() txn.ID
@@ -32,7 +33,7 @@ type Gateway struct {
 	Policy security.Policy
 
 	database   atomic.Pointer[Database]
-	callCounts [MethodCount]atomic.Int32
+	callCounts [MethodWatch + 1]atomic.Int32
 	// bufferedBytes is the sum of all charges.
 	bufferedBytes atomic.Int64
 }

@@ -21,8 +21,10 @@ const (
 	MethodLookupOutcome
 	MethodNewTransactionID
 	MethodGetStatus
-	// MethodCount is the number of methods.
+	// MethodCount is the number of methods with one response.
 	MethodCount
+	// MethodWatch is a stream, which the framed protocol does not carry.
+	MethodWatch = MethodCount
 )
 
 var (
@@ -34,7 +36,7 @@ var (
 	}, []string{"method", "reason"})
 )
 
-var methods = [MethodCount]struct {
+var methods = [...]struct {
 	name string
 	role security.Role
 }{
@@ -45,6 +47,7 @@ var methods = [MethodCount]struct {
 	MethodGetOutcome:       {"GetOutcome", security.RoleReadWrite},
 	MethodLookupOutcome:    {"LookupOutcome", security.RoleReadOnly},
 	MethodNewTransactionID: {"NewTransactionID", security.RoleReadOnly},
+	MethodWatch:            {"Watch", security.RoleReadOnly},
 	MethodGetStatus:        {"GetStatus", security.RoleReadOnly},
 }
 

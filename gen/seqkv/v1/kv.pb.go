@@ -2241,6 +2241,235 @@ func (x *ErrorDetail) GetTransactionId() string {
 	return ""
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the keys that start with prefix. Excludes start and end.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start  []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means no upper bound.
+	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The last version that the client has seen. Without it, the watch starts at the current version.
+	AfterVersion  *uint64 `protobuf:"varint,4,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WatchRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetAfterVersion() uint64 {
+	if x != nil && x.AfterVersion != nil {
+		return *x.AfterVersion
+	}
+	return 0
+}
+
+// A committed transaction with its changes in the watched range. Without changes it is a progress mark:
+// the stream has delivered everything through version. The first message is such a mark.
+type WatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty for the deletes of expired keys.
+	TransactionId string                 `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// In mutation order. An add appears as the put of its result.
+	Changes       []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WatchResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *WatchResponse) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// A put has key and value, a delete has key and deleted, and a range delete has start, end and deleted.
+type Change struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Deleted bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Start   []byte                 `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// The deadline of a put. Absent if it has none.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Change) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Change) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Change) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Change) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
 type ClusterStatus_Store struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2258,7 +2487,7 @@ type ClusterStatus_Store struct {
 
 func (x *ClusterStatus_Store) Reset() {
 	*x = ClusterStatus_Store{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2499,7 @@ func (x *ClusterStatus_Store) String() string {
 func (*ClusterStatus_Store) ProtoMessage() {}
 
 func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2575,7 @@ type ClusterStatus_NodeVersion struct {
 
 func (x *ClusterStatus_NodeVersion) Reset() {
 	*x = ClusterStatus_NodeVersion{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2587,7 @@ func (x *ClusterStatus_NodeVersion) String() string {
 func (*ClusterStatus_NodeVersion) ProtoMessage() {}
 
 func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2634,7 @@ type ClusterStatus_HotKey struct {
 
 func (x *ClusterStatus_HotKey) Reset() {
 	*x = ClusterStatus_HotKey{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2646,7 @@ func (x *ClusterStatus_HotKey) String() string {
 func (*ClusterStatus_HotKey) ProtoMessage() {}
 
 func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,14 +2867,34 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"L\n" +
 	"\vErrorDetail\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId*\x92\x01\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\"\x8a\x01\n" +
+	"\fWatchRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12(\n" +
+	"\rafter_version\x18\x04 \x01(\x04H\x00R\fafterVersion\x88\x01\x01B\x10\n" +
+	"\x0e_after_version\"\xb9\x01\n" +
+	"\rWatchResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12;\n" +
+	"\vcommit_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTime\x12*\n" +
+	"\achanges\x18\x04 \x03(\v2\x10.seqkv.v1.ChangeR\achanges\"\xaf\x01\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\x12;\n" +
+	"\vexpire_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime*\x92\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATUS_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x02\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x03\x12\x14\n" +
 	"\x10STATUS_DUPLICATE\x10\x04\x12\x12\n" +
-	"\x0eSTATUS_ABORTED\x10\x052\x9f\x05\n" +
+	"\x0eSTATUS_ABORTED\x10\x052\xdb\x05\n" +
 	"\tKVService\x125\n" +
 	"\x04Read\x12\x15.seqkv.v1.ReadRequest\x1a\x16.seqkv.v1.ReadResponse\x125\n" +
 	"\x04Scan\x12\x15.seqkv.v1.ScanRequest\x1a\x16.seqkv.v1.ScanResponse\x12S\n" +
@@ -2656,7 +2905,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.seqkv.v1.GetOutcomeRequest\x1a\x1c.seqkv.v1.GetOutcomeResponse\x12P\n" +
 	"\rLookupOutcome\x12\x1e.seqkv.v1.LookupOutcomeRequest\x1a\x1f.seqkv.v1.LookupOutcomeResponse\x12Y\n" +
 	"\x10NewTransactionID\x12!.seqkv.v1.NewTransactionIDRequest\x1a\".seqkv.v1.NewTransactionIDResponse\x12D\n" +
-	"\tGetStatus\x12\x1a.seqkv.v1.GetStatusRequest\x1a\x1b.seqkv.v1.GetStatusResponseB-Z+github.com/seqkv/seqkv/gen/seqkv/v1;seqkvv1b\x06proto3"
+	"\tGetStatus\x12\x1a.seqkv.v1.GetStatusRequest\x1a\x1b.seqkv.v1.GetStatusResponse\x12:\n" +
+	"\x05Watch\x12\x16.seqkv.v1.WatchRequest\x1a\x17.seqkv.v1.WatchResponse0\x01B-Z+github.com/seqkv/seqkv/gen/seqkv/v1;seqkvv1b\x06proto3"
 
 var (
 	file_seqkv_v1_kv_proto_rawDescOnce sync.Once
@@ -2671,7 +2921,7 @@ func file_seqkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_seqkv_v1_kv_proto_goTypes = []any{
 	(Status)(0),                       // 0: seqkv.v1.Status
 	(Conflict_Reason)(0),              // 1: seqkv.v1.Conflict.Reason
@@ -2707,19 +2957,22 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),         // 31: seqkv.v1.GetStatusResponse
 	(*ClusterStatus)(nil),             // 32: seqkv.v1.ClusterStatus
 	(*ErrorDetail)(nil),               // 33: seqkv.v1.ErrorDetail
-	(*ClusterStatus_Store)(nil),       // 34: seqkv.v1.ClusterStatus.Store
-	(*ClusterStatus_NodeVersion)(nil), // 35: seqkv.v1.ClusterStatus.NodeVersion
-	(*ClusterStatus_HotKey)(nil),      // 36: seqkv.v1.ClusterStatus.HotKey
-	(*timestamppb.Timestamp)(nil),     // 37: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 38: google.protobuf.Duration
+	(*WatchRequest)(nil),              // 34: seqkv.v1.WatchRequest
+	(*WatchResponse)(nil),             // 35: seqkv.v1.WatchResponse
+	(*Change)(nil),                    // 36: seqkv.v1.Change
+	(*ClusterStatus_Store)(nil),       // 37: seqkv.v1.ClusterStatus.Store
+	(*ClusterStatus_NodeVersion)(nil), // 38: seqkv.v1.ClusterStatus.NodeVersion
+	(*ClusterStatus_HotKey)(nil),      // 39: seqkv.v1.ClusterStatus.HotKey
+	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 41: google.protobuf.Duration
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
-	37, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
+	40, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
 	4,  // 1: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
 	4,  // 2: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
 	3,  // 3: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	38, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
-	37, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	41, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
+	40, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
 	14, // 6: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
 	15, // 7: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
 	3,  // 8: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
@@ -2727,10 +2980,10 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	3,  // 10: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
 	13, // 11: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
 	17, // 12: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	38, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
+	41, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
 	20, // 14: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
 	0,  // 15: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	37, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	40, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
 	21, // 17: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
 	22, // 18: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
 	23, // 19: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
@@ -2740,32 +2993,37 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	20, // 23: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	20, // 24: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	32, // 25: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	34, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	35, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	36, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
-	5,  // 29: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
-	7,  // 30: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	8,  // 31: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
-	10, // 32: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
-	18, // 33: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	24, // 34: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	26, // 35: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	28, // 36: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	30, // 37: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	6,  // 38: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	12, // 39: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	9,  // 40: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
-	11, // 41: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
-	19, // 42: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	25, // 43: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	27, // 44: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	29, // 45: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	31, // 46: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	38, // [38:47] is the sub-list for method output_type
-	29, // [29:38] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	38, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	39, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	40, // 29: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
+	36, // 30: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
+	40, // 31: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
+	5,  // 32: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
+	7,  // 33: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
+	8,  // 34: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 35: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	18, // 36: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	24, // 37: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	26, // 38: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	28, // 39: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	30, // 40: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	34, // 41: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
+	6,  // 42: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 43: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 44: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 45: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	19, // 46: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	25, // 47: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	27, // 48: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	29, // 49: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	31, // 50: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	35, // 51: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
+	42, // [42:52] is the sub-list for method output_type
+	32, // [32:42] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_v1_kv_proto_init() }
@@ -2788,13 +3046,14 @@ func file_seqkv_v1_kv_proto_init() {
 		(*Mutation_Add)(nil),
 	}
 	file_seqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_v1_kv_proto_rawDesc), len(file_seqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,7 @@ type Backend interface {
 	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
 	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
 	NewID() txn.ID
 	Close() error

@@ -21,6 +21,12 @@ type Client struct {
 	preferredIndex atomic.Int64
 	isClosed       atomic.Bool
 
+	config  Config
+	watches watchStubs
+	// ctx ends on Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+
 	// Cluster time is clockOffset plus the microseconds of monotonic time since startTime.
 	startTime   time.Time
 	clockOffset atomic.Int64
@@ -34,7 +40,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.NewLink == nil {
 		config.NewLink = newUpgradingLink
 	}
-	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now()}
+	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for _, address := range c.addresses {
 		c.links = append(c.links, config.NewLink(address, config))
 	}
@@ -55,6 +62,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 // Close closes the connections. Calls in progress fail.
 func (c *Client) Close() error {
 	c.isClosed.Store(true)
+	c.cancel()
 	for _, link := range c.links {
 		link.Close()
 	}

@@ -26,6 +26,11 @@ const (
 	pingTimeout  = 5 * time.Second
 )
 
+var grpcOptions = connect.WithClientOptions(
+	connect.WithGRPC(), connect.WithCodec(convert.ProtoCodec{}), connect.WithReadMaxBytes(MaxResponseBytes),
+	connect.WithAcceptCompression("gzip", nil, nil),
+)
+
 // grpcLink is a Link of unary gRPC calls.
 type grpcLink struct {
 	address, token string
@@ -55,6 +60,14 @@ func (m *encodedMessage) UnmarshalVTUnsafe(data []byte) error {
 func NewGRPCLink(address string, config Config) Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &grpcLink{address: address, token: config.Token, cancel: cancel}
+	for index := range l.connections {
+		l.connections[index].client = &http.Client{Transport: newTransport(ctx, address, config)}
+	}
+	return l
+}
+
+// newTransport returns a transport with one HTTP/2 connection to address, which closes when ctx ends.
+func newTransport(ctx context.Context, address string, config Config) *http.Transport {
 	// The dial function adds TLS itself, so the transport sees plain HTTP/2 in both modes.
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
@@ -65,13 +78,10 @@ func NewGRPCLink(address string, config Config) Link {
 		}
 		return &ownedConn{Conn: conn, stop: context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
 	}
-	for index := range l.connections {
-		l.connections[index].client = &http.Client{Transport: &http.Transport{
-			Protocols: &protocols, DialContext: dialContext, DisableCompression: true, MaxConnsPerHost: 1,
-			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-		}}
+	return &http.Transport{
+		Protocols: &protocols, DialContext: dialContext, DisableCompression: true, MaxConnsPerHost: 1,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 	}
-	return l
 }
 
 func (l *grpcLink) Close() { l.cancel() }
@@ -89,10 +99,7 @@ func (l *grpcLink) Call(
 		stub = connect.NewClient[encodedMessage, encodedMessage](
 			connection.client,
 			"http://"+l.address+method.GetPath(),
-			connect.WithGRPC(),
-			connect.WithCodec(convert.ProtoCodec{}),
-			connect.WithReadMaxBytes(MaxResponseBytes),
-			connect.WithAcceptCompression("gzip", nil, nil),
+			grpcOptions,
 		)
 		connection.methods[method].Store(stub)
 	}

@@ -42,15 +42,17 @@ func serveUnary(ctx context.Context, method frontend.Method, request *envelope) 
 	return &envelope{message: response}, nil
 }
 
-// registerMethod adds one method of KVService with its authorization, limits and error encoding.
-func (s *Server) registerMethod(method frontend.Method) {
-	options := connect.WithHandlerOptions(
-		withoutCompression,
-		// requestBody refuses a longer body first; this bounds what a gRPC length prefix can claim.
-		connect.WithReadMaxBytes(frontend.MaxRequestBytes),
-		connect.WithCodec(protoCodec{method: method}),
+func newHandlerOptions(method frontend.Method, maxRequestBytes int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		withoutCompression, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCodec(protoCodec{method: method}),
 		connect.WithCodec(jsonCodec{"json", method}), connect.WithCodec(jsonCodec{"json; charset=utf-8", method}),
 	)
+}
+
+// registerMethod adds one method of KVService with its authorization, limits and error encoding.
+func (s *Server) registerMethod(method frontend.Method) {
+	// requestBody refuses a longer body first; this bounds what a gRPC length prefix can claim.
+	options := newHandlerOptions(method, frontend.MaxRequestBytes)
 	serve := func(ctx context.Context, request *envelope) (*envelope, error) {
 		return serveUnary(ctx, method, request)
 	}

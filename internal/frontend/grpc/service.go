@@ -48,6 +48,7 @@ func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
 	for method := range frontend.MethodCount {
 		s.registerMethod(method)
 	}
+	s.registerWatch()
 	s.frames = frames.NewServer(s.service)
 	s.mux.Handle("GET "+frames.Path, s.frames)
 

@@ -14,7 +14,7 @@ type handler struct {
 	serve      func(context.Context, *Call, convert.Message) (convert.Message, error)
 }
 
-var handlers = [frontend.MethodCount]handler{
+var handlers = [...]handler{
 	frontend.MethodRead:             newHandler(serveRead),
 	frontend.MethodScan:             newHandler(serveScan),
 	frontend.MethodCommit:           newHandler(serveCommit),
@@ -22,6 +22,8 @@ var handlers = [frontend.MethodCount]handler{
 	frontend.MethodLookupOutcome:    newHandler(serveLookupOutcome),
 	frontend.MethodNewTransactionID: newHandler(serveNewTransactionID),
 	frontend.MethodGetStatus:        newHandler(serveGetStatus),
+	// Each protocol serves the stream itself.
+	frontend.MethodWatch: {newRequest: func() convert.Message { return &seqkvv1.WatchRequest{} }},
 }
 
 func newHandler[Request any, RequestPointer interface {

@@ -60,6 +60,8 @@ type Client struct {
 	registerMutex sync.Mutex
 	candidate     *pb.Candidate
 
+	watches watchSet
+
 	viewMutex sync.Mutex
 	view      atomic.Pointer[viewState]
 }

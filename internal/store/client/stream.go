@@ -26,6 +26,24 @@ var errLastMessage = errors.New("end of stream")
 func (c *Client) receiveStream(ctx context.Context, address string, frameType wire.Type, request wire.Message,
 	timeout time.Duration, handle func(*wire.Conn, wire.Frame) error,
 ) error {
+	sendRequest := func(conn *wire.Conn) { conn.Send(wire.Frame{Type: frameType, RequestID: 1}, request) }
+	return c.receiveFrames(ctx, address, timeout, sendRequest, func(conn *wire.Conn, frame wire.Frame) error {
+		switch frame.Type {
+		case wire.TypeReply:
+			return handle(conn, frame)
+		case wire.TypeError:
+			return frame.GetError()
+		default:
+			return conn.ReportMalformed(frame, errors.New("unexpected frame"))
+		}
+	})
+}
+
+// receiveFrames passes a new connection to begin, and then each frame except keepalives to handle. It ends
+// at an error, after timeout without a frame, and when the store process shuts down.
+func (c *Client) receiveFrames(ctx context.Context, address string, timeout time.Duration,
+	begin func(*wire.Conn), handle func(*wire.Conn, wire.Frame) error,
+) error {
 	dialContext, cancel := context.WithTimeout(ctx, timeout)
 	conn, err := c.dialMember(dialContext, address)
 	cancel()
@@ -34,22 +52,18 @@ func (c *Client) receiveStream(ctx context.Context, address string, frameType wi
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(wire.Frame{Type: frameType, RequestID: 1}, request)
+	begin(conn)
 	for err == nil {
 		var frame wire.Frame
 		if frame, err = conn.ReceiveWithin(timeout); err != nil {
 			break
 		}
 		switch frame.Type {
-		case wire.TypeReply:
-			err = handle(conn, frame)
-		case wire.TypeError:
-			err = frame.GetError()
 		case store.TypeKeepalive:
 		case store.TypeGoAway:
 			err = txn.ErrUnavailable.Withf("store %q is shutting down", conn.Peer.Name)
 		default:
-			err = conn.ReportMalformed(frame, errors.New("unexpected frame"))
+			err = handle(conn, frame)
 		}
 	}
 	return err

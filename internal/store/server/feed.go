@@ -20,3 +20,12 @@ func (s *session) handleChanges(frame wire.Frame) error {
 		return store.StreamChangeBatches(ctx, s.server.backend, request.AfterSequence, emit)
 	})
 }
+
+// handleWatch serves the frames of watches. The first one starts the keepalives of the connection.
+func (s *session) handleWatch(frame wire.Frame) error {
+	if s.watches == nil {
+		s.watches = s.server.hub.NewSubscriber(s.conn)
+		s.tasks.Go(func() { s.sendKeepalives(s.conn.Context()) })
+	}
+	return s.watches.HandleFrame(frame)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/changefeed"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -43,6 +44,7 @@ type Server struct {
 	requestGate, readGate *lane.Gate
 
 	relay     *verdict.Relay
+	hub       *changefeed.Hub
 	loops     []*receiveLoop
 	joinCount atomic.Uint64
 
@@ -73,7 +75,7 @@ func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 		requestGate: lane.NewGate(), readGate: lane.NewGate(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
-	s.loops = newReceiveLoops(s)
+	s.hub, s.loops = changefeed.NewHub(backend), newReceiveLoops(s)
 	s.isAvoided.Store(true)
 	endpoint.HandleNodes(store.Service, s.serveConnection)
 	return s
@@ -88,6 +90,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
 	tasks.Go(func() { s.watchBarrier(ctx) })
+	tasks.Go(func() { s.hub.Run(ctx) })
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })
 	}

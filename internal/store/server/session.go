@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/changefeed"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -33,6 +34,8 @@ type session struct {
 	candidate *pb.Candidate // Guarded by server.mutex.
 	// origin is zero until the connection has subscribed to the relay.
 	origin uint64
+	// watches is nil until the connection has sent a watch.
+	watches *changefeed.Subscriber
 
 	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
 	loop       *receiveLoop
@@ -66,6 +69,9 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 	s.removeSession(session)
 	if s.relay.Remove(conn) {
 		s.observeHolderDisconnect()
+	}
+	if session.watches != nil {
+		session.watches.Close()
 	}
 	session.reads.close()
 	session.tasks.Wait()
@@ -162,6 +168,8 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
 	case store.TypeChanges:
 		return s.handleChanges(frame)
+	case store.TypeWatch, store.TypeWatchCredit, store.TypeWatchCancel:
+		return s.handleWatch(frame)
 	case store.TypeBackup:
 		if err := s.conn.AuthorizeAction("backup"); err != nil {
 			return err

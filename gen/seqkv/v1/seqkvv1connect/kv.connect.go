@@ -57,6 +57,8 @@ const (
 	KVServiceNewTransactionIDProcedure = "/seqkv.v1.KVService/NewTransactionID"
 	// KVServiceGetStatusProcedure is the fully-qualified name of the KVService's GetStatus RPC.
 	KVServiceGetStatusProcedure = "/seqkv.v1.KVService/GetStatus"
+	// KVServiceWatchProcedure is the fully-qualified name of the KVService's Watch RPC.
+	KVServiceWatchProcedure = "/seqkv.v1.KVService/Watch"
 )
 
 // KVServiceClient is a client for the seqkv.v1.KVService service.
@@ -81,6 +83,9 @@ type KVServiceClient interface {
 	NewTransactionID(context.Context, *connect.Request[v1.NewTransactionIDRequest]) (*connect.Response[v1.NewTransactionIDResponse], error)
 	// Reports the health of the cluster.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// Streams the transactions that change a key range, each once and in version order, with a progress mark
+	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
+	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 }
 
 // NewKVServiceClient constructs a client for the seqkv.v1.KVService service. By default, it uses
@@ -148,6 +153,12 @@ func NewKVServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(kVServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
+			httpClient,
+			baseURL+KVServiceWatchProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -162,6 +173,7 @@ type kVServiceClient struct {
 	lookupOutcome    *connect.Client[v1.LookupOutcomeRequest, v1.LookupOutcomeResponse]
 	newTransactionID *connect.Client[v1.NewTransactionIDRequest, v1.NewTransactionIDResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	watch            *connect.Client[v1.WatchRequest, v1.WatchResponse]
 }
 
 // Read calls seqkv.v1.KVService.Read.
@@ -209,6 +221,11 @@ func (c *kVServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1
 	return c.getStatus.CallUnary(ctx, req)
 }
 
+// Watch calls seqkv.v1.KVService.Watch.
+func (c *kVServiceClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
+}
+
 // KVServiceHandler is an implementation of the seqkv.v1.KVService service.
 type KVServiceHandler interface {
 	// Reads keys from one snapshot.
@@ -231,6 +248,9 @@ type KVServiceHandler interface {
 	NewTransactionID(context.Context, *connect.Request[v1.NewTransactionIDRequest]) (*connect.Response[v1.NewTransactionIDResponse], error)
 	// Reports the health of the cluster.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// Streams the transactions that change a key range, each once and in version order, with a progress mark
+	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
+	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
 }
 
 // NewKVServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -294,6 +314,12 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 		connect.WithSchema(kVServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVServiceWatchHandler := connect.NewServerStreamHandler(
+		KVServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(kVServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/seqkv.v1.KVService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KVServiceReadProcedure:
@@ -314,6 +340,8 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 			kVServiceNewTransactionIDHandler.ServeHTTP(w, r)
 		case KVServiceGetStatusProcedure:
 			kVServiceGetStatusHandler.ServeHTTP(w, r)
+		case KVServiceWatchProcedure:
+			kVServiceWatchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -357,4 +385,8 @@ func (UnimplementedKVServiceHandler) NewTransactionID(context.Context, *connect.
 
 func (UnimplementedKVServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.GetStatus is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.Watch is not implemented"))
 }

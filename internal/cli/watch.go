@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv"
+)
+
+func init() { registerCommand(newWatchCommand) }
+
+func newWatchCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch [PREFIX]",
+		Short: "Print the transactions that change a prefix or a range, as they commit",
+		Long: "Print the transactions that change a prefix or a range, each once and in version order, until " +
+			"interrupted. It resumes by itself after failures, and fails if the next changes are no longer retained.",
+		Example: "  seqkv watch player/alice/\n  seqkv watch mail/ --after-version 1200 --limit 10 --json",
+		GroupID: groupData,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	client := app.addClientFlags(command)
+	flags := command.Flags()
+	start := flags.String("start", "", "first key")
+	end := flags.String("end", "", "key after the last one")
+	afterVersion := flags.Uint64("after-version", 0, "print the changes after this version (default: from now on)")
+	limit := flags.Uint("limit", 0, "exit after this many transactions; 0 never exits")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := seqkv.WatchRequest{
+			Prefix: []byte(strings.Join(arguments, "")), Start: []byte(*start), End: []byte(*end),
+			AfterVersion: *afterVersion, HasAfterVersion: flags.Changed("after-version"),
+		}
+		if _, err := request.GetRange(); err != nil {
+			return err
+		}
+		return client.runSession(command, func(ctx context.Context, s *session) error {
+			return s.printWatch(ctx, request, *limit)
+		})
+	}
+	return command
+}
+
+// printWatch prints up to limit transactions, or all for 0. An interrupt is its normal end.
+func (s *session) printWatch(ctx context.Context, request seqkv.WatchRequest, limit uint) error {
+	watcher, err := s.db.Watch(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	output := bufio.NewWriter(s.stdout)
+	for count := uint(0); err == nil && (limit == 0 || count < limit); {
+		var event *seqkv.Event
+		if event, err = watcher.Next(ctx); err == nil && len(event.Changes) > 0 {
+			count, err = count+1, printEvent(output, s.isJSON, event)
+		}
+		if err == nil && watcher.Buffered() == 0 {
+			err = output.Flush()
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, output.Flush())
+}
+
+// printEvent prints a transaction as one line of JSON, or as a heading and one line per change.
+func printEvent(output io.Writer, isJSON bool, event *seqkv.Event) error {
+	commitTime, id := time.UnixMicro(event.CommitTime).UTC(), ""
+	if !event.ID.IsZero() {
+		id = event.ID.String()
+	}
+	var text strings.Builder
+	if isJSON {
+		text.WriteString(formatJSON(jsonObject{
+			"version": event.Version, "transaction_id": id, "commit_time": commitTime,
+			"changes": mapToJSON(event.Changes, newChangeJSON),
+		}))
+	} else {
+		fmt.Fprintf(&text, "version=%d transaction_id=%s commit_time=%s",
+			event.Version, id, commitTime.Format(time.RFC3339Nano))
+		for _, change := range event.Changes {
+			text.WriteString("\n  " + formatChange(change))
+		}
+	}
+	_, err := fmt.Fprintln(output, text.String())
+	return err
+}
+
+func newChangeJSON(change seqkv.Change) jsonObject {
+	switch change.Kind {
+	case seqkv.MutationDeleteRange:
+		return jsonObject{"deleted": true}.setBytes("start", change.Key).setBytes("end", change.End)
+	case seqkv.MutationDelete:
+		return jsonObject{"deleted": true}.setBytes("key", change.Key)
+	}
+	object := jsonObject{}.setBytes("key", change.Key).setBytes("value", change.Value)
+	if change.ExpireTime != 0 {
+		object["expire_time"] = time.UnixMicro(change.ExpireTime).UTC()
+	}
+	return object
+}
+
+func formatChange(change seqkv.Change) string {
+	switch change.Kind {
+	case seqkv.MutationDeleteRange:
+		return "delete-range\t" + formatBytes(change.Key) + "\t" + formatBytes(change.End)
+	case seqkv.MutationDelete:
+		return "delete\t" + formatBytes(change.Key)
+	default:
+		return "put\t" + formatBytes(change.Key) + "\t" + formatBytes(change.Value)
+	}
+}

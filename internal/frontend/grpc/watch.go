@@ -1,0 +1,139 @@
+package grpc
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// maxWatchRequestBytes holds two range bounds in base64.
+	maxWatchRequestBytes = 8 << 10
+	// finalWriteTimeout is how long a watch whose client does not read delays a drain.
+	finalWriteTimeout = 250 * time.Millisecond
+)
+
+var errWatchDrained = txn.ErrUnavailable.Withf("node is shutting down")
+
+// watchStream is the response of one Watch call. It sends the events that are ready together.
+type watchStream struct {
+	http.ResponseWriter
+	server  *Server
+	session *frontend.Session
+	// hasMore says that another event follows at once.
+	hasMore bool
+}
+
+// watchStreamKey is the context key of the *watchStream of a request.
+type watchStreamKey struct{}
+
+// Flush implements http.Flusher.
+func (w *watchStream) Flush() {
+	if !w.hasMore {
+		_ = http.NewResponseController(w.ResponseWriter).Flush()
+	}
+}
+
+// registerWatch adds KVService.Watch, as a stream of gRPC or Connect, and as JSON lines.
+func (s *Server) registerWatch() {
+	const method = frontend.MethodWatch
+	serve := func(ctx context.Context, request *envelope, stream *connect.ServerStream[envelope]) error {
+		return convert.EncodeError(ctx.Value(watchStreamKey{}).(*watchStream).sendEvents(ctx, request, stream.Send))
+	}
+	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, newHandlerOptions(method, maxWatchRequestBytes))
+	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
+		token := security.ParseBearerToken(request.Header.Get("Authorization"))
+		stream := &watchStream{ResponseWriter: writer, server: s}
+		stream.session = s.service.Gateway.NewSession(token, request.RemoteAddr)
+		_, refusal := stream.session.Authorize(method)
+		if refusal == nil {
+			refusal = checkHeaders(request)
+		}
+		switch {
+		case refusal != nil:
+			writeError(writer, request, method.CountError(refusal))
+		case strings.HasPrefix(request.Header.Get("Content-Type"), "application/json"):
+			stream.serveLines(request)
+		default:
+			handler.ServeHTTP(stream, request.WithContext(context.WithValue(request.Context(), watchStreamKey{}, stream)))
+		}
+	})
+}
+
+// sendEvents passes each event of the watch in request to send. It always ends with an error.
+func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send func(*envelope) error) error {
+	if request.err != nil {
+		return request.err
+	}
+	// connect does not call the codec for an empty message.
+	message, _ := request.message.(*seqkvv1.WatchRequest)
+	if message == nil {
+		message = &seqkvv1.WatchRequest{}
+	}
+	controller := http.NewResponseController(w.ResponseWriter)
+	_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.server.draining, func() {
+		_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
+		cancel()
+	})()
+	watcher, err := w.session.Watch(ctx, convert.DecodeWatchRequest(message))
+	if err == nil {
+		defer watcher.Close()
+	}
+	for err == nil {
+		var event *txn.Event
+		if event, err = watcher.Next(ctx); err == nil {
+			w.hasMore = watcher.Buffered() > 0
+			err = send(&envelope{message: convert.EncodeEvent(event)})
+		}
+	}
+	if w.hasMore = false; w.server.draining.Err() != nil {
+		return errWatchDrained
+	}
+	return err
+}
+
+// serveLines answers a plain JSON request with one line per event, and a last line with the error.
+func (w *watchStream) serveLines(request *http.Request) {
+	codec, decoded := jsonCodec{method: frontend.MethodWatch}, &envelope{}
+	body, err := io.ReadAll(http.MaxBytesReader(w.ResponseWriter, request.Body, maxWatchRequestBytes))
+	if err != nil {
+		decoded.err = txn.ErrInvalidArgument.Withf("cannot read a request of at most %d bytes: %v", maxWatchRequestBytes, err)
+	} else {
+		_ = codec.Unmarshal(body, decoded)
+	}
+	hasStarted := false
+	err = w.sendEvents(request.Context(), decoded, func(response *envelope) error {
+		if !hasStarted {
+			w.Header().Set("Content-Type", "application/jsonl")
+		}
+		hasStarted = true
+		line, err := codec.Marshal(response)
+		if err == nil {
+			_, err = w.Write(append(line, '\n'))
+		}
+		w.Flush()
+		return err
+	})
+	if !hasStarted {
+		writeError(w.ResponseWriter, request, err)
+		return
+	}
+	failure := txn.AsError(err)
+	_ = json.NewEncoder(w).Encode(map[string]any{"error": map[string]string{
+		"code": connect.Code(failure.Code).String(), "reason": failure.Reason, "message": failure.Message,
+	}})
+}

@@ -1,0 +1,183 @@
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// retryDelay separates the attempts of a cursor while its store process cannot read the log. Such a
+// process sends no keepalives, so its nodes move to another one.
+const retryDelay = 50 * time.Millisecond
+
+// cursor reads the log for the watches in its index.
+type cursor struct {
+	hub    *Hub
+	ctx    context.Context
+	cancel context.CancelFunc
+	// attached wakes a cursor that had no watches.
+	attached chan struct{}
+
+	// version is the last one that was matched. Only run changes it. No watch is at an earlier one.
+	version uint64
+	index   rangeIndex
+	// idleSince is when a watch last left.
+	idleSince time.Time
+	// matches, exhausted and encoded are reused memory.
+	matches   []match
+	exhausted []*watch
+	encoded   []byte
+}
+
+// match has the changes of one transaction within the range of one watch.
+type match struct {
+	watch   *watch
+	changes []txn.Change
+}
+
+func (c *cursor) attach(w *watch) {
+	w.cursor = c
+	c.index.insert(w)
+	wakeup.Notify(c.attached)
+}
+
+func (c *cursor) detach(w *watch) {
+	c.index.remove(w)
+	w.version, w.cursor, c.idleSince = max(w.version, c.version), nil, time.Now()
+}
+
+func (c *cursor) run() {
+	for c.ctx.Err() == nil {
+		sequence, err := c.hub.history.FindSequence(c.ctx, c.version)
+		if err == nil {
+			err = c.hub.history.FollowChanges(c.ctx, sequence, c.processBatch)
+		}
+		switch {
+		case errors.Is(err, txn.ErrTruncated):
+			c.fail(txn.ErrHistoryTruncated.Withf("the changes after version %d are no longer retained", c.version))
+		case errors.Is(err, txn.ErrHistoryTruncated), errors.Is(err, txn.ErrMalformed):
+			c.fail(err)
+		default:
+			wakeup.Sleep(c.ctx, retryDelay)
+		}
+	}
+}
+
+// fail stops c and ends the watches that need its next version. The others get another cursor.
+func (c *cursor) fail(err error) {
+	h := c.hub
+	h.mutex.Lock()
+	defer h.unlockAndSend()
+	if c.ctx.Err() != nil {
+		return
+	}
+	for _, w := range h.stopCursor(c) {
+		if w.version > c.version {
+			h.waiting[w] = struct{}{}
+			continue
+		}
+		if errors.Is(err, txn.ErrHistoryTruncated) {
+			truncatedCount.Inc()
+		}
+		w.subscriber.failWatch(w, err)
+	}
+	h.assignWaiting()
+}
+
+// processBatch sends the changes of one batch. It first waits until c has a watch.
+func (c *cursor) processBatch(changes *store.Changes) error {
+	h, batch := c.hub, changes.Batch
+	h.mutex.Lock()
+	for c.index.count == 0 && c.ctx.Err() == nil {
+		if len(h.waiting) > 0 {
+			h.assignWaiting()
+		}
+		h.mutex.Unlock()
+		select {
+		case <-c.attached:
+		case <-c.ctx.Done():
+		}
+		h.mutex.Lock()
+	}
+	defer h.unlockAndSend()
+	switch {
+	case c.ctx.Err() != nil:
+		return c.ctx.Err()
+	case batch.LastVersion <= c.version:
+		return nil
+	case batch.Restore != nil:
+		return store.NewRestoredError(batch)
+	case batch.FirstVersion > c.version+1:
+		return txn.ErrTruncated
+	}
+	for event := range changes.ListEvents() {
+		c.sendEvent(event)
+	}
+	c.version = batch.LastVersion
+	// A watch that leaves between two batches can return to c.
+	for _, w := range c.exhausted {
+		if w.cursor == c {
+			c.detach(w)
+		}
+	}
+	clear(c.exhausted)
+	c.exhausted = c.exhausted[:0]
+	h.mergeCursor(c)
+	return nil
+}
+
+// matchEvent fills c.matches for event.
+func (c *cursor) matchEvent(event *txn.Event) {
+	c.matches = c.matches[:0]
+	var change *txn.Change
+	addMatch := func(w *watch) {
+		if w.version >= event.Version {
+			return
+		}
+		if w.matchIndex >= len(c.matches) || c.matches[w.matchIndex].watch != w {
+			if w.matchIndex = len(c.matches); w.matchIndex == cap(c.matches) {
+				c.matches = append(c.matches, match{})
+			}
+			c.matches = c.matches[:w.matchIndex+1]
+			c.matches[w.matchIndex].watch = w
+		}
+		if clipped, ok := change.Clip(w.keyRange); ok {
+			c.matches[w.matchIndex].changes = append(c.matches[w.matchIndex].changes, clipped)
+		}
+	}
+	for index := range event.Changes {
+		if change = &event.Changes[index]; change.Kind == txn.MutationDeleteRange {
+			c.index.visitRange(txn.Range{Start: change.Key, End: change.End}, addMatch)
+		} else {
+			c.index.visitKey(change.Key, addMatch)
+		}
+	}
+}
+
+// sendEvent buffers the part of event that each watch needs.
+func (c *cursor) sendEvent(event *txn.Event) {
+	c.matchEvent(event)
+	for index, matched := range c.matches {
+		w, part := matched.watch, *event
+		switch part.Changes = matched.changes; {
+		case len(part.Changes) == 0:
+		case w.credit <= -maxOverdraftBytes || w.subscriber.isCongested():
+			w.version = event.Version - 1
+			c.detach(w)
+			w.subscriber.blockWatch(w)
+		default:
+			c.encoded = txn.AppendEvent(c.encoded[:0], &part)
+			w.subscriber.addEvent(w, event.Version, c.encoded)
+			hadCredit := w.credit > 0
+			if w.credit -= int64(len(c.encoded)); hadCredit && w.credit <= 0 {
+				c.exhausted = append(c.exhausted, w)
+			}
+		}
+		clear(matched.changes)
+		c.matches[index] = match{changes: matched.changes[:0]}
+	}
+}

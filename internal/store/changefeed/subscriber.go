@@ -1,0 +1,198 @@
+package changefeed
+
+import (
+	"encoding/binary"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxUnsentBytes is the data for one connection at which its watches leave their cursors.
+	maxUnsentBytes = 4 << 20
+	// maxOverdraftBytes is how far a watch may exceed its credit to reach the end of a batch.
+	maxOverdraftBytes = 1 << 20
+	// maxRetainedBufferBytes is the largest buffer that a Subscriber keeps for reuse.
+	maxRetainedBufferBytes = 256 << 10
+)
+
+// watch is in at most one of a cursor, Hub.waiting and Subscriber.blocked, and in none without credit.
+type watch struct {
+	indexNode
+	subscriber *Subscriber
+	id         uint64
+	keyRange   txn.Range
+	// The node has every event through version, and through that of cursor if that is not nil.
+	version uint64
+	cursor  *cursor
+	// credit is the number of bytes of events that the node has room for.
+	credit int64
+	// matchIndex is the watch's element of cursor.matches, if it has one.
+	matchIndex int
+}
+
+// Subscriber is the watches of one connection.
+type Subscriber struct {
+	hub     *Hub
+	conn    *wire.Conn
+	watches map[uint64]*watch
+	// blocked has the watches that wait until the connection is no longer congested.
+	blocked      map[*watch]struct{}
+	isUnblocking bool
+	// buffer is the body of the next frame of store.TypeEvents.
+	buffer []byte
+	// isUnsent says that s is in Hub.unsent.
+	isUnsent bool
+}
+
+// NewSubscriber returns the Subscriber of conn. The caller closes it after conn.
+func (h *Hub) NewSubscriber(conn *wire.Conn) *Subscriber {
+	return &Subscriber{hub: h, conn: conn, watches: map[uint64]*watch{}, blocked: map[*watch]struct{}{}}
+}
+
+// HandleFrame serves store.TypeWatch, store.TypeWatchCredit or store.TypeWatchCancel.
+func (s *Subscriber) HandleFrame(frame wire.Frame) error {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	w := s.watches[frame.RequestID]
+	switch {
+	case frame.Type == store.TypeWatch && w == nil:
+		return s.addWatch(frame)
+	case frame.Type == store.TypeWatch:
+		s.removeWatch(w)
+		return txn.ErrMalformed.Withf("watch ID %d is in use", w.id)
+	case w == nil:
+	case frame.Type == store.TypeWatchCancel:
+		s.removeWatch(w)
+	default:
+		var message pb.WatchCredit
+		if err := s.conn.Parse(frame, &message); err != nil || message.Credit <= 0 {
+			s.removeWatch(w)
+			return txn.ErrMalformed.Withf("credit of watch %d is %d, expected a positive number", w.id, message.Credit)
+		}
+		hadCredit := w.credit > 0
+		if w.credit += message.Credit; !hadCredit {
+			s.resumeWatch(w)
+		}
+	}
+	return nil
+}
+
+// Close ends the watches.
+func (s *Subscriber) Close() {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	for _, w := range s.watches {
+		s.removeWatch(w)
+	}
+}
+
+// addWatch requires Hub.mutex, as do the methods below.
+func (s *Subscriber) addWatch(frame wire.Frame) error {
+	var request pb.WatchRequest
+	if err := request.UnmarshalVT(frame.Body); err != nil {
+		return s.conn.ReportMalformed(frame, err)
+	}
+	w := &watch{
+		subscriber: s, id: frame.RequestID, keyRange: txn.Range{Start: request.Start, End: request.End},
+		version: request.AfterVersion, credit: request.Credit,
+	}
+	if err := w.keyRange.Validate(); err != nil {
+		return err
+	}
+	if len(s.watches) >= txn.MaxWatches {
+		return txn.ErrOverloaded.Withf("connection has its limit of %d watches", txn.MaxWatches)
+	}
+	s.watches[w.id] = w
+	watchCount.Inc()
+	s.resumeWatch(w)
+	return nil
+}
+
+func (s *Subscriber) removeWatch(w *watch) {
+	if w.cursor != nil {
+		w.cursor.detach(w)
+	}
+	delete(s.hub.waiting, w)
+	delete(s.blocked, w)
+	delete(s.watches, w.id)
+	watchCount.Dec()
+}
+
+// failWatch ends w with err, which follows its events.
+func (s *Subscriber) failWatch(w *watch, err error) {
+	s.removeWatch(w)
+	s.writeEvents()
+	s.conn.Write(wire.Frame{Type: wire.TypeError, RequestID: w.id}, wire.EncodeError(err))
+	s.markUnsent()
+}
+
+// resumeWatch gives w a cursor once the connection can take its events, unless it has no credit.
+func (s *Subscriber) resumeWatch(w *watch) {
+	if w.credit > 0 && !s.isCongested() {
+		s.hub.assign(w)
+	} else {
+		s.blockWatch(w)
+	}
+}
+
+// blockWatch is resumeWatch, but never assigns w before Hub.mutex is released. Within a batch, w would
+// return to its cursor after the transaction that it lacks.
+func (s *Subscriber) blockWatch(w *watch) {
+	if w.credit <= 0 {
+		return
+	}
+	s.blocked[w] = struct{}{}
+	if !s.isUnblocking {
+		s.isUnblocking = true
+		go s.unblockWatches()
+	}
+}
+
+// unblockWatches takes Hub.mutex itself.
+func (s *Subscriber) unblockWatches() {
+	if s.conn.WaitWritable(s.conn.Context()) != nil {
+		return
+	}
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	watches := listWatches(s.blocked)
+	clear(s.blocked)
+	s.isUnblocking = false
+	s.hub.assignAll(watches)
+}
+
+func (s *Subscriber) isCongested() bool {
+	return len(s.buffer)+s.conn.GetBacklogBytes() > maxUnsentBytes
+}
+
+func (s *Subscriber) addEvent(w *watch, version uint64, encoded []byte) {
+	w.version, s.buffer = version, txn.AppendBytes(binary.AppendUvarint(s.buffer, w.id), encoded)
+	s.markUnsent()
+}
+
+// addProgressMark tells the node that w has reached version, unless it knows that.
+func (s *Subscriber) addProgressMark(w *watch, version uint64) {
+	if version > w.version && !s.isCongested() {
+		var scratch [binary.MaxVarintLen64]byte
+		s.addEvent(w, version, txn.AppendEvent(scratch[:0], &txn.Event{Version: version}))
+	}
+}
+
+func (s *Subscriber) markUnsent() {
+	if !s.isUnsent {
+		s.isUnsent, s.hub.unsent = true, append(s.hub.unsent, s)
+	}
+}
+
+// writeEvents moves the buffer to the connection, without flushing that.
+func (s *Subscriber) writeEvents() {
+	if len(s.buffer) > 0 {
+		s.conn.Write(wire.Frame{Type: store.TypeEvents, Body: s.buffer}, nil)
+	}
+	if s.buffer, s.isUnsent = s.buffer[:0], false; cap(s.buffer) > maxRetainedBufferBytes {
+		s.buffer = nil
+	}
+}

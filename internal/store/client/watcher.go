@@ -1,0 +1,151 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// The window of a watch is the bytes of events that may be in transit or buffered. It doubles each time
+// that the consumer takes half of it within windowGrowthTime.
+const (
+	minWindowBytes   = 128 << 10
+	maxWindowBytes   = 16 << 20
+	windowGrowthTime = time.Second
+)
+
+// watcher implements txn.Watcher. watchSet.mutex guards it.
+type watcher struct {
+	client   *Client
+	id       uint64
+	keyRange txn.Range
+	changed  chan struct{}
+
+	// queue has the encoded transactions that Next has not returned, and queuedBytes their size.
+	queue       [][]byte
+	queuedBytes int64
+	// version is that of the last event received. hasProgress says that it was a progress mark, which Next
+	// has not returned.
+	version     uint64
+	hasProgress bool
+	// start is the first event, until Next has returned it.
+	start *txn.Event
+	// err follows the queue.
+	err error
+
+	windowBytes int64
+	// consumedBytes is the size of the events that were returned since creditTime.
+	consumedBytes int64
+	creditTime    time.Time
+}
+
+func newWatcher(client *Client, keyRange txn.Range, version uint64) *watcher {
+	return &watcher{
+		client: client, keyRange: txn.Range{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)},
+		changed: make(chan struct{}, 1), version: version, start: &txn.Event{Version: version},
+		windowBytes: minWindowBytes, creditTime: time.Now(),
+	}
+}
+
+// writeRequest continues w on conn.
+func (w *watcher) writeRequest(conn *wire.Conn) {
+	w.consumedBytes = 0
+	conn.Write(wire.Frame{Type: store.TypeWatch, RequestID: w.id}, &pb.WatchRequest{
+		Start: w.keyRange.Start, End: w.keyRange.End, AfterVersion: w.version, Credit: w.windowBytes - w.queuedBytes,
+	})
+}
+
+func (w *watcher) addEvent(encoded []byte) {
+	reader := txn.NewReader(encoded)
+	if w.version, w.hasProgress = reader.ReadUvarint(), reader.Len() == 0; !w.hasProgress {
+		// The copy keeps a stalled watch from retaining the frames of the others.
+		w.queue, w.queuedBytes = append(w.queue, bytes.Clone(encoded)), w.queuedBytes+int64(len(encoded))
+	}
+	wakeup.Notify(w.changed)
+}
+
+func (w *watcher) fail(err error) {
+	w.err = err
+	wakeup.Notify(w.changed)
+}
+
+// Next implements txn.Watcher.
+func (w *watcher) Next(ctx context.Context) (*txn.Event, error) {
+	for ctx.Err() == nil {
+		event, encoded, err := w.takeEvent()
+		if encoded != nil {
+			event = &txn.Event{}
+			if err := event.Decode(encoded); err != nil {
+				w.closeWithError(err)
+				return nil, err
+			}
+		}
+		if event != nil || err != nil {
+			return event, err
+		}
+		select {
+		case <-w.changed:
+		case <-ctx.Done():
+		case <-w.client.ctx.Done():
+			w.closeWithError(ErrClosed)
+		}
+	}
+	return nil, txn.AsError(ctx.Err())
+}
+
+// takeEvent returns a progress mark, an encoded transaction, the final error or none of them.
+func (w *watcher) takeEvent() (mark *txn.Event, encoded []byte, err error) {
+	s := &w.client.watches
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case w.start != nil:
+		mark, w.start = w.start, nil
+	case len(w.queue) > 0:
+		encoded, w.queue[0] = w.queue[0], nil
+		w.queue = w.queue[1:]
+		w.returnCredit(s.conn, int64(len(encoded)))
+	case w.hasProgress:
+		mark, w.hasProgress = &txn.Event{Version: w.version}, false
+	default:
+		err = w.err
+	}
+	return mark, encoded, err
+}
+
+func (w *watcher) returnCredit(conn *wire.Conn, byteCount int64) {
+	w.queuedBytes, w.consumedBytes = w.queuedBytes-byteCount, w.consumedBytes+byteCount
+	if w.consumedBytes < w.windowBytes/2 || conn == nil || w.err != nil {
+		return
+	}
+	credit := w.consumedBytes
+	if time.Since(w.creditTime) < windowGrowthTime && w.windowBytes < maxWindowBytes {
+		credit, w.windowBytes = credit+w.windowBytes, 2*w.windowBytes
+	}
+	w.consumedBytes, w.creditTime = 0, time.Now()
+	conn.Send(wire.Frame{Type: store.TypeWatchCredit, RequestID: w.id}, &pb.WatchCredit{Credit: credit})
+}
+
+// Buffered implements txn.Watcher.
+func (w *watcher) Buffered() int {
+	w.client.watches.mutex.Lock()
+	defer w.client.watches.mutex.Unlock()
+	return len(w.queue)
+}
+
+// Close implements txn.Watcher.
+func (w *watcher) Close() { w.closeWithError(txn.ErrWatchClosed) }
+
+func (w *watcher) closeWithError(err error) {
+	s := &w.client.watches
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeWatcher(w, err)
+	w.start, w.queue, w.hasProgress = nil, nil, false
+}

@@ -1,0 +1,51 @@
+package seqkv
+
+import (
+	"context"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+type (
+	// WatchRequest selects a Prefix, or Start and End, and, if HasAfterVersion is set, the AfterVersion to
+	// continue from.
+	WatchRequest = txn.WatchRequest
+	// Event is a committed transaction: its Version, ID, CommitTime in Unix microseconds, and its Changes
+	// within the watched range. An Event without Changes is a progress mark: the watch has delivered
+	// everything through Version. The deletes of expired keys have the zero ID.
+	Event = txn.Event
+	// Change has the Kind MutationPut with Key, Value and ExpireTime, MutationDelete with Key, or
+	// MutationDeleteRange with Key and End. An add appears as the put of its result.
+	Change = txn.Change
+	// Watcher is an open watch. Next(ctx) waits for its next Event; the first is a progress mark with the
+	// version at which it starts. If the context of Next ends, the watch goes on; any other error is final.
+	// Buffered() is a number of events that Next can return without waiting. Close() ends the watch.
+	Watcher = txn.Watcher
+)
+
+// ErrHistoryTruncated ends a watch whose next changes are no longer retained. Read the range again, and
+// watch after the version of that read.
+var ErrHistoryTruncated = txn.ErrHistoryTruncated
+
+// Watch delivers each transaction that changes a key range exactly once, in version order. It resumes by
+// itself across failures of stores and nodes, and lasts until ctx ends or the Watcher is closed. Without
+// an AfterVersion it has every commit that begins after Watch returns. A caller that reads slowly delays
+// nobody else.
+func (db *DB) Watch(ctx context.Context, request WatchRequest) (Watcher, error) {
+	watcher, err := db.backend.Watch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &boundWatcher{Watcher: watcher, stop: context.AfterFunc(ctx, watcher.Close)}, nil
+}
+
+// boundWatcher is closed with a context.
+type boundWatcher struct {
+	Watcher
+	stop func() bool
+}
+
+func (w *boundWatcher) Close() {
+	w.stop()
+	w.Watcher.Close()
+}
