@@ -22,7 +22,7 @@ that was pending on it.
 
 With that alone (`af7893c`), 60,000 offered gave 26,000 to 52,000 committed instead of 2,800.
 
-## Admission control
+## The first admission control
 
 Refusing at the store is too late on one machine: a refused transaction has already cost its read. So
 each node limits its transactions in progress, and the signal is the minimum latency of a 100 ms
@@ -69,6 +69,39 @@ in this test; `TestAdmissionLeavesFloorAfterBacklog` covers the first alone.
 With the race detector the test still failed in 2 of 2 runs on 8 busy cores, once with calls of 8.3 s
 and once with a changed epoch. The retrying clients and the proxies share one process, which used all
 the CPU that it could get. The skip stays.
+
+## A window that only new transactions wait for
+
+The controller above collapsed with callers of `Read` and `Commit` that retry refusals at once. `market` from one
+process with 16 nodes on two cores, at 12,000 tx/s and then three times that for 10 s, fell to about 2,500 tx/s and
+stayed there for 35 s after the overload, with 1.3 million refusals. There were two causes. Only the commit was
+admitted, so each refusal wasted three reads. And a refusal took no time, so the retries took the CPU, which kept
+latency high and the limit at its floor while the stores were idle.
+
+The replacement counts requests instead of transactions, makes only the first of a transaction wait, and refuses
+only after a wait. It has no intervals, no throughput estimate and one rule for the base latency instead of three.
+Each row is one run of that case on a machine that others were loading, where the peak was 14,000 to 22,000 tx/s.
+
+| Version | Committed per second during the overload | Afterwards |
+|---|---|---|
+| Before | 2,500 to 5,900 | No recovery until the load stopped |
+| Wait of 250 ms once the queue has lasted 2 s, oldest first | 7,300 to 17,700 | Normal after 3 s |
+| Wait of 2 s, newest first, growth weighted by latency (kept) | 10,500 to 21,700 | Normal after 2 s |
+
+- **The wait sets the cost of refusals.** In a profile, one refused attempt cost about 10 µs with cold caches. 32,000
+  callers that wait 250 ms are more than a core. At 2 s most callers are refused once.
+- **With a long wait, oldest first recovers slowly**, because new arrivals queue behind 2 s of backlog. Newest first
+  would starve part of a closed loop, so it needs a queue of more than 250 ms of work that has lasted 2 s.
+- **Growth by one request per fast answer was wrong.** With reads of 1 ms and slow commits, the window doubled every
+  millisecond until the first slow commit came back: 1,700 requests in the unit test, where 50 were right.
+- **Network clients** take 500 ms of silence for a failed node, so `seqkv node` waits only 400 ms. Its limit of
+  concurrent calls refuses at once, and a node cannot delay more refusals than it has memory for. With 40 `Dial` clients
+  on one node, three times 7,000 tx/s gave 100 to 2,000 tx/s. Keeping a quarter of the calls for transactions that
+  have begun, and having `Dial` take 2 s to report a refusal, gave 5,500 to 10,500. They were not measured apart.
+
+With 40 node processes, three times 12,000 tx/s gave 28,700 to 35,000. A single process still loses throughput as
+30,000 waiting goroutines pile up in it. Callers of other libraries that retry at once can still saturate a
+`seqkv node` once more than 3,072 of them wait.
 
 ## Two lease and clock bugs that the independent tests found
 

@@ -45,6 +45,8 @@ Three alternating runs, fault phase. The later commit also has other work on ste
 
 ## Conflict backoff
 
+[Fair retries](fair-retries.md) have replaced this.
+
 The figure with retries belongs to the most popular player, who gets 60 transactions per second and can
 commit one per round trip. A loser slept for up to 128 ms while new arrivals took the key. A model of that
 one player (30 s, median of 7 seeds) gave these longest latencies in ms:

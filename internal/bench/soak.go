@@ -28,7 +28,8 @@ func (r *runner) runSoakClient(ctx context.Context) {
 	for ; ctx.Err() == nil; <-ticker.C {
 		id := txn.NewID(r.db.NewID().Time() - soakIDAge.Microseconds())
 		put := seqkv.Mutation{Kind: seqkv.MutationPut, Key: []byte(soakKey), Value: id[:]}
-		outcome, err := r.db.Commit(context.WithoutCancel(ctx), &seqkv.Transaction{ID: id, Mutations: []seqkv.Mutation{put}})
+		transaction := &seqkv.Transaction{ID: id, Mutations: []seqkv.Mutation{put}}
+		outcome, err := r.db.Commit(context.WithoutCancel(ctx), transaction)
 		if err != nil {
 			record := &loadgen.Record{ID: id}
 			record.State = classifyFailure(record, err)

@@ -29,7 +29,8 @@ type testCluster struct {
 func newTestCluster(clusterRate float64) *testCluster {
 	start, serve := time.Now(), func() { time.Sleep(time.Millisecond) }
 	getConsumedCount := func() uint64 { return uint64(time.Since(start).Seconds() * clusterRate) }
-	return &testCluster{admissionController: newAdmissionController(0, getConsumedCount), serve: [...]func(){serve, serve}}
+	controller := newAdmissionController(0, getConsumedCount)
+	return &testCluster{admissionController: controller, serve: [...]func(){serve, serve}}
 }
 
 // limitRate makes the server of limited finish rate requests per second. Sending on the result stalls it.

@@ -77,7 +77,8 @@ func (d *Dataset) GetSplitKeys(playerCount, shardCount int) (keys []string) {
 	}
 	for index := 1; index < shardCount; index++ {
 		position := familyCount * playerCount * index / shardCount
-		keys = append(keys, string(d.ListRanges(position%playerCount, playerCount, playerCount)[position/playerCount].Start))
+		ranges := d.ListRanges(position%playerCount, playerCount, playerCount)
+		keys = append(keys, string(ranges[position/playerCount].Start))
 	}
 	return keys
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -91,7 +92,7 @@ func sealDocument(key, document []byte, counter uint64) []byte {
 func parseDocument(key, document []byte) (uint64, error) {
 	var buffer [hashLength]byte
 	if len(document) < minDocumentBytes ||
-		string(document[checksumOffset:][:hashLength]) != string(appendHex(buffer[:0], computeDocumentChecksum(key, document))) {
+		!bytes.HasPrefix(document[checksumOffset:], appendHex(buffer[:0], computeDocumentChecksum(key, document))) {
 		return 0, fmt.Errorf("%w: key %q has a document that was not written to it: %.64q", ErrWrongAnswer, key, document)
 	}
 	return strconv.ParseUint(string(document[counterOffset:][:hashLength]), 16, 64)

@@ -2,7 +2,7 @@
 // and reads no clock.
 //
 // A loser gets a reservation for the keys of its lost attempt. Its verdict is withheld while an older
-// active reservation overlaps it, so the retries of one key run one after another. A reservation is
+// active reservation writes a key that it reads, so the retries of one key run one after another. A reservation is
 // active from that verdict until the retry is decided or a timeout passes. If the retry loses as well,
 // the reservation keeps its age and becomes exclusive: while it is active, a younger entry that would
 // commit a write to a key that it reads is deferred. Such an entry gets no outcome, and its node is
@@ -194,7 +194,7 @@ func (t *Table) withhold(
 	t.setState(r, stateWaiting, now+MaxDelay)
 	t.setSignatures(r, signatures)
 	t.size -= r.size
-	r.footprint.copyFrom(attempt)
+	r.copyFrom(attempt)
 	t.size += r.size
 	r.verdict, r.blocker = store.Verdict{Origin: verdict.Origin, Record: bytes.Clone(verdict.Record)}, nil
 	return r
@@ -300,11 +300,11 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	return true
 }
 
-// findBlocker returns an older active reservation that overlaps r, or nil. A younger one does not
-// block, so the oldest transaction never waits.
+// findBlocker returns an older active reservation that writes a key that r reads, or nil. A younger one
+// does not block, so the oldest transaction never waits.
 func (t *Table) findBlocker(r *Reservation) *Reservation {
 	for _, other := range slices.Backward(t.active) {
-		if other.order < r.order && (other.readsWriteOf(&r.footprint) || r.readsWriteOf(&other.footprint)) {
+		if other.order < r.order && r.readsWriteOf(&other.footprint) {
 			return other
 		}
 	}

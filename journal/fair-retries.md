@@ -1,0 +1,73 @@
+# Fair retries
+
+## Problem
+
+A retry raced new arrivals and other retries. The most popular player of `trade` gets 60 transactions per
+second (90 at 20,000 tx/s with 50,000 players), and about 90% of the pairs among them overlap, so that player can
+commit about one per attempt. Some callers lost for 2 s and gave up, 589 in 20 s on VMs. After a failover the
+backoff of `RunTransaction` made the backlog of that player last 2 s. A transaction over 100 popular keys met
+several writes in each attempt.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Backoff, with any schedule | Modelled in [restarts.md](restarts.md#conflict-backoff). None bounds the wait. |
+| Leave a delayed entry in the queue | A batch consumes a span, so every entry behind it would wait, including the retry that it waits for. |
+| Keep it in the sequencer, and name it in a later batch | Not built. Truncation, the feed, shards, PostgreSQL and the standby all assume that a cursor has passed what is consumed. |
+| Abort the younger entry | No new protocol, but a blind write would fail without any cause of its own. |
+| Withhold the loser's verdict until its turn | Built. It needs no format, and no logic in a client. It cannot stop a new arrival, so alone it does not help a wide transaction. |
+| Skip the younger entry, and ask its node to resend | Built. `StatusSkipped` already means "no outcome" to every store and to the previous release. It costs another copy of the entry and one outcome lookup. |
+
+The last two are combined, and the second applies only after a second loss or to a transaction with 64 reads.
+A first loss does not show that the caller retries at all, and a new arrival that overtakes a retry is still a
+commit. This keeps deferrals rare: 14 for 1,120 used reservations in the first run below.
+
+Three details came from thinking through bad cases, not from measurements:
+
+- A waiting reservation blocks nobody, and only an older one blocks. Otherwise the queue of one popular player
+  would hold the keys of all its trading partners.
+- Age ends after 1 s. On a key with more demand than commits, strict order would give each turn to a caller at
+  its retry timeout, which would leave it unused.
+- Only "the older one writes what I read" makes a retry wait. The first version also waited for the reverse,
+  which serializes pairs that can both commit. The gain was not measured.
+
+## Recognizing a retry
+
+A retry has a new ID, and the entry format is frozen. A marker in the ID would need logic in every client. The
+overlap of read sets fails for dependent reads: in `market`, a rival shares more keys with the lost attempt than
+its retry does. So a retry is an entry with the same node and first read, or with the same set of reads, whose
+read version is not older than the verdict. Identical transactions on one node cannot be told apart; they commit
+one per turn, but not strictly in order.
+
+## Measurements
+
+16 nodes, 3,000 tx/s for 8 s, one run each on a busy machine, before and after:
+
+| Players | Attempts that lost | p99 | p99.9 | Longest | Given up |
+|---|---|---|---|---|---|
+| 2,000 | 6.7%, 4.5% | 28, 21 ms | 50, 33 ms | 128, 55 ms | 0, 0 |
+| 500 | 25.9%, 15.5% | 82, 43 ms | 321, 94 ms | 2,020, 110 ms | 1, 0 |
+
+At 20,000 tx/s with 50,000 players, on the same busy machine, the longest transaction followed the median
+latency. With a median of 4.9 to 5.7 ms it was 61 to 97 ms in 6 runs; without reservations, 73 to 177 ms in 4 runs
+with a median of 4.1 to 6.0 ms. With a median of 6.1 to 7.7 ms it was 131 to 743 ms in 3 runs, and 251 and 263 ms
+without. From 12 ms the top player has more demand than commits. The longest was then 0.5 to 1.1 s either way, and
+order made more transactions slow: 773 and 1,630 took over 100 ms, against 223 to 338. A race needs no verdict
+between two commits, so a saturated key probably commits somewhat more often without order.
+
+## The bound that remains
+
+One turn is a verdict, a read, an enqueue and a batch. Neither of these was built:
+
+- Publishing the next verdict when the previous retry is resolved, not when it is durable. It saves about a
+  third of a turn, but by estimate the read would then miss that write about four times in ten, and lose a whole turn.
+- A verdict that carries a snapshot version, so that the retry's read needs no barrier. It saves two hops, only
+  for `RunTransaction`, and changes the verdict format. It cannot carry values, of which the sequencer has digests.
+
+## What went wrong
+
+- A request to resend is the one verdict that no lookup finds. `TestUnparseableVerdictsAreLookedUp` showed
+  entries waiting for the 1 s timer. A node now resends an ID whose verdict was unparseable and has no outcome.
+- A first version of the simulation's burst test expected two attempts at most. Seed 11 had a slow first attempt
+  overtake the first retry, which the design allows; it now expects three, and one conflict per transaction in all.
