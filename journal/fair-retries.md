@@ -42,6 +42,16 @@ one per turn, but not strictly in order.
 
 ## Measurements
 
+`ranking` with 400 nodes at 60,000 tx/s for 8 s, on a machine of its own. Three alternating runs with reservations
+turned off and on, both without a backoff. The host withheld 2.4% of the CPU in the first run, and at most 0.7% in the others.
+
+| Reservations | p99 ms | Longest ms | Most attempts, 100-key transaction | CPU µs per transaction | Sequencer busy, of 8 s |
+|---|---|---|---|---|---|
+| Off | 65.6, 16.6, 15.9 | 720, 89, 308 | 26, 14, 32 | 353, 343, 350 | 3.54, 3.43, 3.42 |
+| On | 16.6, 15.9, 12.5 | 48, 44, 51 | 2, 2, 3 | 340, 339, 319 | 3.52, 3.59, 3.30 |
+
+With them no transaction needed more than three attempts, and their cost is below the noise.
+
 16 nodes, 3,000 tx/s for 8 s, one run each on a busy machine, before and after:
 
 | Players | Attempts that lost | p99 | p99.9 | Longest | Given up |

@@ -81,3 +81,18 @@ allow 190,000 tx/s at 100% utilization.
   arrives together with data would be missed.
 - With 16 nodes at 150,000 tx/s, a read waits 4 to 8 ms for storage to apply the last batch. Decoding
   the next batch on a second goroutine would take about a fifth off the serial part.
+
+## Reads with a version stay in the same groups
+
+A group waits for one freshness barrier if any of its reads needs it, so the dependent reads of `market` wait for the
+barriers of other transactions. Giving reads with a version their own groups was tried and dropped. Three alternating
+runs of 8 s, 400 nodes, 60,000 tx/s; the second row also had [fair retries](fair-retries.md):
+
+| Groups | p50 ms | p99 ms | Mean read ms | CPU µs per transaction |
+|---|---|---|---|---|
+| Shared | 26.0, 18.3, 14.1 | 72, 43, 33 | 5.7, 4.1, 3.1 | 406, 424, 408 |
+| Separate | 16.1, 18.2, 11.2 | 48, 54, 28 | 3.1, 3.5, 2.1 | 432, 442, 422 |
+
+Reads are faster, but replies share fewer writes, and with the cores 80% busy p99 did not clearly move. It may pay
+where the barrier crosses a real network. The rest of the profile is flat: system calls are 30% of both nodes and
+stores, for four round trips per transaction.
