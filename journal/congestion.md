@@ -103,6 +103,10 @@ With 40 node processes, three times 12,000 tx/s gave 28,700 to 35,000. A single 
 30,000 waiting goroutines pile up in it. Callers of other libraries that retry at once can still saturate a
 `seqkv node` once more than 3,072 of them wait.
 
+Three later runs of the single process, with overloads of 20 and 30 s, fell below their base rate before the overload
+began, and did not recover. The machine's load average was then 74 to 127 on 32 cores. Whether the window made that
+worse is not known: it takes a scheduling delay of over 50 ms for congestion, even if other programs cause it.
+
 ## Two lease and clock bugs that the independent tests found
 
 - A sequencer that could send but not receive kept the lease for ever: the client retransmitted one
