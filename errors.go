@@ -20,10 +20,13 @@ var (
 	ErrIDReused = txn.ErrIDReused
 	// ErrIDExpired means that the ID is older than outcome retention.
 	ErrIDExpired = txn.ErrIDExpired
-	// ErrSnapshotExpired means that the read version was superseded more than 5 s ago.
+	// ErrSnapshotExpired means that the read version was superseded more than 5 s ago, or that a
+	// long snapshot is gone.
 	ErrSnapshotExpired = txn.ErrSnapshotExpired
 	// ErrSnapshotUnknown means that no read has returned the read version.
 	ErrSnapshotUnknown = txn.ErrSnapshotUnknown
+	// ErrIncompatible means that the backend or the version of the cluster lacks a feature.
+	ErrIncompatible = txn.ErrIncompatible
 	// ErrOverloaded and ErrDiskFull mean that this request was not enqueued.
 	ErrOverloaded = txn.ErrOverloaded
 	ErrDiskFull   = txn.ErrDiskFull

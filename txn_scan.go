@@ -12,8 +12,8 @@ func (tx *Txn) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, er
 		return nil, tx.err
 	}
 	keyRange, err := request.GetRange()
-	if err == nil && request.HasReadVersion {
-		err = ErrInvalidArgument.Withf("a scan inside a transaction cannot set its own read version")
+	if err == nil && (request.HasReadVersion || request.SnapshotID != "") {
+		err = ErrInvalidArgument.Withf("a scan inside a transaction cannot set its own read version or snapshot")
 	}
 	if err != nil {
 		return nil, tx.failAttempt(err)

@@ -2,16 +2,13 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/seqkv/seqkv/internal/backup"
+	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/store/client"
 )
 
@@ -22,7 +19,6 @@ const (
 
 func init() {
 	registerCommand(newBackupCommand)
-	registerCommand(newRestoreCommand)
 }
 
 // storeClientFlags select the store processes, directly or through a node's status.
@@ -85,7 +81,7 @@ The file appears under its name only when it is complete.`,
 	}
 	storeFlags := app.addStoreClientFlags(command)
 	path := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
-	rateMiBytes := command.Flags().Int64("max-rate", backup.DefaultBytesPerSecond>>20, "limit in MiB per second, or 0 for none")
+	rateMiBytes := command.Flags().Int64("max-rate", archive.DefaultBytesPerSecond>>20, "limit in MiB per second, or 0 for none")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
 			return newUsageError("--output is required")
@@ -98,13 +94,13 @@ The file appears under its name only when it is complete.`,
 			return err
 		}
 		defer source.Close()
-		var summary backup.Summary
+		var summary archive.Summary
 		report := command.OutOrStdout()
 		if *path == "-" {
 			report = command.ErrOrStderr()
-			summary, err = backup.Write(command.Context(), source, command.OutOrStdout(), *rateMiBytes<<20, command.ErrOrStderr())
+			summary, err = archive.Write(command.Context(), source, command.OutOrStdout(), *rateMiBytes<<20, command.ErrOrStderr())
 		} else {
-			summary, err = backup.Create(command.Context(), source, *path, *rateMiBytes<<20, command.ErrOrStderr())
+			summary, err = archive.Create(command.Context(), source, *path, *rateMiBytes<<20, command.ErrOrStderr())
 		}
 		if err != nil {
 			return err
@@ -114,88 +110,14 @@ The file appears under its name only when it is complete.`,
 	return command
 }
 
-func newRestoreCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore --input FILE",
-		Short: "Restore a backup into a new cluster",
-		Long: `Check a backup, and then write it into a new cluster that has no commits.
-The cluster serves nothing until the restore is complete. Its versions continue above any that the old cluster issued.`,
-		GroupID: groupOperate,
-		Args:    cobra.MaximumNArgs(1),
-	}
-	storeFlags := app.addStoreClientFlags(command)
-	path := command.Flags().StringP("input", "i", "", "file that 'seqkv backup' wrote; may also be given as the argument")
-	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the file and contact no cluster")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if (*path == "") == (len(arguments) == 0) {
-			return newUsageError("expected one backup file, as --input or as the argument")
-		}
-		if len(arguments) > 0 {
-			*path = arguments[0]
-		}
-		file, byteCount, err := openRegularFile(*path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		var target *client.Client
-		// A wrong address is reported before the check, which reads the whole file.
-		if !*isVerifyOnly {
-			if target, err = storeFlags.openClient(command); err != nil {
-				return err
-			}
-			defer target.Close()
-		}
-		summary, err := backup.Verify(command.Context(), file, byteCount, command.ErrOrStderr())
-		if err != nil {
-			return fmt.Errorf("%s: %w", *path, err)
-		}
-		result, text := newBackupJSON(summary), "verified "+formatBackup(summary)
-		if !*isVerifyOnly {
-			version, err := restoreBackup(command, target, io.NewSectionReader(file, 0, byteCount), summary)
-			if err != nil {
-				return err
-			}
-			result["restored_version"], text = version, fmt.Sprintf("restored %s\nthe next commit gets version %d", formatBackup(summary), version+1)
-		}
-		return printResult(command.OutOrStdout(), storeFlags.isJSON, result, text)
-	}
-	return command
-}
-
-func openRegularFile(path string) (*os.File, int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, 0, newUsageError("%w", err)
-	}
-	if !info.Mode().IsRegular() {
-		return nil, 0, newUsageError("%q is not a regular file; restore reads its input twice", path)
-	}
-	file, err := os.Open(path)
-	return file, info.Size(), err
-}
-
-func restoreBackup(command *cobra.Command, target *client.Client, input io.Reader, summary backup.Summary) (uint64, error) {
-	status, err := target.GetStatus(command.Context())
-	if err != nil {
-		return 0, err
-	}
-	if status.ClusterId == summary.ClusterID {
-		return 0, errors.New("the backup was taken from this cluster; restore requires a new cluster")
-	}
-	log := target.OpenLog()
-	defer log.Close()
-	return backup.Restore(command.Context(), log, input, summary, command.ErrOrStderr())
-}
-
-func newBackupJSON(summary backup.Summary) jsonObject {
+func newBackupJSON(summary archive.Summary) jsonObject {
 	return jsonObject{
 		"cluster_id": summary.ClusterID, "version": summary.Version, "time": time.UnixMicro(summary.Time).UTC(),
 		"row_count": summary.RowCount, "outcome_count": summary.OutcomeCount, "byte_count": summary.ByteCount,
 	}
 }
 
-func formatBackup(summary backup.Summary) string {
+func formatBackup(summary archive.Summary) string {
 	return fmt.Sprintf("backup of cluster %s at version %d (%s): %d keys, %d outcomes, %d bytes", formatBytes([]byte(summary.ClusterID)),
 		summary.Version, time.UnixMicro(summary.Time).UTC().Format(time.RFC3339), summary.RowCount, summary.OutcomeCount, summary.ByteCount)
 }

@@ -2,8 +2,8 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -106,19 +106,9 @@ func formatScanFlags(request seqkv.ScanRequest, limit int) string {
 func (s *session) printScan(ctx context.Context, request seqkv.ScanRequest, limit int) error {
 	output := bufio.NewWriter(s.stdout)
 	defer output.Flush()
-	for rowCount := 0; ; {
-		if limit > 0 {
-			request.Limit = min(limit-rowCount, seqkv.MaxScanRows)
-		}
-		page, err := s.db.Scan(ctx, request)
-		if errors.Is(err, seqkv.ErrSnapshotExpired) {
-			return fmt.Errorf("%w after %d rows; continue at a newer snapshot with %s",
-				err, rowCount, formatScanFlags(request, limit-rowCount))
-		}
-		if err != nil {
-			return err
-		}
-		if s.isJSON && !request.HasReadVersion {
+	rowCount, hasMore := 0, false
+	err := s.scanPages(ctx, request, limit, func(page *seqkv.ScanResponse) error {
+		if s.isJSON && rowCount == 0 {
 			fmt.Fprintf(output, `{"read_version":%d,"entries":[`, page.ReadVersion)
 		}
 		for _, item := range page.Entries {
@@ -132,17 +122,11 @@ func (s *session) printScan(ctx context.Context, request seqkv.ScanRequest, limi
 			}
 			rowCount++
 		}
-		if !page.More || rowCount == limit {
-			if s.isJSON {
-				fmt.Fprintf(output, "],\"more\":%t}\n", page.More)
-			}
-			return output.Flush()
-		}
-		request.ReadVersion, request.HasReadVersion = page.ReadVersion, true
-		if request.Reverse {
-			request.End = page.ContinueKey
-		} else {
-			request.Start = page.ContinueKey
-		}
+		hasMore = page.More
+		return output.Flush()
+	})
+	if err == nil && s.isJSON {
+		fmt.Fprintf(output, "],\"more\":%t}\n", hasMore)
 	}
+	return cmp.Or(err, output.Flush())
 }

@@ -21,6 +21,8 @@ type Database interface {
 	// LookupOutcome returns nil, nil while the ID is undecided.
 	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
+	CreateSnapshot(context.Context) (txn.SnapshotID, error)
+	ReleaseSnapshot(context.Context, txn.SnapshotID) error
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
 	// NewID returns the zero ID until CheckReady has returned nil once.
 	NewID() txn.ID

@@ -21,6 +21,8 @@ const (
 	MethodLookupOutcome
 	MethodNewTransactionID
 	MethodGetStatus
+	MethodCreateSnapshot
+	MethodReleaseSnapshot
 	// MethodCount is the number of methods with one response.
 	MethodCount
 	// MethodWatch is a stream, which the framed protocol does not carry.
@@ -48,6 +50,8 @@ var methods = [...]struct {
 	MethodLookupOutcome:    {"LookupOutcome", security.RoleReadOnly},
 	MethodNewTransactionID: {"NewTransactionID", security.RoleReadOnly},
 	MethodWatch:            {"Watch", security.RoleReadOnly},
+	MethodCreateSnapshot:   {"CreateSnapshot", security.RoleReadOnly},
+	MethodReleaseSnapshot:  {"ReleaseSnapshot", security.RoleReadOnly},
 	MethodGetStatus:        {"GetStatus", security.RoleReadOnly},
 }
 

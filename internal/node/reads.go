@@ -69,6 +69,9 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	if request.HasReadVersion {
 		storeRequest.Version = new(request.ReadVersion)
 	}
+	if err := selectSnapshot(storeRequest, request.SnapshotID); err != nil {
+		return nil, err
+	}
 	result, err := n.readStore(ctx, storeRequest)
 	if err != nil {
 		return nil, err
@@ -106,6 +109,9 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 	}}
 	if request.HasReadVersion {
 		storeRequest.Version = new(request.ReadVersion)
+	}
+	if err := selectSnapshot(storeRequest, request.SnapshotID); err != nil {
+		return nil, err
 	}
 	result, err := n.readStore(ctx, storeRequest)
 	if err != nil {

@@ -62,6 +62,13 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	c.Batch, c.Writes, c.Outcomes, c.buffer = batch, c.Writes[:0], c.Outcomes[:0], c.buffer[:0]
 	c.decoder.Reset()
 	if batch.Restore != nil {
+		for _, deletion := range batch.Restore.Deletions {
+			write := Write{Kind: txn.MutationDelete, Key: deletion.Key, Version: batch.LastVersion}
+			if len(deletion.End) > 0 {
+				write.Kind, write.Value = txn.MutationDeleteRange, deletion.End
+			}
+			c.Writes = append(c.Writes, write)
+		}
 		for _, row := range batch.Restore.Rows {
 			c.Writes = append(c.Writes, Write{
 				Kind: txn.MutationPut, Key: row.Key, Value: row.Value, Version: row.Version, ExpireTime: row.ExpireTime,

@@ -63,6 +63,11 @@ const (
 	TypeWatchCancel
 	// TypeEvents pushes pairs of a watch ID (uvarint) and an encoded txn.Event (txn.AppendBytes).
 	TypeEvents
+
+	// TypeSnapshot is a pb.SnapshotRequest, answered with a pb.SnapshotResult.
+	TypeSnapshot
+	// TypePages is a pb.PageRequest, answered with a stream of pb.Dump.
+	TypePages
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

@@ -70,6 +70,13 @@ type Backend interface {
 	// Backup emits every row and outcome of one snapshot. The last chunk has Last set.
 	Backup(ctx context.Context, emit func(*pb.Dump) error) error
 
+	// ReadPages emits the rows or outcomes of a valid range, in pages with ascending resume keys. A page has
+	// the version and the sequence of its snapshot. The last one has Last set.
+	ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error
+
+	// ManageSnapshot creates or releases a long snapshot, or returns txn.ErrIncompatible.
+	ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error)
+
 	// GetStatus reports on all store processes. It answers even without a quorum.
 	GetStatus(ctx context.Context) *pb.StoreStatus
 

@@ -82,6 +82,16 @@ func validateRestore(batch *pb.Batch) error {
 				index, len(row.Key), len(row.Value), row.Version, txn.MaxKeyBytes, txn.MaxValueBytes, batch.LastVersion)
 		}
 	}
+	for index, deletion := range batch.Restore.Deletions {
+		mutation := txn.Mutation{Kind: txn.MutationDelete, Key: deletion.Key}
+		if len(deletion.End) > 0 {
+			mutation.Kind, mutation.End = txn.MutationDeleteRange, deletion.End
+		}
+		transaction := txn.Transaction{ID: txn.NewID(batch.Time), Mutations: []txn.Mutation{mutation}}
+		if err := transaction.Validate(); err != nil {
+			return fmt.Errorf("deletion %d: %w", index, err)
+		}
+	}
 	for index, record := range batch.Restore.Outcomes {
 		if _, err := txn.Record(record).Decode(); err != nil {
 			return fmt.Errorf("outcome %d: %w", index, err)

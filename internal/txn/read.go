@@ -7,6 +7,8 @@ type ReadRequest struct {
 	// the read sees every commit acknowledged before it began.
 	ReadVersion    uint64
 	HasReadVersion bool
+	// SnapshotID, if not empty, is the String of the long snapshot to read.
+	SnapshotID string
 }
 
 // Item is a key with its value. An absent key has Version 0.
@@ -38,6 +40,8 @@ type ScanRequest struct {
 	Reverse        bool
 	ReadVersion    uint64
 	HasReadVersion bool
+	// SnapshotID, if not empty, is the String of the long snapshot to read.
+	SnapshotID string
 }
 
 // ScanResponse is the result of a ScanRequest.

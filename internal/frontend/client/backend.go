@@ -15,6 +15,8 @@ type Backend interface {
 	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
+	CreateSnapshot(context.Context) (txn.SnapshotID, error)
+	ReleaseSnapshot(context.Context, txn.SnapshotID) error
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
 	NewID() txn.ID
 	Close() error

@@ -21,6 +21,8 @@ var handlers = [...]handler{
 	frontend.MethodGetOutcome:       newHandler(serveGetOutcome),
 	frontend.MethodLookupOutcome:    newHandler(serveLookupOutcome),
 	frontend.MethodNewTransactionID: newHandler(serveNewTransactionID),
+	frontend.MethodCreateSnapshot:   newHandler(serveCreateSnapshot),
+	frontend.MethodReleaseSnapshot:  newHandler(serveReleaseSnapshot),
 	frontend.MethodGetStatus:        newHandler(serveGetStatus),
 	// Each protocol serves the stream itself.
 	frontend.MethodWatch: {newRequest: func() convert.Message { return &seqkvv1.WatchRequest{} }},

@@ -33,6 +33,8 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.shards.ServeExport(conn, frame)
 		case transport.TypeUsage:
 			err = b.shards.ServeUsage(conn, frame)
+		case transport.TypeSnapshot:
+			err = b.shards.ServeSnapshot(conn, frame)
 		case transport.TypeInit:
 			err = b.controller.ServeInit(b.ctx, conn, frame)
 		case transport.TypeChange:

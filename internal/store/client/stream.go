@@ -120,7 +120,14 @@ func (l *Log) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*
 
 // Backup emits the chunks of one snapshot. It does not resume after a failure.
 func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
-	err := c.receiveStream(ctx, c.home.Load().address, store.TypeBackup, nil, backupTimeout, func(conn *wire.Conn, frame wire.Frame) error {
+	return c.receiveDumps(ctx, c.home.Load().address, store.TypeBackup, nil, emit)
+}
+
+// receiveDumps emits the replies to request through the one that has Last set.
+func (c *Client) receiveDumps(
+	ctx context.Context, address string, frameType wire.Type, request wire.Message, emit func(*pb.Dump) error,
+) error {
+	err := c.receiveStream(ctx, address, frameType, request, backupTimeout, func(conn *wire.Conn, frame wire.Frame) error {
 		dump := &pb.Dump{}
 		if err := conn.Parse(frame, dump); err != nil {
 			return err

@@ -15,8 +15,9 @@ const (
 	maxConcurrentBackups = 2
 	backupChunkRows      = 2048
 	// backupOutcomeRows is the number of rows of the outcomes table per chunk.
-	backupOutcomeRows  = 128
-	backupQueryTimeout = time.Minute
+	backupOutcomeRows    = 128
+	maxOutcomeChunkBytes = backupOutcomeRows * maxPackedOutcomeBytes
+	backupQueryTimeout   = time.Minute
 )
 
 // backup is one snapshot of the overlay over one database snapshot of the tables.
@@ -39,10 +40,10 @@ func (g *Gateway) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 	if err := b.begin(ctx, g); err != nil {
 		return err
 	}
-	if err := b.emitRows(ctx); err != nil {
+	if err := b.emitRows(ctx, txn.Range{}); err != nil {
 		return err
 	}
-	if err := b.emitOutcomes(ctx); err != nil {
+	if err := b.emitOutcomes(ctx, txn.Range{}); err != nil {
 		return err
 	}
 	return b.emitChunk(&pb.Dump{Last: true})
@@ -66,7 +67,6 @@ func (b *backup) begin(ctx context.Context, g *Gateway) (err error) {
 	batch.Queue(`SET LOCAL idle_in_transaction_session_timeout = '5min'`)
 	batch.Queue(`SELECT sequence, target_sequence, pg_table_size('rows') * 3 / 5 + pg_table_size('outcomes') FROM checkpoint`).
 		QueryRow(scanInto(&b.tables.flushed, &b.tables.target, &b.estimatedBytes))
-	batch.Queue(`DECLARE outcome_cursor NO SCROLL CURSOR FOR SELECT records FROM outcomes WHERE id_time >= $1`, b.snapshot.state.Horizon)
 	if err := b.session.send(ctx, batch); err != nil {
 		return wrapUnavailable(err)
 	}
@@ -80,9 +80,9 @@ func (b *backup) emitChunk(dump *pb.Dump) error {
 	return b.emit(dump)
 }
 
-func (b *backup) emitRows(ctx context.Context) error {
-	for start := []byte(nil); ; {
-		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, Limit: backupChunkRows}, txn.MaxScanBytes)
+func (b *backup) emitRows(ctx context.Context, keyRange txn.Range) error {
+	for start := keyRange.Start; ; {
+		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, End: keyRange.End, Limit: backupChunkRows}, txn.MaxScanBytes)
 		for !s.isDone() {
 			current := s.getNextPage()
 			queryContext, cancel := context.WithTimeout(ctx, backupQueryTimeout)
@@ -93,48 +93,15 @@ func (b *backup) emitRows(ctx context.Context) error {
 			}
 			s.mergePage(current)
 		}
-		if err := b.emitChunk(&pb.Dump{Rows: s.rows}); err != nil || !s.hasMore {
-			return err
+		dump := &pb.Dump{Rows: s.rows}
+		if s.hasMore {
+			start = []byte(string(s.rows[len(s.rows)-1].Key) + "\x00")
+			dump.ResumeKey = start
 		}
-		start = []byte(string(s.rows[len(s.rows)-1].Key) + "\x00")
-	}
-}
-
-// emitOutcomes emits those of the table, which end exactly at the checkpoint, and then the later ones.
-func (b *backup) emitOutcomes(ctx context.Context) error {
-	for {
-		records, err := b.fetchOutcomes(ctx)
-		if err != nil {
-			return wrapUnavailable(err)
-		}
-		if len(records) == 0 {
-			break
-		}
-		if err := b.emitChunk(&pb.Dump{Outcomes: records}); err != nil {
+		if err := b.emitChunk(dump); err != nil || !s.hasMore {
 			return err
 		}
 	}
-	for _, current := range b.snapshot.segments {
-		var records [][]byte
-		b.snapshot.mutex.RLock()
-		for id, outcome := range current.outcomes {
-			if outcome.sequence > b.tables.flushed && outcome.sequence <= b.snapshot.state.Sequence && id.Time() >= b.snapshot.state.Horizon {
-				records = append(records, outcome.record)
-			}
-		}
-		b.snapshot.mutex.RUnlock()
-		for len(records) > 0 {
-			count, byteCount := 0, 0
-			for ; count < len(records) && byteCount < backupOutcomeRows*maxPackedOutcomeBytes; count++ {
-				byteCount += len(records[count])
-			}
-			if err := b.emitChunk(&pb.Dump{Outcomes: records[:count]}); err != nil {
-				return err
-			}
-			records = records[count:]
-		}
-	}
-	return nil
 }
 
 func (b *backup) fetchOutcomes(ctx context.Context) (records [][]byte, err error) {

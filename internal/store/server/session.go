@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -170,6 +172,25 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return s.handleChanges(frame)
 	case store.TypeWatch, store.TypeWatchCredit, store.TypeWatchCancel:
 		return s.handleWatch(frame)
+	case store.TypeSnapshot:
+		request := &pb.SnapshotRequest{}
+		if err := s.conn.Parse(frame, request); err != nil {
+			return err
+		}
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
+			return backend.ManageSnapshot(ctx, request)
+		})
+	case store.TypePages:
+		request := &pb.PageRequest{}
+		if err := s.conn.Parse(frame, request); err != nil {
+			return err
+		}
+		if err := cmp.Or(s.conn.AuthorizeAction("archive base"), validatePageRequest(request)); err != nil {
+			return err
+		}
+		return startStream(s, frame, func(ctx context.Context, emit func(*pb.Dump) error) error {
+			return backend.ReadPages(ctx, request, emit)
+		})
 	case store.TypeBackup:
 		if err := s.conn.AuthorizeAction("backup"); err != nil {
 			return err
@@ -178,6 +199,13 @@ func (s *session) handleFrame(frame wire.Frame) error {
 	default:
 		return s.conn.ReportMalformed(frame, errors.New("unknown frame type"))
 	}
+}
+
+func validatePageRequest(request *pb.PageRequest) error {
+	if len(request.End) > 0 && bytes.Compare(request.Start, request.End) >= 0 {
+		return txn.ErrInvalidArgument.Withf("page request has start %.64q, which is not below its end", request.Start)
+	}
+	return txn.Range{Start: request.Start, End: request.End}.Validate()
 }
 
 // authorizeUpdate treats every kind of update as administrative, except those of the lease.

@@ -105,7 +105,7 @@ func testBackup(t *testing.T, d *Driver) {
 	require.ErrorIs(t, d.Backends[0].Backup(d.NewContext(), func(*pb.Dump) error { return errStop }), errStop)
 }
 
-// testRestore sends the batches as internal/backup does: the first one moves the version.
+// testRestore sends the batches as internal/archive does: the first one moves the version.
 func testRestore(t *testing.T, d *Driver) {
 	const baseVersion = 1 << 48
 	state, err := d.GetBackend(1).Update(d.NewContext(), &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})

@@ -58,13 +58,18 @@ func (e *Engine) Read(request *pb.ReadRequest) *pb.ReadResult {
 		return store.NewFailedResult(err)
 	}
 	defer e.unpinSnapshot(s)
+	return e.readPinned(s, request)
+}
+
+// readPinned serves a valid request from s, which the caller has pinned.
+func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult {
 	result := &pb.ReadResult{Version: s.Version}
 	if request.Version == nil {
 		result.Sequence = s.Sequence
 	}
 	r := readerPool.Get().(*reader)
 	r.engine, r.snapshot = e, s
-	err = r.read(request, result)
+	err := r.read(request, result)
 	if max(
 		cap(r.values),
 		cap(r.loadedValues),

@@ -41,13 +41,13 @@ type shardedRead struct {
 // the versions in requests.
 func (r *Router) readShards(
 	ctx context.Context,
+	table *routingTable,
 	requests []*pb.ReadRequest,
 	results []*pb.ReadResult,
 	snapshot partition.Head,
 ) {
 	var reads []*shardedRead
 	var parts []*readPart
-	table := r.table.Load()
 	for index, request := range requests {
 		if results[index] != nil {
 			continue
@@ -151,7 +151,7 @@ func (r *shardedRead) newPart(shardIndex int, hasVersion bool) *readPart {
 		request: &pb.ReadRequest{MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes},
 	}
 	if hasVersion {
-		part.request.Version = &r.version
+		part.request.Version, part.request.SnapshotId = &r.version, r.request.SnapshotId
 	}
 	return part
 }

@@ -20,6 +20,7 @@ const (
 func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
 	defer r.latency.addSince(time.Now())
 	results := make([]*pb.ReadResult, len(requests))
+	r.readLongSnapshots(ctx, requests, results)
 	known := r.getKnownHeadFor(requests)
 	needsBarrier := func(request *pb.ReadRequest) bool {
 		return store.IsFresh(request) || (request.Version != nil && *request.Version > known.Version)
@@ -65,7 +66,7 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 		}
 	}
 	if !isComplete {
-		r.readShards(ctx, requests, results, snapshot)
+		r.readShards(ctx, r.table.Load(), requests, results, snapshot)
 	}
 	return results
 }

@@ -41,9 +41,10 @@ type Config struct {
 
 // Router serves reads and backups of the whole key space from any copies.
 type Router struct {
-	config  Config
-	table   atomic.Pointer[routingTable]
-	latency latencyMeter
+	config   Config
+	renewals renewalTimes
+	table    atomic.Pointer[routingTable]
+	latency  latencyMeter
 }
 
 // New returns a Router for the current view of config.Cluster.

@@ -54,7 +54,7 @@ func (r *Router) ReadSpeculatively(ctx context.Context, requests []*pb.ReadReque
 		return nil
 	}
 	s.results = make([]*pb.ReadResult, len(s.requests))
-	r.readShards(ctx, s.requests, s.results, s.snapshot)
+	r.readShards(ctx, table, s.requests, s.results, s.snapshot)
 	return s
 }
 

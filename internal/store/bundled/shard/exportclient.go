@@ -31,8 +31,8 @@ func NewExportClient(endpoint *wire.Endpoint, bytesPerSecond int64) *ExportClien
 	return &ExportClient{endpoint: endpoint, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), maxCopyBurstBytes)}
 }
 
-// openExport sends request to the process at address. The stream closes when ctx ends.
-func (c *ExportClient) openExport(
+// OpenExport sends request to the process at address. The stream closes when ctx ends.
+func (c *ExportClient) OpenExport(
 	ctx context.Context,
 	address string,
 	request *clusterpb.ExportRequest,
@@ -40,13 +40,22 @@ func (c *ExportClient) openExport(
 	return transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout, transport.TypeExport, request)
 }
 
-// PinSnapshot is openExport for a request of KIND_SNAPSHOT. It returns once the snapshot is pinned.
+// NewOutcomeExport returns the request for the outcomes of extents with an ID in ids, whose bounds may have any
+// length. ids.Start must not be above every ID.
+func NewOutcomeExport(extents []*clusterpb.Extent, ids txn.Range, sequence uint64) *clusterpb.ExportRequest {
+	return &clusterpb.ExportRequest{
+		Kind: clusterpb.ExportRequest_KIND_OUTCOMES, Extent: extents[0], OutcomeExtents: extents[1:], Sequence: sequence,
+		AfterId: getPreviousID(roundUpToID(ids.Start)), EndId: ids.End,
+	}
+}
+
+// PinSnapshot is OpenExport for a request of KIND_SNAPSHOT. It returns once the snapshot is pinned.
 func (c *ExportClient) PinSnapshot(
 	ctx context.Context,
 	address string,
 	request *clusterpb.ExportRequest,
 ) (*transport.Stream, error) {
-	stream, err := c.openExport(ctx, address, request)
+	stream, err := c.OpenExport(ctx, address, request)
 	if err != nil {
 		return nil, err
 	}

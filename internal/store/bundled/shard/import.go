@@ -302,7 +302,7 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		request.OutcomeExtents = j.prefetched
 	}
 	request.Sequence = j.applied.GetValue()
-	stream, err := j.config.Exports.openExport(j.ctx, address, request)
+	stream, err := j.config.Exports.OpenExport(j.ctx, address, request)
 	if err != nil {
 		return false, err
 	}

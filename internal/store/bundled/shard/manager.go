@@ -160,6 +160,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
 	tasks.Go(d.runScrubs)
+	tasks.Go(d.runPinExpiry)
 	tasks.Go(d.runSampling)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()

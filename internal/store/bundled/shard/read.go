@@ -36,6 +36,9 @@ func (d *Store) Read(
 	sequence uint64,
 	timeout time.Duration,
 ) *pb.ReadResult {
+	if request.SnapshotId != 0 {
+		return d.readPin(ctx, request)
+	}
 	if d.applied.GetValue() < sequence && (request.Version == nil || !d.hasPassedVersion(*request.Version)) {
 		start := time.Now()
 		if err := d.applied.WaitFor(ctx, sequence, timeout); err != nil {

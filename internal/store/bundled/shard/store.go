@@ -52,6 +52,8 @@ type Store struct {
 	// restore, and math.MaxUint64 during one.
 	completeSequence atomic.Uint64
 
+	pins pinSet
+
 	// applyMutex orders batches with imports and with changes of copies.
 	applyMutex sync.Mutex
 	// recentWrites is not nil while rows are imported.

@@ -26,6 +26,7 @@ const (
 	TypeRecover   // None, none.
 	TypeProbeTerm // None, Vote.
 	TypeUsage     // UsageRequest, Usage. It needs cluster version 4.
+	TypeSnapshot  // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
 )
 
 const (

@@ -1,4 +1,4 @@
-package backup
+package archive
 
 import (
 	"context"
@@ -17,6 +17,8 @@ const (
 	// maxBatchBytes is the size after which a batch takes no further row or outcome.
 	maxBatchBytes      = 512 << 10
 	maxBatchesInFlight = 8
+	// deletionCostBytes keeps the deletions of a batch below those of the largest transaction.
+	deletionCostBytes = maxBatchBytes / txn.MaxOperations
 	// commitTimeout is how long a restore waits for one batch.
 	commitTimeout = 2 * time.Minute
 )
@@ -34,9 +36,28 @@ func Verify(ctx context.Context, input io.Reader, byteCount int64, progressOutpu
 // Restore writes the backup in input, for which Verify returned summary, into the new cluster
 // behind log. It returns the version of the restored state; the next commit gets that plus one.
 //
-// The cluster refuses reads and elects no sequencer until the last batch. The first batch moves the
-// version, so that a cluster with partial data no longer counts as new.
-func Restore(ctx context.Context, log store.Log, input io.Reader, summary Summary, progressOutput io.Writer) (uint64, error) {
+// The cluster refuses reads and elects no sequencer until the last batch.
+func Restore(
+	ctx context.Context, log store.Log, input io.Reader, summary Summary, progressOutput io.Writer,
+) (uint64, error) {
+	return runRestore(ctx, log, summary, func(r *restorer) error {
+		advance, finish := progress.Start(progressOutput, "restore", summary.ByteCount, progress.Bytes)
+		defer finish()
+		actual, err := Read(input, func(dump *pb.Dump, chunkBytes int) error {
+			advance(chunkBytes)
+			return r.addChunk(dump)
+		})
+		if err == nil && actual != summary {
+			err = fmt.Errorf("%w: it changed after it was verified", ErrDamaged)
+		}
+		return err
+	})
+}
+
+// runRestore commits the chunks that addChunks provides. summary has the horizon of the data, and the last
+// version and time that are known of its cluster. The first batch moves the version, so that a cluster with
+// partial data no longer counts as new.
+func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks func(*restorer) error) (uint64, error) {
 	beginContext, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	state, err := log.Update(beginContext, &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
@@ -51,16 +72,7 @@ func Restore(ctx context.Context, log store.Log, input io.Reader, summary Summar
 		baseVersion: store.ChooseBaseVersion(summary.Version, summary.Time, log.Now()),
 		horizon:     min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
 	}
-	advance, finish := progress.Start(progressOutput, "restore", summary.ByteCount, progress.Bytes)
-	defer finish()
-	actual, err := Read(input, func(dump *pb.Dump, chunkBytes int) error {
-		advance(chunkBytes)
-		return r.addChunk(dump)
-	})
-	if err == nil && actual != summary {
-		err = fmt.Errorf("%w: it changed after it was verified", ErrDamaged)
-	}
-	if err == nil {
+	if err = addChunks(r); err == nil {
 		err = r.finish()
 	}
 	if err != nil {
@@ -84,6 +96,18 @@ type restorer struct {
 }
 
 func (r *restorer) addChunk(dump *pb.Dump) error {
+	// The deletions of a batch apply before its rows.
+	if len(dump.Deletions) > 0 && len(r.next.Rows) > 0 {
+		if err := r.sendBatch(); err != nil {
+			return err
+		}
+	}
+	for _, deletion := range dump.Deletions {
+		r.next.Deletions = append(r.next.Deletions, deletion)
+		if err := r.addBytes(deletion.SizeVT() + deletionCostBytes); err != nil {
+			return err
+		}
+	}
 	for _, row := range dump.Rows {
 		r.next.Rows = append(r.next.Rows, row)
 		if err := r.addBytes(row.SizeVT()); err != nil {

@@ -1,7 +1,7 @@
-// Package backup writes a snapshot of a cluster to a file, and restores that into a new cluster.
-// It works on any backend.
+// Package archive writes a backup file, or a continuous archive of bases and the log, and restores
+// either into a new cluster. It works on any backend.
 //
-// A file is a preamble and frames, in little endian:
+// A backup file is a preamble and frames, in little endian:
 //
 //	preamble: "seqkvbak" | format version (4)
 //	frame:    payload length (4) | payload | CRC-32C of the preamble and all lengths and payloads so far (4)
@@ -9,7 +9,7 @@
 // The first payload is the cluster time of the backup (8) and the cluster ID. Each other one is a
 // pb.Dump, and the one with Last set ends the file. Because the checksum is cumulative, it also
 // detects a frame that is missing, repeated or out of order.
-package backup
+package archive
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ const (
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrDamaged is in the chain of every error about the content of a file.
-var ErrDamaged = errors.New("backup is damaged or incomplete")
+var ErrDamaged = errors.New("backup or archive is damaged or incomplete")
 
 // Summary describes a backup.
 type Summary struct {
@@ -78,6 +78,7 @@ func (e *encoder) writeFrame(payload []byte) error {
 }
 
 func (e *encoder) writeChunk(dump *pb.Dump) error {
+	dump.ResumeKey = nil
 	payload, err := dump.MarshalVT()
 	if err != nil {
 		return err

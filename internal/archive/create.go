@@ -1,4 +1,4 @@
-package backup
+package archive
 
 import (
 	"context"
@@ -89,10 +89,7 @@ func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond 
 	if err != nil {
 		return Summary{}, err
 	}
-	limiter := rate.NewLimiter(rate.Inf, rateBurstBytes)
-	if bytesPerSecond > 0 {
-		limiter.SetLimit(rate.Limit(bytesPerSecond))
-	}
+	limiter := newRateLimiter(bytesPerSecond)
 	var previousBytes int64
 	var advance func(int)
 	finish := func() {}
@@ -109,17 +106,30 @@ func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond 
 			return err
 		}
 		// Waiting here stops the reading of the stream, which in turn stops the store.
-		for remaining := int(e.summary.ByteCount - previousBytes); remaining > 0; remaining -= rateBurstBytes {
-			if err := limiter.WaitN(ctx, min(remaining, rateBurstBytes)); err != nil {
-				return err
-			}
-			advance(min(remaining, rateBurstBytes))
-		}
+		byteCount := int(e.summary.ByteCount - previousBytes)
 		previousBytes = e.summary.ByteCount
-		return nil
+		advance(byteCount)
+		return waitForBytes(ctx, limiter, byteCount)
 	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("backup failed after %d bytes: %w", e.summary.ByteCount, err)
 	}
 	return e.summary, nil
+}
+
+// newRateLimiter returns a limiter for waitForBytes. A bytesPerSecond of zero means no limit.
+func newRateLimiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, rateBurstBytes)
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), rateBurstBytes)
+}
+
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	for ; byteCount > 0; byteCount -= rateBurstBytes {
+		if err := limiter.WaitN(ctx, min(byteCount, rateBurstBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

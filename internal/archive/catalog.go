@@ -1,0 +1,224 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Every object says by itself what it covers, and no object depends on the writer of another. So
+// archivers need no lock, and segments may overlap. See journal/archive.md.
+
+const (
+	// clusterDirectory has one empty object, which is named after the cluster.
+	clusterDirectory = "cluster"
+	baseDirectory    = "base"
+	logDirectory     = "log"
+	// headName has a position that the log has reached, which reveals the loss of its last segments.
+	headName = "head"
+	// A base has progressName until it is complete, and then manifestName.
+	manifestName = "manifest"
+	progressName = "progress"
+
+	segmentNameFormat = logDirectory + "/%020d-%d-%d-%d-%d-%d"
+)
+
+// Position is the state after one batch.
+type Position struct {
+	Sequence, Version uint64
+	// Time is a cluster time at which the state was current.
+	Time int64
+}
+
+func (p Position) String() string {
+	return fmt.Sprintf("version %d (%s)", p.Version, time.UnixMicro(p.Time).UTC().Format(time.RFC3339Nano))
+}
+
+func getPositionAfter(batch *pb.ChangeBatch) Position {
+	return Position{Sequence: batch.Sequence, Version: batch.LastVersion, Time: batch.Time}
+}
+
+// segment is an object with the batches after start through end, as pb.ChangeBatch records.
+type segment struct{ start, end Position }
+
+func (s segment) getName() string {
+	return fmt.Sprintf(segmentNameFormat,
+		s.end.Sequence, s.end.Version, s.end.Time, s.start.Sequence, s.start.Version, s.start.Time)
+}
+
+func parseSegmentName(name string) (s segment, isValid bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat,
+		&s.end.Sequence, &s.end.Version, &s.end.Time, &s.start.Sequence, &s.start.Version, &s.start.Time)
+	return s, err == nil && s.start.Sequence < s.end.Sequence && s.getName() == name
+}
+
+// manifest describes a base. Each page of a base is from some snapshot between Start and End, so the
+// base with the log from Start gives the exact state of any version from End on.
+type manifest struct {
+	Directory  string
+	Start, End Position
+	// Parts are objects of pb.Dump records.
+	Parts []string
+	// Pending are the ranges that no part covers yet.
+	Pending []*pb.PageRequest `json:",omitempty"`
+}
+
+// catalog is the content of an archive at one time.
+type catalog struct {
+	// segments are ordered by their end.
+	segments []segment
+	// bases are the complete ones that have all of their parts, and unfinished the others that have. Both
+	// are ordered by their start.
+	bases, unfinished []*manifest
+	// baseObjects has the names of the objects of each base directory.
+	baseObjects map[string][]string
+	// head is the highest position that the archive has claimed to have.
+	head Position
+	// damage has an error for each base that is unusable.
+	damage error
+}
+
+// openRepository returns the repository of the one cluster that is archived in objects.
+func openRepository(ctx context.Context, objects objectstore.Store) (*repository, error) {
+	names, err := objects.List(ctx, clusterDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) != 1 {
+		return nil, fmt.Errorf("location is not an archive: it has %d objects in %s/, expected 1",
+			len(names), clusterDirectory)
+	}
+	return &repository{objects: objects, clusterID: path.Base(names[0])}, nil
+}
+
+func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
+	c := &catalog{baseObjects: map[string][]string{}}
+	// The head and the manifests are written after the segments that they rely on, so they are read before.
+	if err := r.getJSON(ctx, headName, &c.head); err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	if err := r.loadBases(ctx, c); err != nil {
+		return nil, err
+	}
+	names, err := r.objects.List(ctx, logDirectory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if s, isValid := parseSegmentName(name); isValid {
+			c.segments = append(c.segments, s)
+			c.raiseHead(s.end)
+		}
+	}
+	return c, nil
+}
+
+func (c *catalog) raiseHead(position Position) {
+	if position.Sequence > c.head.Sequence {
+		c.head = position
+	}
+}
+
+func (r *repository) loadBases(ctx context.Context, c *catalog) error {
+	names, err := r.objects.List(ctx, baseDirectory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	hasObject := func(name string) bool {
+		_, isFound := slices.BinarySearch(names, name)
+		return isFound
+	}
+	for _, name := range names {
+		directory, file := path.Dir(name), path.Base(name)
+		c.baseObjects[directory] = append(c.baseObjects[directory], name)
+		if file != manifestName && (file != progressName || hasObject(path.Join(directory, manifestName))) {
+			continue
+		}
+		base := &manifest{}
+		err := r.getJSON(ctx, name, base)
+		if index := slices.IndexFunc(base.Parts, func(part string) bool { return !hasObject(part) }); index >= 0 {
+			err = newDamageError(base.Parts[index], fs.ErrNotExist)
+		}
+		switch {
+		case errors.Is(err, ErrDamaged):
+			c.damage = errors.Join(c.damage, err)
+		case err != nil:
+			return err
+		case file == manifestName:
+			c.bases = append(c.bases, base)
+			c.raiseHead(base.End)
+		default:
+			c.unfinished = append(c.unfinished, base)
+		}
+	}
+	return nil
+}
+
+// findChain returns the segments that continue start without a gap, and the position after them.
+func (c *catalog) findChain(start Position) (chain []segment, end Position) {
+	end = start
+	for _, s := range c.segments {
+		if s.start.Sequence <= end.Sequence && end.Sequence < s.end.Sequence {
+			chain, end = append(chain, s), s.end
+		}
+	}
+	return chain, end
+}
+
+// reaches reports whether the log continues base without a gap through the batch with sequence.
+func (c *catalog) reaches(base *manifest, sequence uint64) bool {
+	_, end := c.findChain(base.Start)
+	return end.Sequence >= sequence
+}
+
+// loadSegment returns the batches of s, which it has checked.
+func (r *repository) loadSegment(ctx context.Context, s segment) (batches []*pb.ChangeBatch, err error) {
+	position := s.start
+	var event txn.Event
+	err = r.getRecords(ctx, s.getName(), func(record []byte) error {
+		batch := &pb.ChangeBatch{}
+		if err := cmp.Or(batch.UnmarshalVTUnsafe(record), checkContinuity(position, batch)); err != nil {
+			return err
+		}
+		for _, encoded := range batch.Events {
+			if err := event.Decode(encoded); err != nil {
+				return err
+			}
+		}
+		batches, position = append(batches, batch), getPositionAfter(batch)
+		return checkChunk(&pb.Dump{Outcomes: batch.Outcomes})
+	})
+	if err == nil && position != s.end {
+		err = newDamageError(s.getName(), fmt.Errorf("it ends at batch %d", position.Sequence))
+	}
+	return batches, err
+}
+
+func checkContinuity(position Position, batch *pb.ChangeBatch) error {
+	if batch.Sequence != position.Sequence+1 || batch.FirstVersion != position.Version+1 {
+		return fmt.Errorf("batch %d with first version %d does not follow batch %d at version %d",
+			batch.Sequence, batch.FirstVersion, position.Sequence, position.Version)
+	}
+	return nil
+}
+
+// loadPart returns the pages of one part of a base, which it has checked.
+func (r *repository) loadPart(ctx context.Context, name string) (pages []*pb.Dump, err error) {
+	err = r.getRecords(ctx, name, func(record []byte) error {
+		page := &pb.Dump{}
+		pages = append(pages, page)
+		return cmp.Or(page.UnmarshalVTUnsafe(record), checkChunk(page))
+	})
+	return pages, err
+}

@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// ReadHistory passes visit each archived transaction that changed keyRange at or after since, in version
+// order, with only those changes. It calls onStart first, with the position at which the log begins. It
+// goes on past a gap or a damaged segment, and then returns an error that names the missing versions.
+func ReadHistory(
+	ctx context.Context, objects objectstore.Store, keyRange txn.Range, since time.Time,
+	onStart func(Position), visit func(*txn.Event) error,
+) error {
+	r, err := openRepository(ctx, objects)
+	if err != nil {
+		return err
+	}
+	c, err := r.loadCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	position := c.head
+	if len(c.bases) > 0 {
+		position = c.bases[0].Start
+	}
+	for _, s := range c.segments {
+		if s.start.Sequence < position.Sequence {
+			position = s.start
+		}
+	}
+	onStart(position)
+	segments := c.segments
+	for ; len(segments) > 0 && segments[0].end.Time < since.UnixMicro(); segments = segments[1:] {
+		position = segments[0].end
+	}
+	var failure error
+	skipTo := func(version uint64) {
+		if version > position.Version {
+			failure = errors.Join(failure, fmt.Errorf("%w: it lacks versions %d to %d", ErrDamaged, position.Version+1, version))
+		}
+	}
+	load := func(ctx context.Context, s segment) ([]*pb.ChangeBatch, error) {
+		batches, err := r.loadSegment(ctx, s)
+		if errors.Is(err, ErrDamaged) {
+			return nil, nil
+		}
+		return batches, err
+	}
+	// Ordered by their start, overlapping segments leave no gap that a later one would have filled.
+	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(a.start.Sequence, b.start.Sequence) })
+	err = visitInOrder(ctx, segments, load, func(_ segment, batches []*pb.ChangeBatch) error {
+		for _, batch := range batches {
+			if batch.Sequence <= position.Sequence {
+				continue
+			}
+			skipTo(batch.FirstVersion - 1)
+			if position = getPositionAfter(batch); batch.Time < since.UnixMicro() {
+				continue
+			}
+			if err := visitChanges(batch, keyRange, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	skipTo(c.head.Version)
+	return failure
+}
+
+func visitChanges(batch *pb.ChangeBatch, keyRange txn.Range, visit func(*txn.Event) error) error {
+	var event txn.Event
+	for _, encoded := range batch.Events {
+		if err := event.Decode(encoded); err != nil {
+			return err
+		}
+		selected := event.Changes[:0]
+		for _, change := range event.Changes {
+			if clipped, isInRange := change.Clip(keyRange); isInRange {
+				selected = append(selected, clipped)
+			}
+		}
+		if event.Changes = selected; len(selected) > 0 {
+			if err := visit(&event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// An object of an archive is objectPreamble and one zstd frame with a checksum. The frame has
+// records, each with a uvarint length. The first is the cluster ID and the name of the object.
+
+const (
+	objectPreamble = "seqkvarc\x01"
+	// maxObjectBytes limits the uncompressed size of an object that is read.
+	maxObjectBytes = 1 << 30
+	// prefetchCount is the number of objects that are fetched and decoded at a time.
+	prefetchCount = 6
+)
+
+// The constructors fail only for invalid options.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true))
+		return compressor
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil,
+			zstd.WithDecoderMaxMemory(maxObjectBytes), zstd.WithDecoderConcurrency(prefetchCount))
+		return decompressor
+	})
+)
+
+// repository reads and writes the objects of one cluster.
+type repository struct {
+	objects   objectstore.Store
+	clusterID string
+}
+
+func (r *repository) getLabel(name string) []byte { return []byte(r.clusterID + "/" + name) }
+
+// appendMessage appends message as one record.
+func appendMessage(records []byte, message interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
+	encoded, err := message.MarshalVT()
+	return txn.AppendBytes(records, encoded), err
+}
+
+func (r *repository) putRecords(ctx context.Context, name string, records []byte) error {
+	content := append(txn.AppendBytes(nil, r.getLabel(name)), records...)
+	data := getCompressor().EncodeAll(content, []byte(objectPreamble))
+	if err := r.objects.Put(ctx, name, data); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	writtenBytes.Add(float64(len(data)))
+	return nil
+}
+
+func newDamageError(name string, cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, cause)
+}
+
+// getRecords passes each record of an object to visit, whose error counts as damage.
+func (r *repository) getRecords(ctx context.Context, name string, visit func(record []byte) error) error {
+	data, err := r.objects.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newDamageError(name, fs.ErrNotExist)
+	} else if err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	compressed, hasPreamble := bytes.CutPrefix(data, []byte(objectPreamble))
+	if !hasPreamble {
+		return newDamageError(name, fmt.Errorf("it starts with %.9q, expected %q", data, objectPreamble))
+	}
+	content, err := getDecompressor().DecodeAll(compressed, nil)
+	if err != nil {
+		return newDamageError(name, err)
+	}
+	reader := txn.NewReader(content)
+	if label := reader.ReadBytes(); !bytes.Equal(label, r.getLabel(name)) {
+		return newDamageError(name, fmt.Errorf("it was written as %.200q", label))
+	}
+	for reader.Len() > 0 {
+		record := reader.ReadBytes()
+		if reader.Failed() {
+			return newDamageError(name, errors.New("a record is truncated"))
+		}
+		if err := visit(record); err != nil {
+			return newDamageError(name, err)
+		}
+	}
+	return nil
+}
+
+func (r *repository) putJSON(ctx context.Context, name string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return r.putRecords(ctx, name, txn.AppendBytes(nil, encoded))
+}
+
+func (r *repository) getJSON(ctx context.Context, name string, value any) error {
+	return r.getRecords(ctx, name, func(record []byte) error { return json.Unmarshal(record, value) })
+}
+
+// visitInOrder loads prefetchCount of keys at a time, and passes the results to visit in order.
+func visitInOrder[Key, Value any](
+	ctx context.Context, keys []Key, load func(context.Context, Key) (Value, error), visit func(Key, Value) error,
+) error {
+	type result struct {
+		value Value
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []chan result
+	for index, key := range keys {
+		for len(pending) < min(prefetchCount, len(keys)-index) {
+			next, loaded := keys[index+len(pending)], make(chan result, 1)
+			pending = append(pending, loaded)
+			go func() {
+				value, err := load(ctx, next)
+				loaded <- result{value, err}
+			}()
+		}
+		first := <-pending[0]
+		pending = pending[1:]
+		if err := errors.Join(ctx.Err(), first.err); err != nil {
+			return err
+		}
+		if err := visit(key, first.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+// Package objectstore keeps named objects in a directory or an S3-compatible bucket.
+package objectstore
+
+import (
+	"context"
+	"strings"
+)
+
+// Store is a set of objects whose names are paths with slashes. It is safe for concurrent use.
+type Store interface {
+	// Put creates or replaces an object, atomically and durably.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns an error that matches fs.ErrNotExist for an absent object.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// List returns the names of all objects in directory and below it, in any order.
+	List(ctx context.Context, directory string) ([]string, error)
+	// Delete succeeds also if the object is absent.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. It does no I/O.
+func Open(location string, options BucketOptions) (Store, error) {
+	if strings.Contains(location, "://") {
+		return openBucket(location, options)
+	}
+	return &directory{root: location}, nil
+}

@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/progress"
+)
+
+// RestorePoint selects a state. With neither field it is the last one in the archive.
+type RestorePoint struct {
+	Version *uint64
+	// Time selects the last commit at or before it.
+	Time *time.Time
+}
+
+// Plan is the objects that restore one state, all of which have been checked.
+type Plan struct {
+	ClusterID string
+	// Target is the state that is restored.
+	Target Position
+
+	repository *repository
+	base       *manifest
+	segments   []segment
+	head       Position
+	// horizon is the time before which IDs had expired at Target.
+	horizon int64
+}
+
+// PlanRestore checks everything that point needs. It uses an older base if the nearest one is damaged.
+// If none will do, the error names the last version that the archive can restore.
+func PlanRestore(
+	ctx context.Context, objects objectstore.Store, point RestorePoint, progressOutput io.Writer,
+) (*Plan, error) {
+	r, err := openRepository(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	c, err := r.loadCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if point.Time == nil && point.Version == nil {
+		point.Version = &c.head.Version
+	}
+	failure := c.damage
+	var last, first *Position
+	for _, base := range slices.Backward(c.bases) {
+		if (point.Version != nil && *point.Version < base.End.Version) ||
+			(point.Time != nil && point.Time.UnixMicro() < base.End.Time) {
+			first = &base.End
+			continue
+		}
+		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, head: c.head}
+		if _, end := c.findChain(base.Start); last != nil && end.Version <= last.Version {
+			continue
+		}
+		isRestorable, err := plan.verify(ctx, c, point, progressOutput)
+		if err == nil {
+			return plan, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		failure = errors.Join(failure, err)
+		if isRestorable && (last == nil || plan.Target.Version > last.Version) {
+			last = &plan.Target
+		}
+	}
+	switch {
+	case last != nil:
+		return nil, fmt.Errorf("%w\nthe last version that it can restore up to that point is %d (%s); use --until-version %[2]d",
+			failure, last.Version, time.UnixMicro(last.Time).UTC().Format(time.RFC3339Nano))
+	case first != nil:
+		return nil, errors.Join(failure, fmt.Errorf("the archive has no usable base before %s", first))
+	default:
+		return nil, errors.Join(failure, fmt.Errorf("%w: it has no usable base, and can restore no version", ErrDamaged))
+	}
+}
+
+// verify reads the base and its log up to point. After an error, isRestorable reports whether p.Target, the
+// last state before the damage, can be restored.
+func (p *Plan) verify(
+	ctx context.Context, c *catalog, point RestorePoint, progressOutput io.Writer,
+) (isRestorable bool, err error) {
+	chain, _ := c.findChain(p.base.Start)
+	advance, finish := progress.Start(progressOutput, "verify", int64(len(p.base.Parts)+len(chain)), "objects")
+	defer finish()
+	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(string, []*pb.Dump) error {
+		advance(1)
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	p.Target = p.base.Start
+	errReached := errors.New("restore point is reached")
+	isReached := func() bool { return point.Version != nil && p.Target.Version >= *point.Version }
+	if !isReached() {
+		err = visitInOrder(ctx, chain, p.repository.loadSegment, func(s segment, batches []*pb.ChangeBatch) error {
+			advance(1)
+			p.segments = append(p.segments, s)
+			for _, batch := range batches {
+				if batch.Sequence <= p.Target.Sequence {
+					continue
+				} else if point.Time != nil && batch.Time > point.Time.UnixMicro() && p.Target.Version >= p.base.End.Version {
+					return errReached
+				}
+				if p.Target, p.horizon = getPositionAfter(batch), batch.Horizon; isReached() {
+					p.Target.Version = *point.Version
+					return errReached
+				}
+			}
+			return nil
+		})
+	}
+	isIdle := err == nil && point.Time != nil && p.Target.Sequence >= c.head.Sequence && point.Time.UnixMicro() <= c.head.Time
+	if isReached() || isIdle || errors.Is(err, errReached) {
+		return true, nil
+	} else if err == nil {
+		err = fmt.Errorf("%w: its log ends or has a gap after batch %d, before the restore point",
+			ErrDamaged, p.Target.Sequence)
+	}
+	return p.Target.Version >= p.base.End.Version, err
+}

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	maxArchiveParallelism = 64
+	defaultBaseMiBytes    = 128
+	// minArchivePeriod is the lowest --retention and --base-interval.
+	minArchivePeriod = time.Second
+)
+
+func init() {
+	registerCommand(newArchiveCommand)
+	registerCommand(newHistoryCommand)
+}
+
+// locationFlags select a directory or a bucket.
+type locationFlags struct {
+	name, location string
+	bucket         objectstore.BucketOptions
+}
+
+func addLocationFlags(command *cobra.Command, name string) *locationFlags {
+	f, flags := &locationFlags{name: name}, command.Flags()
+	flags.StringVar(&f.location, name, "", "the archive: a directory, or s3://BUCKET/PREFIX")
+	flags.StringVar(&f.bucket.Endpoint, "s3-endpoint", "", "URL of the S3 server (default: $AWS_ENDPOINT_URL)")
+	flags.StringVar(&f.bucket.Region, "s3-region", "", "region of the bucket (default: $AWS_REGION)")
+	flags.StringVar(&f.bucket.CredentialsFile, "s3-credentials", "",
+		"AWS credentials file (default: $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)")
+	return f
+}
+
+func (f *locationFlags) openStore() (objectstore.Store, error) {
+	if f.location == "" {
+		return nil, newUsageError("--%s is required", f.name)
+	}
+	options := f.bucket
+	options.Endpoint = cmp.Or(options.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	options.Region, options.Profile = cmp.Or(options.Region, os.Getenv("AWS_REGION")), os.Getenv("AWS_PROFILE")
+	options.AccessKeyID, options.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	options.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
+	objects, err := objectstore.Open(f.location, options)
+	if err != nil {
+		return nil, newUsageError("--%s: %w", f.name, err)
+	}
+	return objects, nil
+}
+
+func parseTimeFlag(name, text string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return parsed, newUsageError("--%s is %q, expected a time such as 2027-01-08T14:02:00Z", name, text)
+	}
+	return parsed, nil
+}
+
+func newArchiveCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "archive --to DIRECTORY_OR_URL",
+		Short: "Copy the log and periodic bases to a directory or a bucket, until stopped",
+		Long: `Copy every commit, and now and then all keys and outcomes, to a directory or an S3-compatible bucket.
+'seqkv restore --from' restores any version in it. A restarted archiver continues where it stopped.`,
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+	}
+	storeFlags, destination := app.addStoreClientFlags(command), addLocationFlags(command, "to")
+	adminFlags, flags := addAdminFlags(command), command.Flags()
+	var config archive.Config
+	flags.DurationVar(&config.Retention, "retention", archive.DefaultRetention, "how far back a restore can go")
+	flags.DurationVar(&config.BaseInterval, "base-interval", archive.DefaultBaseInterval, "time between two bases")
+	flags.IntVar(&config.Parallelism, "parallelism", archive.DefaultParallelism, "ranges of a base to read at a time")
+	rateMiBytes := flags.Int64("max-rate", defaultBaseMiBytes, "limit for a base in MiB per second, or 0 for none")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		switch {
+		case min(config.Retention, config.BaseInterval) < minArchivePeriod:
+			return newUsageError("--retention is %s and --base-interval is %s, minimum is %s",
+				config.Retention, config.BaseInterval, minArchivePeriod)
+		case config.Parallelism < 2 || config.Parallelism > maxArchiveParallelism:
+			return newUsageError("--parallelism is %d, expected 2 to %d", config.Parallelism, maxArchiveParallelism)
+		case *rateMiBytes < 0 || *rateMiBytes > maxBackupRateMiBytes:
+			return newUsageError("--max-rate is %d, expected 0 to %d", *rateMiBytes, maxBackupRateMiBytes)
+		}
+		config.BytesPerSecond = *rateMiBytes << 20
+		objects, err := destination.openStore()
+		if err != nil {
+			return err
+		}
+		source, err := storeFlags.openClient(command)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		archiver := archive.NewArchiver(source, objects, config)
+		stopAdmin, err := app.startAdmin(adminFlags, archiver.CheckReady)
+		if err != nil {
+			return err
+		}
+		defer stopAdmin()
+		return archiver.Run(command.Context())
+	}
+	return command
+}
+
+func newHistoryCommand(*application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "history PREFIX --from DIRECTORY_OR_URL",
+		Short:   "Print the archived changes under a prefix",
+		Long:    "Print each archived transaction that changed a key under PREFIX, as 'seqkv watch' does. It contacts no cluster.",
+		Example: "  seqkv history player/alice/ --from /srv/archive --since 2027-01-08T14:00:00Z",
+		GroupID: groupData,
+		Args:    cobra.ExactArgs(1),
+	}
+	source := addLocationFlags(command, "from")
+	sinceText := command.Flags().String("since", "", "omit commits before this time (RFC 3339)")
+	isJSON := command.Flags().Bool("json", false, "print one JSON object per transaction")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		objects, err := source.openStore()
+		since := time.UnixMicro(0)
+		if err == nil && *sinceText != "" {
+			since, err = parseTimeFlag("since", *sinceText)
+		}
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		reportStart := func(start archive.Position) {
+			if start.Version > 0 && start.Time > since.UnixMicro() {
+				fmt.Fprintf(command.ErrOrStderr(), "the archived log begins after %s\n", start)
+			}
+		}
+		err = archive.ReadHistory(command.Context(), objects, txn.PrefixRange([]byte(arguments[0])), since, reportStart,
+			func(event *txn.Event) error { return printEvent(output, *isJSON, event) })
+		return errors.Join(output.Flush(), err)
+	}
+	return command
+}

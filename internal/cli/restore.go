@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// restoreFoldBytes is the memory in which a restore merges the changes of each key.
+const restoreFoldBytes = 1 << 30
+
+func init() { registerCommand(newRestoreCommand) }
+
+// restoreSource is a backup or a state of an archive that has been checked.
+type restoreSource struct {
+	clusterID         string
+	minClusterVersion uint32
+	result            jsonObject
+	description       string
+	restore           func(store.Log) (uint64, error)
+}
+
+func newRestoreCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore (--input FILE | --from DIRECTORY_OR_URL)",
+		Short: "Restore a backup, or a version in an archive, into a new cluster",
+		Long: `Check a backup or an archive, and then write it into a new cluster that has no commits. The cluster serves
+nothing until the restore is complete. Its versions continue above any that the old cluster issued.`,
+		GroupID: groupOperate,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	storeFlags, from, flags := app.addStoreClientFlags(command), addLocationFlags(command, "from"), command.Flags()
+	path := flags.StringP("input", "i", "", "file that 'seqkv backup' wrote, or - for standard input; or the argument")
+	isVerifyOnly := flags.Bool("verify-only", false, "check the backup or archive and contact no cluster")
+	untilVersion := flags.Uint64("until-version", 0, "with --from: the last version to restore (default: all)")
+	untilTime := flags.String("until-time", "", "with --from: restore the commits through this time (RFC 3339)")
+	command.MarkFlagsMutuallyExclusive("until-version", "until-time")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var point archive.RestorePoint
+		if flags.Changed("until-version") {
+			point.Version = untilVersion
+		} else if flags.Changed("until-time") {
+			point.Time = new(time.Time)
+			if *point.Time, err = parseTimeFlag("until-time", *untilTime); err != nil {
+				return err
+			}
+		}
+		if *path != "" {
+			arguments = append(arguments, *path)
+		}
+		var verify func() (*restoreSource, error)
+		switch {
+		case from.location != "" && len(arguments) == 0:
+			verify = func() (*restoreSource, error) { return verifyArchive(command, from, point) }
+		case from.location != "" || len(arguments) != 1:
+			return newUsageError("expected one backup file, as --input or as the argument, or else --from")
+		case point != archive.RestorePoint{}:
+			return newUsageError("--until-version and --until-time require --from")
+		default:
+			input, err := openBackup(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			verify = func() (*restoreSource, error) { return verifyBackup(command, input, arguments[0], *isVerifyOnly) }
+		}
+		var target *client.Client
+		// A wrong address is reported before the check, which reads everything.
+		if !*isVerifyOnly {
+			if target, err = storeFlags.openClient(command); err != nil {
+				return err
+			}
+			defer target.Close()
+		}
+		source, err := verify()
+		if err != nil {
+			return err
+		}
+		text := "verified " + source.description
+		if !*isVerifyOnly {
+			version, err := restoreInto(command, target, source)
+			if err != nil {
+				return err
+			}
+			source.result["restored_version"] = version
+			text = fmt.Sprintf("restored %s\nthe next commit gets version %d", source.description, version+1)
+		}
+		return printResult(command.OutOrStdout(), storeFlags.isJSON, source.result, text)
+	}
+	return command
+}
+
+func restoreInto(command *cobra.Command, target *client.Client, source *restoreSource) (uint64, error) {
+	status, err := target.GetStatus(command.Context())
+	if err != nil {
+		return 0, err
+	}
+	if status.ClusterId == source.clusterID {
+		return 0, errors.New("the data was taken from this cluster; restore requires a new cluster")
+	}
+	if version := target.GetView().GetState().GetClusterVersion(); version < source.minClusterVersion {
+		return 0, fmt.Errorf("the new cluster has version %d, minimum is %d", version, source.minClusterVersion)
+	}
+	log := target.OpenLog()
+	defer log.Close()
+	return source.restore(log)
+}
+
+func verifyArchive(command *cobra.Command, from *locationFlags, point archive.RestorePoint) (*restoreSource, error) {
+	objects, err := from.openStore()
+	if err != nil {
+		return nil, err
+	}
+	plan, err := archive.PlanRestore(command.Context(), objects, point, command.ErrOrStderr())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", from.location, err)
+	}
+	return &restoreSource{
+		clusterID: plan.ClusterID, minClusterVersion: wire.ClusterVersion4,
+		result: jsonObject{
+			"cluster_id": plan.ClusterID, "version": plan.Target.Version, "time": time.UnixMicro(plan.Target.Time).UTC(),
+		},
+		description: fmt.Sprintf("archive of cluster %s at %s", formatBytes([]byte(plan.ClusterID)), plan.Target),
+		restore: func(log store.Log) (uint64, error) {
+			return plan.Restore(command.Context(), log, restoreFoldBytes, command.ErrOrStderr())
+		},
+	}, nil
+}
+
+func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return file, nil
+}
+
+// verifyBackup checks input. A pipe can be read only once, so it is checked while it is restored.
+func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerifyOnly bool) (*restoreSource, error) {
+	ctx, progressOutput, source := command.Context(), command.ErrOrStderr(), &restoreSource{}
+	describe := func(summary archive.Summary) {
+		source.clusterID, source.result, source.description = summary.ClusterID, newBackupJSON(summary), formatBackup(summary)
+	}
+	var byteCount int64
+	file, isFile := input.(*os.File)
+	if isFile {
+		info, err := file.Stat()
+		if err != nil || info.IsDir() {
+			return nil, newUsageError("%q is not a backup file; use --from for an archive", path)
+		}
+		isFile, byteCount = info.Mode().IsRegular(), info.Size()
+	}
+	if !isFile && !isVerifyOnly {
+		source.restore = func(log store.Log) (uint64, error) {
+			summary, version, err := archive.RestoreStream(ctx, log, input, progressOutput)
+			describe(summary)
+			return version, err
+		}
+		return source, nil
+	}
+	summary, err := archive.Verify(ctx, input, byteCount, progressOutput)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	describe(summary)
+	source.restore = func(log store.Log) (uint64, error) {
+		return archive.Restore(ctx, log, io.NewSectionReader(file, 0, byteCount), summary, progressOutput)
+	}
+	return source, nil
+}

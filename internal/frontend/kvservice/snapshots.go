@@ -1,0 +1,24 @@
+package kvservice
+
+import (
+	"context"
+
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+func serveCreateSnapshot(ctx context.Context, call *Call, _ *seqkvv1.CreateSnapshotRequest) (convert.Message, error) {
+	id, err := call.session.CreateSnapshot(ctx)
+	return &seqkvv1.CreateSnapshotResponse{SnapshotId: id.String(), ReadVersion: id.Version}, err
+}
+
+func serveReleaseSnapshot(
+	ctx context.Context, call *Call, request *seqkvv1.ReleaseSnapshotRequest,
+) (convert.Message, error) {
+	id, err := txn.ParseSnapshotID(request.SnapshotId)
+	if err != nil {
+		return nil, call.method.CountError(err)
+	}
+	return &seqkvv1.ReleaseSnapshotResponse{}, call.session.ReleaseSnapshot(ctx, id)
+}

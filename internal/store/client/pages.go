@@ -1,0 +1,16 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+)
+
+// ReadPages makes one attempt at store.Backend.ReadPages, on a random store process so that concurrent
+// calls spread over all of them.
+func (c *Client) ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error {
+	addresses := c.listAddresses()
+	return c.receiveDumps(ctx, addresses[rand.N(len(addresses))], store.TypePages, request, emit)
+}
