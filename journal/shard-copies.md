@@ -78,3 +78,16 @@ On twelve networked stores, a different layout from the first run, p99 then stay
 before the kill during the imports, and doubled for the rest of the run once they had finished. That
 was not traced. The importers then take reads again, with caches that stopped warming at the kill and a
 deeper level 0, and the gradual share covers only the new copy.
+
+## Resuming, and copying files
+
+A copy writes its position into the storage metadata after each pass of 3 s. The metadata is atomic with the rows, and
+the restarted consumer applies the log to the partial copy, so the argument above holds across a restart. It needs
+cluster version 4: the first release would keep the record without applying the log.
+
+The source also leaves out the rows whose version is above the one at which the destination began to apply the extent,
+and compresses its pages. Neither was measured by itself.
+
+Copying table files was not built. A shard's rows are spread over all levels, in files that other shards share, and the
+row cache's record of empty gaps and the older base snapshots would have to learn of rows that no write made. Dividing
+a lost store among ten importers meets the target without it: 30 GB at 23 MB/s each is 130 s.

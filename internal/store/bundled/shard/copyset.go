@@ -36,6 +36,14 @@ func (c *copySet) getDurableExtents(durableSequence uint64) []*clusterpb.Extent 
 	)
 }
 
+// hasKept reports whether c has the same copies of extents as earlier, which must have had them.
+func (c *copySet) hasKept(earlier *copySet, extents topology.ExtentSet) bool {
+	return c == earlier || !slices.ContainsFunc(extents, func(extent *clusterpb.Extent) bool {
+		kept := topology.FindExtent(c.served, extent)
+		return kept == nil || kept.FromSequence != topology.FindExtent(earlier.served, extent).FromSequence
+	})
+}
+
 // canServe reports whether c has all that request reads, at the snapshot that it names.
 func (c *copySet) canServe(request *pb.ReadRequest) bool {
 	if c.servesEverything {

@@ -53,11 +53,7 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 		return err
 	}
 	defer export.Close()
-	if after := topology.FindExtent(
-		d.copies.Load().served,
-		request.Extent,
-	); after == nil ||
-		after.FromSequence != before.FromSequence {
+	if !d.copies.Load().hasKept(copies, topology.ExtentSet{request.Extent}) {
 		return errNotHeld
 	}
 	if err := send(&pb.Dump{}); err != nil {
@@ -95,7 +91,7 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 		if err != nil {
 			return err
 		}
-		if d.copies.Load() != copies {
+		if !d.copies.Load().hasKept(copies, extents) {
 			return errNotHeld
 		}
 		if count := len(dump.Rows); count > 0 {
@@ -106,8 +102,10 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 			lastID = txn.Record(dump.Outcomes[count-1]).ID()
 			dump.Last = dump.Last || !ids.Contains(lastID[:])
 		}
-		if request.MaxVersion != nil {
-			dump.Rows = slices.DeleteFunc(dump.Rows, func(row *pb.Row) bool { return row.Version > *request.MaxVersion })
+		if last := len(dump.Rows) - 1; request.MaxVersion != nil && last > 0 {
+			// The last row tells the requester how far the page went.
+			lastRow, isNew := dump.Rows[last], func(row *pb.Row) bool { return row.Version > *request.MaxVersion }
+			dump.Rows = append(slices.DeleteFunc(dump.Rows[:last], isNew), lastRow)
 		}
 		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
 			id := outcome[:len(lastID)]

@@ -359,7 +359,7 @@ func TestClusterBalancesItself(t *testing.T) {
 		totalBytes, minCompleteGroupShare    float64
 	}{
 		{32, 0, 25, 300e9, 0.95},
-		{32, 4, 1, 30e9, 0.9},
+		{12, 4, 1, 15e9, 0.9},
 		{6, 3, 1, 30e9, 0.99},
 		{4, 0, 4, 20e9, 0},
 		{5, 0, 4, 20e9, 0},
@@ -379,6 +379,18 @@ func TestClusterBalancesItself(t *testing.T) {
 			m.checkStable(func() { m.runTrades(100, 0.3) })
 		})
 	}
+}
+
+func TestFastWriterIsNotMoved(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 9, 0)
+	m.loadSequentially(6e9, 1, 100)
+	index := slices.IndexFunc(m.layout.Shards, func(shard *clusterpb.Shard) bool {
+		return topology.GetRange(shard.Extent).Contains(formatPlayerKey(modelPlayerCount-1, 0))
+	})
+	require.Equal(t, []string{"s0", "s1", "s2"}, topology.GetHolders(m.layout.Shards[index].Placement))
+	m.runTrades(150, 0)
+	m.checkBalance()
 }
 
 func TestLostProcessIsRebuiltByManyAndNewOnesAreFilled(t *testing.T) {

@@ -26,6 +26,9 @@ const (
 	cooldownRounds = 30
 	// minMeanShards gives the least mean bytes and load of a process, in smallest shards, to which shares refer.
 	minMeanShards = 4
+	// Above maxGrowthBytes per second, only the parts that a shard leaves behind are moved. The limit is lower for a
+	// shard with most of the growth, whose move would not spread the load.
+	maxGrowthBytes, maxSoleGrowthBytes = 64 << 20, 20 << 20
 	// maxIncomingShards limits the copies that wait for one process to import them.
 	maxIncomingShards = 4
 )
@@ -54,8 +57,8 @@ type round struct {
 	isUneven [dimensionCount]bool
 	// isInUse reports that the cluster has more bytes or load than one smallest shard.
 	isInUse bool
-	// growth is the part of the bytes that is appended in growthRounds.
-	growth float64
+	// growthBytes is appended per second. growth is the part of the bytes that movable shards gain in growthRounds.
+	growthBytes, growth float64
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
@@ -66,10 +69,12 @@ func (p *Planner) newRound(topology *clusterpb.Topology, shards []*measuredShard
 	}
 	var total, mean weight
 	for _, shard := range shards {
-		total = total.add(shard.weight, 1)
+		total, r.growthBytes = total.add(shard.weight, 1), r.growthBytes+shard.growthBytes
 	}
 	for _, shard := range shards {
-		r.growth += shard.growthBytes * growthRounds / max(total[dimensionBytes], p.minShardBytes)
+		if !r.growsTooFast(shard) {
+			r.growth += shard.growthBytes * growthRounds / max(total[dimensionBytes], p.minShardBytes)
+		}
 	}
 	for _, process := range getShardProcesses(topology.Processes) {
 		// A process with a full disk takes no copies, but may give some away.
@@ -160,7 +165,7 @@ func (r *round) planMoves() (hasMoved bool) {
 	// The members of one shard may move together, but not while an earlier move is in progress.
 	movable := make(map[*measuredShard]bool)
 	for _, shard := range r.shards {
-		movable[shard] = !shard.isBusy && len(shard.Placement.Leaving)+len(shard.incoming) == 0
+		movable[shard] = !shard.isBusy && !r.growsTooFast(shard) && len(shard.Placement.Leaving)+len(shard.incoming) == 0
 	}
 	for isPassProductive := slices.Contains(r.isUneven[:], true); isPassProductive; {
 		isPassProductive = false
@@ -177,6 +182,11 @@ func (r *round) planMoves() (hasMoved bool) {
 		r.restoreGroups(movable)
 	}
 	return hasMoved
+}
+
+// growsTooFast reports whether an import, which scans the shard in key order, might never reach its end.
+func (r *round) growsTooFast(shard *measuredShard) bool {
+	return shard.growthBytes > min(maxGrowthBytes, max(maxSoleGrowthBytes, r.growthBytes/2))
 }
 
 func (r *round) canSend(source *processState) bool { return source.outgoingBytes < 2*r.splitBytes }

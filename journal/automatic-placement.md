@@ -1,0 +1,55 @@
+# Zones, and shards that split, merge and move by themselves
+
+## Problem
+
+Split keys were chosen by hand, `rebalance` counted shards, and placement knew no zones: the loss of two stores of six
+stopped everything. A split halved a shard's outcomes, so with sequential keys the first shard would have kept half of
+all outcomes for ever.
+
+## Design
+
+`topology.Planner` takes a topology and measurements, and changes the topology. It has no clock and no I/O, so
+`model_test.go` runs it against a cluster that has sizes and loads but no data. The figures below are from that model
+(23 MB/s per importer, one round per second) unless they say otherwise.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| How is load measured? | Each store samples about 2,000 keys per second, whatever the shards are. | Counters per shard give no split key, and are lost at each split. |
+| How does it reach the leader? | One request per store and round. | Reports go from everyone to everyone ten times per second. |
+| Where is a shard split? | At the shortest key between two quantiles. | The median key is inside a player. A configured delimiter is one more thing to know. |
+| How is a sequential writer recognized? | A load split key from the earlier windows must also divide the latest. | Splitting at the median leaves an idle half each time. |
+| How are outcomes spread? | Their share is a third quantity. Any key splits it, even one with no rows on one side. | A second map for outcomes changes the stored format and every reader of extents. |
+| What prevents thrashing? | Each move lowers the sum of the fourth powers of all shares, by a margin. A shard counts as at most one store. | Rules per quantity can undo each other. |
+| Read groups | A preference. | As a rule, 4 stores are groups of 2, 1 and 1, and two of them have 1.33 times the mean. |
+| A zone is down | Its copies are not rebuilt in the other zones. | That adds half to their bytes, and leaves a zone with a majority until everything has moved back. |
+| Merges | `FindExtent` accepts adjacent copies, so a merge is only a change of the map. | Joining copies on the stores first gives the older one the newer one's first readable version. |
+
+## What each change gained
+
+32 stores, 300 GB (900 GB of copies) from 25 sequential writers in 800 rounds, and then `trade`.
+
+| Change | Effect |
+|---|---|
+| First version | 469 GB moved during the load |
+| Appends even out bytes before old shards do; the part behind a writer rests for 30 rounds; only nearly empty shards move for a merge (measured together) | 438 GB. With one writer and 30 GB: from 116 to 49 GB. |
+| A shard that is appended to moves only just after its split | 225 GB |
+| Load splits at a sixteenth of a store instead of a sixth | A prefix with 30% of the load costs 29 GB of moves instead of more than 145 GB, and they end within 200 rounds. With coarse pieces, the planner moved the cold gigabytes around them. |
+| A rebuild goes to the stores with the fewest new bytes, not the fewest bytes | With 8 empty stores added, 30 GB take 141 to 164 rounds. Before, the three empty stores of the zone got nearly all of it. |
+
+The busiest store ends at 1.00 to 1.20 times the mean in all three quantities, with 4 to 32 stores.
+
+## What failed
+
+- `seqkv cluster rebalance` waited until nothing at all was pending. In the simulation, automatic moves kept that from
+  happening for 30 s in 2 of 8 seeds. It now waits for what was pending at its change.
+- On nine real stores on one loaded machine, one writer appended 58 MB/s to a shard that was moving. The import scanned
+  behind the writer and did not reach the end, and the shard could not be split meanwhile. Each unrelated change of the
+  source's copies also restarted the scan, because pages without old rows carried no position. Both faults of the scan
+  are fixed, and such a shard is no longer moved. Scanning in descending order would remove the limit; it was not built.
+- If all members of a shard change at once, no new copy can serve the snapshots of running transactions. The old copies
+  now stay until those have expired.
+
+## Not measured
+
+The slowdown of imports (`shard/pacer.go`) has a unit test, but its effect on p99 was not measured. Its thresholds are
+guesses.
