@@ -23,9 +23,6 @@ func (t *Transaction) Validate() error {
 			return err
 		}
 	}
-	if t.HasExpiry() {
-		return ErrInvalidArgument.Withf("ttl is not supported")
-	}
 	if err := t.validateIdempotencyTTL(); err != nil {
 		return err
 	}

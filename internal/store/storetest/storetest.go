@@ -39,6 +39,8 @@ func Run(t *testing.T, startCluster func(t *testing.T) []store.Backend) {
 		{"OutcomeExpiry", testOutcomeExpiry},
 		{"Backup", testBackup},
 		{"Restore", testRestore},
+		{"Deadlines", testDeadlines},
+		{"RestoredDeadlines", testRestoredDeadlines},
 		{"Status", testStatus},
 	}
 	for _, test := range tests {

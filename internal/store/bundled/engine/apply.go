@@ -21,7 +21,7 @@ func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []b
 	}
 	return e.writeWithinBudget(
 		ctx,
-		writeOptions{isAccessed: true, batchTime: changes.Batch.Time},
+		writeOptions{isAccessed: true, batchTime: changes.Batch.Time, expiredThrough: changes.Batch.ExpiredThrough},
 		func(position *Position) error {
 			batch := changes.Batch
 			if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
@@ -138,8 +138,8 @@ func validateChanges(changes *store.Changes) error {
 
 type writeOptions struct {
 	// isAccessed treats the written rows as recently used.
-	isAccessed bool
-	batchTime  int64
+	isAccessed                bool
+	batchTime, expiredThrough int64
 	// discardsHistory makes all earlier snapshots expire.
 	discardsHistory bool
 }
@@ -164,9 +164,10 @@ func (e *Engine) write(options writeOptions, change func(*Position) error) error
 		return ErrClosed
 	}
 	next := &snapshot{
-		Position:  latest.Position,
-		stamp:     latest.stamp + 1,
-		batchTime: max(latest.batchTime, options.batchTime),
+		Position:       latest.Position,
+		stamp:          latest.stamp + 1,
+		batchTime:      max(latest.batchTime, options.batchTime),
+		expiredThrough: max(latest.expiredThrough, options.expiredThrough),
 	}
 	e.cache.BeginWrite(rowcache.WriteContext{
 		Stamp:           next.stamp,

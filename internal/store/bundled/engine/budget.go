@@ -96,7 +96,7 @@ func (e *Engine) waitForMemory(ctx context.Context) error {
 
 // runEviction keeps the page pool within its budget, and drops what a new base makes useless.
 func (e *Engine) runEviction() {
-	rows, outcomes := e.rows.NewSweeper(), e.outcomes.NewSweeper()
+	rows, outcomes, deadlines := e.rows.NewSweeper(), e.outcomes.NewSweeper(), e.deadlines.NewSweeper()
 	// Until the base advances beyond exhaustedBase, eviction would find next to nothing.
 	var exhaustedBase *baseSnapshot
 	purgedBase := e.base.Load()
@@ -117,6 +117,7 @@ func (e *Engine) runEviction() {
 		e.evictImports(base)
 		if base != purgedBase {
 			outcomes.Purge(e.lifetime, rowcache.EvictAll, 0)
+			deadlines.Purge(e.lifetime, rowcache.EvictAll, 0)
 			if !e.isUsageAbove(evictionStartPercent) {
 				rows.Purge(e.lifetime, rowcache.EvictTombstones, purgedBase.stamp+1)
 			}

@@ -89,6 +89,7 @@ type Engine struct {
 	cache          *rowcache.Cache
 	poolBytes      int64
 	rows, outcomes table
+	deadlines      table
 	history        history
 	imports        importLog
 	base           atomic.Pointer[baseSnapshot]
@@ -114,8 +115,10 @@ type Engine struct {
 	firstPartition atomic.Pointer[uint64]
 	// The remaining fields belong to runCheckpoints.
 	expiredPartitionCount uint64
-	durableStamp          rowcache.Stamp
-	ingestedFileCount     int
+	// trimmedThrough is the deadline up to which the stored expiry index is empty.
+	trimmedThrough    int64
+	durableStamp      rowcache.Stamp
+	ingestedFileCount int
 }
 
 // Open opens or creates the engine in options.Dir. It returns ErrCorrupt for damaged files.
@@ -155,6 +158,7 @@ func (e *Engine) open() error {
 	}
 	e.cache = rowcache.New(!hasCheckpoint, func() rowcache.Stamp { return e.base.Load().stamp })
 	e.rows, e.outcomes = table{e.cache.Rows, rowKeyspace}, table{e.cache.Outcomes, outcomeKeyspace}
+	e.deadlines = table{e.cache.Deadlines, deadlineKeyspace}
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.history.exportHorizons = map[*Export]int64{}
 	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))

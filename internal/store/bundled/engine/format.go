@@ -14,11 +14,13 @@ const formatVersion = 1
 type keyspace byte
 
 const (
+	// deadlineKeyspace has the entries of the expiry index.
+	deadlineKeyspace keyspace = 'd'
 	// outcomeKeyspace maps a transaction ID to the rest of its txn.Record.
 	outcomeKeyspace keyspace = 'o'
 	// positionKeyspace has one key, whose value is the Position of the checkpoint.
 	positionKeyspace keyspace = 'p'
-	// rowKeyspace maps a user key to its value.
+	// rowKeyspace maps a user key to its version and value, in the form of store.PackValue.
 	rowKeyspace keyspace = 'r'
 )
 

@@ -24,6 +24,8 @@ type snapshot struct {
 	stamp rowcache.Stamp
 	// batchTime is the highest Batch.Time applied so far.
 	batchTime int64
+	// expiredThrough is that of the last batch, or 0 if none has been applied since Open.
+	expiredThrough int64
 	// dirtiedBytes is rowcache.WriteResult.DirtiedBytes of the write.
 	dirtiedBytes int64
 	// pins counts the reads and checkpoints in progress. It is raised under history.mutex only.

@@ -99,6 +99,9 @@ func validateRequest(request *pb.ReadRequest) error {
 	if len(request.OutcomeIds) > 0 && request.Version != nil {
 		return txn.ErrInvalidArgument.Withf("outcome_ids cannot be combined with version")
 	}
+	if err := store.ValidateExpiryScan(request); err != nil {
+		return err
+	}
 	scan := request.Scan
 	if scan == nil {
 		return nil
@@ -110,6 +113,9 @@ func validateRequest(request *pb.ReadRequest) error {
 }
 
 func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error) {
+	if request.ExpiryScan != nil {
+		return r.scanDeadlines(request.ExpiryScan, result)
+	}
 	if len(request.Keys) > 0 {
 		r.maxValueBytes = store.GetByteLimit(request, txn.MaxReadBytes)
 		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
@@ -186,7 +192,7 @@ func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
 func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byte {
 	if r.summarize {
 		var summary [binary.MaxVarintLen64 * 3]byte
-		return store.AppendValue(values, version, txn.AppendValueSummary(summary[:0], value))
+		return store.AppendValue(values, version, store.AppendPackedSummary(summary[:0], version, value))
 	}
 	r.valueBytes += len(value)
 	return store.AppendValue(values, version, value)

@@ -277,6 +277,9 @@ func (r *spanRewrite) copyAroundDamage(span keySpan) error {
 		} else {
 			r.lost = append(r.lost, lost)
 		}
+		if err := r.rebuildDeadlines(lost); err != nil {
+			return err
+		}
 		span.start = lost.end
 	}
 	return nil

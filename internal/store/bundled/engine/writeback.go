@@ -26,6 +26,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 	files := &runWriter{engine: e}
 	defer files.removeFiles()
 	steps := []func() error{
+		func() error { return e.writeDeadlines(files, s) },
 		func() (err error) {
 			if files.getFileLimit, err = e.newOutcomeCutter(s); err != nil {
 				return err
@@ -44,7 +45,11 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 			return err
 		}
 	}
-	return e.db.Ingest(e.lifetime, files.paths)
+	if err := e.db.Ingest(e.lifetime, files.paths); err != nil {
+		return err
+	}
+	e.trimmedThrough = max(e.trimmedThrough, s.expiredThrough)
+	return nil
 }
 
 // writeTable writes the changes of the keys of t from start on.

@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
-// RowBuffer is a list of rows in one reusable byte slice.
+// RowBuffer is a list of rows in one reusable byte slice, in the form of store.PackValue.
 type RowBuffer struct {
 	data []byte
 	rows []bufferedRow
@@ -53,7 +54,8 @@ func (b *RowBuffer) CloneRows() []*pb.Row {
 	rows, pointers := make([]pb.Row, len(b.rows)), make([]*pb.Row, len(b.rows))
 	for index := range rows {
 		r := &rows[index]
-		r.Key, r.Value, r.Version = clone.GetKey(index), clone.GetValue(index), b.rows[index].version
+		r.Key = clone.GetKey(index)
+		r.Version, r.Value, r.ExpireTime = store.UnpackValue(b.rows[index].version, clone.GetValue(index))
 		pointers[index] = r
 	}
 	return pointers

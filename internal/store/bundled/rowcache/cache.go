@@ -11,7 +11,8 @@ import "github.com/seqkv/seqkv/internal/store"
 // Cache has the tables of one engine. Reads, population and eviction are safe for concurrent use. The
 // caller serializes writes, each of which lies between BeginWrite and FinishWrite.
 type Cache struct {
-	Rows, Outcomes *Table
+	// Deadlines is the expiry index. Its keys are those of store.AppendExpiryEntry, and it has no values.
+	Rows, Outcomes, Deadlines *Table
 
 	pool    *pagePool
 	writers writerGroup
@@ -22,14 +23,16 @@ type Cache struct {
 func New(isEmpty bool, getBaseStamp func() Stamp) *Cache {
 	pool := newPagePool()
 	c := &Cache{
-		pool:     pool,
-		Rows:     newTable(pool, isEmpty, getBaseStamp),
-		Outcomes: newTable(pool, isEmpty, getBaseStamp),
+		pool:      pool,
+		Rows:      newTable(pool, isEmpty, getBaseStamp),
+		Outcomes:  newTable(pool, isEmpty, getBaseStamp),
+		Deadlines: newTable(pool, isEmpty, getBaseStamp),
 	}
 	for index := range c.writers.writers {
 		w := &c.writers.writers[index]
 		w.pool = pool
 		w.rows, w.outcomes = cursor{table: c.Rows, stamp: stampLatest}, cursor{table: c.Outcomes, stamp: stampLatest}
+		w.deadlines = cursor{table: c.Deadlines, stamp: stampLatest}
 	}
 	return c
 }

@@ -86,12 +86,13 @@ func (g *writerGroup) applyChanges(changes *store.Changes) {
 	done.Wait()
 }
 
-// applyPart applies one part. The first part, which starts earliest, includes the outcomes.
+// applyPart applies one part. The first part, which starts earliest, includes the outcomes and deadlines.
 func (g *writerGroup) applyPart(part int, changes *store.Changes) {
 	g.writers[part].applyWrites(g.parts[part])
 	clear(g.parts[part])
 	g.parts[part] = g.parts[part][:0]
 	if part == 0 {
 		g.writers[part].applyOutcomes(changes.Outcomes)
+		g.writers[part].applyDeadlines(changes.Writes)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -53,7 +54,7 @@ const (
 )
 
 // MaxKey is above every key and range bound. It stands for an unbounded end.
-var MaxKey = bytes.Repeat([]byte{0xff}, MaxBoundBytes+8)
+var MaxKey = bytes.Repeat([]byte{0xff}, MaxBoundBytes+store.ExpireTimeBytes+8)
 
 func NormalizeEnd(end []byte) []byte {
 	if len(end) == 0 {

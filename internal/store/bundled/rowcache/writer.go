@@ -13,13 +13,18 @@ const maxWritesPerLock = 256
 // outcomeVersion is the version under which outcomes are stored, as if they were rows.
 const outcomeVersion = 1
 
+// DeadlineVersion is the version of each entry of the expiry index.
+const DeadlineVersion = 1
+
 // writer changes the tables. It updates rows in place and keeps their previous states in undo
 // pages, which are freed in allocation order as snapshots expire.
 type writer struct {
 	WriteContext
-	pool           *pagePool
-	rows, outcomes cursor
-	prefetcher     prefetcher
+	pool                      *pagePool
+	rows, outcomes, deadlines cursor
+	// buffer holds a packed value or an entry of the expiry index.
+	buffer     []byte
+	prefetcher prefetcher
 
 	undoPage   pageID
 	undoOffset int
@@ -55,10 +60,22 @@ func (w *writer) applyOutcomes(records []txn.Record) {
 	w.outcomes.release()
 }
 
+// applyDeadlines adds the deadlines of writes to the expiry index. Earlier ones of the same keys stay there.
+func (w *writer) applyDeadlines(writes []store.Write) {
+	for index := range writes {
+		if write := &writes[index]; write.ExpireTime != 0 {
+			w.buffer = store.AppendExpiryEntry(w.buffer[:0], write.ExpireTime, write.Key)
+			w.setRow(&w.deadlines, w.deadlines.seek(w.buffer), w.buffer, DeadlineVersion, nil)
+		}
+	}
+	w.deadlines.release()
+}
+
 func (w *writer) applyWrite(write *store.Write) {
 	switch write.Kind {
 	case txn.MutationPut:
-		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, write.Version, write.Value)
+		version, value := store.PackValue(&w.buffer, write.Version, write.Value, write.ExpireTime)
+		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, version, value)
 	case txn.MutationDelete:
 		w.setRow(&w.rows, w.rows.seek(write.Key), write.Key, VersionAbsent, nil)
 		w.sampleDelete(&w.rows, write.Key)

@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// The expiry index is derived from the rows: each put with a deadline adds an entry, also in an import,
+// so no export carries it. An entry is removed only once its time has passed. See journal/expiry.md.
+
+// scanDeadlines visits at most scan.Limit entries, including those of other keys than the selected ones.
+func (r *reader) scanDeadlines(scan *pb.ExpiryScan, result *pb.ReadResult) error {
+	s := r.scanner.configure(r.engine.deadlines, r.snapshot.stamp, int(scan.Limit), txn.MaxScanBytes)
+	s.Reverse, s.IsCached = false, false
+	if err := r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End}); err != nil {
+		return err
+	}
+	entries, end := s.Result.CloneRecords(), scan.End
+	if s.HasMore {
+		end = rowcache.GetSuccessor(entries[len(entries)-1])
+	}
+	store.SetExpiryEntries(result, scan, entries, end)
+	return nil
+}
+
+// writeDeadlines writes the new entries of the expiry index in s, and deletes those that have passed.
+func (e *Engine) writeDeadlines(files *runWriter, s *snapshot) error {
+	start := store.AppendExpiryEntry(nil, s.expiredThrough+1, nil)
+	if s.expiredThrough > e.trimmedThrough {
+		// In one file with the new entries, the tombstone would make that overlap all stored ones.
+		err := files.deleteRange(deadlineKeyspace, store.AppendExpiryEntry(nil, e.trimmedThrough+1, nil), start)
+		if err = cmp.Or(err, files.finishFile()); err != nil {
+			return err
+		}
+	}
+	return e.writeTable(files, e.deadlines, start, s.stamp)
+}
+
+// rebuildDeadlines writes the entries of the expiry index that lie in lost. That takes a scan of all rows.
+func (r *spanRewrite) rebuildDeadlines(lost keySpan) error {
+	var index keySpan
+	index.start, index.end = deadlineKeyspace.getBounds()
+	if lost = lost.intersect(index); !rowcache.IsBelow(lost.start, lost.end) {
+		return nil
+	}
+	lower, upper := rowKeyspace.getBounds()
+	rows, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	for isValid := rows.First(); isValid && err == nil; isValid = rows.Next() {
+		version, value, decodeErr := decodeStoredValue(rows.Value())
+		if _, _, expireTime := store.UnpackValue(version, value); expireTime != 0 {
+			key := store.AppendExpiryEntry(deadlineKeyspace.appendKey(nil, nil), expireTime, rows.Key()[1:])
+			if !rowcache.IsBelow(key, lost.start) && rowcache.IsBelow(key, lost.end) {
+				keys = append(keys, key)
+			}
+		}
+		err = cmp.Or(decodeErr, r.engine.lifetime.Err())
+	}
+	err = cmp.Or(err, rows.Close())
+	slices.SortFunc(keys, bytes.Compare)
+	value := appendStoredValue(nil, rowcache.DeadlineVersion, nil)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = r.files.set(deadlineKeyspace, keys[index][1:], value)
+	}
+	return err
+}
