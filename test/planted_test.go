@@ -32,8 +32,8 @@ type plantedBug struct {
 	// faults expose the bug. Without any, the workload alone must.
 	faults []harness.Fault
 	// rules are the guarantees of which the bug must break at least one.
-	rules       []history.Rule
-	hasOnlyPuts bool
+	rules                     []history.Rule
+	hasOnlyPuts, hasDeadlines bool
 }
 
 // lostCommitRules are broken when a reported outcome is lost and its version is used again.
@@ -75,6 +75,17 @@ var plantedBugs = []plantedBug{
 		name: "skipped duplicate check", path: "internal/sequencer/resolver/resolver.go",
 		original: "if !it.isNew {", replacement: "if false {",
 		rules: []history.Rule{history.RuleFinalOutcome},
+	},
+	{
+		name: "early expiry", path: "internal/sequencer/resolver/expiry.go",
+		original: "r.expireIfUnchanged(d)\n\t\t} else {", replacement: "r.expireIfDue(hashKey(d.key), d.key, d.expireTime)\n} else {",
+		rules: []history.Rule{history.RuleEarlyExpiry}, hasDeadlines: true,
+	},
+	{
+		name: "commit on an expired key", path: "internal/sequencer/resolver/expiry.go",
+		original: "q.cursorTime <= now || ", replacement: "",
+		faults: []harness.Fault{harness.Kill.WithTarget(harness.Sequencer)},
+		rules:  []history.Rule{history.RuleExpiredKey}, hasDeadlines: true,
 	},
 	{
 		name: "stale read", path: "internal/store/bundled/router/read.go",
@@ -135,7 +146,9 @@ func TestPlantedBugs(t *testing.T) {
 			cluster := startCluster(t, harness.Options{Options: withNodeSequencer(bug.options)})
 			injector := harness.NewInjector(cluster, 1)
 			for round := range maxDetectionRounds {
-				stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: uint64(round), HasOnlyPuts: bug.hasOnlyPuts})
+				stop := startCustomWorkload(t, cluster.Clients, workload.Options{
+					Seed: uint64(round), HasOnlyPuts: bug.hasOnlyPuts, HasDeadlines: bug.hasDeadlines,
+				})
 				time.Sleep(300 * time.Millisecond)
 				var roundError error
 				if len(bug.faults) > 0 {

@@ -23,6 +23,8 @@ type layout struct {
 	initFlags, storeFlags []string
 	// extraFaults apply in addition to commonFaults.
 	extraFaults []Fault
+	// hasDeadlines gives TTLs to the workload. The log must then retain the change feed.
+	hasDeadlines bool
 }
 
 // shortLogFlags make a store that falls behind copy its shards, slowly enough for faults to hit the copy.
@@ -40,6 +42,12 @@ var layouts = map[string]layout{
 	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
 	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
 	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1},
+	"ttl":            {storeCount: 3, replicaCount: 3, partitionCount: 1, hasDeadlines: true},
+	"ttl-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, hasDeadlines: true,
+		initFlags:   []string{"--split-keys", splitKeys},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+	},
 	"upgraded": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,
 		extraFaults: []Fault{finalizeUpgrade, finalizeUpgrade},

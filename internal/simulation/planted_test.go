@@ -106,6 +106,17 @@ var plantedBugs = []plantedBug{
 		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
 	},
 	{
+		name: "early-expiry", directory: "internal/sequencer/resolver",
+		original:    "if d := q.pop(); d.asOf >= r.window.floor {\n\t\t\tr.expireIfUnchanged(d)",
+		replacement: "if d := q.pop(); d.asOf >= r.window.floor {\nr.expireIfDue(hashKey(d.key), d.key, d.expireTime)",
+		layout:      "ttl", faults: "delay", expected: `(?m)^early-expiry:`,
+	},
+	{
+		name: "commit-on-expired-key", directory: "internal/sequencer/resolver",
+		original: "q.cursorTime <= now || ", replacement: "",
+		layout: "ttl", faults: "crash-all", expected: `(?m)^expired-key:`,
+	},
+	{
 		name: "verdict-before-sync", directory: "internal/store",
 		original:    "if err := f.handle.SyncData();",
 		replacement: "if offset > 4096 {\nreturn nil\n}\nif err := f.handle.SyncData();",

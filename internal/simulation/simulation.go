@@ -93,7 +93,7 @@ func (c *Cluster) runScenario(faults []Fault) {
 		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4),
 		// In a cluster that is almost idle, no later request completes what an earlier one left undone.
 		MeanPause:   pickOne[time.Duration](5, 10, 10, 20, 500) * time.Millisecond,
-		HasOnlyPuts: rand.N(putsOnlyInterval) == 0,
+		HasOnlyPuts: rand.N(putsOnlyInterval) == 0, HasDeadlines: c.layout.hasDeadlines,
 	})
 	for range roundCount {
 		c.runRound(c.pickFaults(faults))

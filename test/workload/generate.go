@@ -42,6 +42,7 @@ type generator struct {
 	*rand.Rand
 	// tenantPrefix precedes the keys of players.
 	tenantPrefix string
+	hasDeadlines bool
 }
 
 func (g generator) hasChance(percent int) bool { return g.IntN(100) < percent }
@@ -131,9 +132,10 @@ func (g generator) pickMutations(readKeys []string) []history.Mutation {
 		}
 		switch choice := g.IntN(100); {
 		case choice < 55 && strings.Contains(key, "/item/"):
-			mutations[index] = history.Mutation{Kind: history.Put, Key: key, Value: g.pickValue()}
+			mutations[index] = history.Mutation{Kind: history.Put, Key: key, Value: g.pickValue(), TTL: g.pickTTL()}
 		case choice < 55:
 			mutations[index] = history.Mutation{Kind: history.Put, Key: key, Value: strconv.Itoa(g.IntN(100))}
+			mutations[index].TTL = g.pickTTL()
 		case choice < 67:
 			mutations[index] = history.Mutation{Kind: history.Delete, Key: key}
 		case choice < 69:

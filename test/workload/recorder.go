@@ -33,6 +33,8 @@ type Recorder struct {
 	operations []history.Operation
 	// values has one copy of each value of at least minInternedBytes that a read returned.
 	values map[string]string
+	// feedVersion is the version up to which operations has every expiry.
+	feedVersion uint64
 }
 
 // NewRecorder returns an empty Recorder.
@@ -128,7 +130,7 @@ func Complete(ctx context.Context, clients []*Client, keyRanges ...history.Range
 			}
 		}
 	}
-	return nil
+	return completeExpiries(ctx, clients)
 }
 
 func resolveID(ctx context.Context, client *Client, id string, isDecided bool, transactions []*history.Transaction) error {

@@ -59,7 +59,8 @@ func LoadTenants(ctx context.Context, clients []*Client, tenantCount int) error 
 	group.SetLimit(loadConcurrency)
 	for tenant := range tenantCount {
 		client := clients[tenant%len(clients)]
-		transaction := generator{rand.New(rand.NewPCG(uint64(tenant), 0)), getTenantPrefix(tenant)}.buildTenantWrite()
+		g := generator{Rand: rand.New(rand.NewPCG(uint64(tenant), 0)), tenantPrefix: getTenantPrefix(tenant)}
+		transaction := g.buildTenantWrite()
 		group.Go(func() error {
 			for {
 				id := client.recorder.NewID(0)

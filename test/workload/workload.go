@@ -35,6 +35,8 @@ type Options struct {
 	TenantCount int
 	// HasOnlyPuts replaces every scenario with the commit of one put.
 	HasOnlyPuts bool
+	// HasDeadlines gives TTLs to most puts and idempotency keys. It needs the change feed of the whole run.
+	HasDeadlines bool
 }
 
 // Start runs workers on each of clients. The returned function stops them and waits for their calls.
@@ -44,7 +46,7 @@ func Start(clients []*Client, options Options) (stop func()) {
 	var group sync.WaitGroup
 	for index := range len(clients) * options.WorkersPerClient {
 		w := &worker{
-			generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, uint64(index)))},
+			generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, uint64(index))), hasDeadlines: options.HasDeadlines},
 			home:      clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
 		}
 		group.Go(func() {
@@ -115,6 +117,10 @@ func (w *worker) runScenario() {
 		return
 	}
 	rememberSample(w.generator, &w.snapshots, read.Snapshot)
+	if w.hasDeadlines && w.hasChance(2) {
+		// A replaced store lacks the old changes. Complete repeats a call that fails.
+		w.callAnyNode(func(ctx context.Context, client *Client) { _ = client.collectExpiries(ctx, read.Snapshot.Version) })
+	}
 	switch choice := w.IntN(100); {
 	case choice < 35:
 		w.submitTransaction(w.buildReadModifyWrite(read.Snapshot))
@@ -183,7 +189,9 @@ func (w *worker) buildConditional(snapshot *history.Snapshot) *history.Transacti
 // submitTransaction commits transaction, sometimes in a race with another request for its ID, and
 // then looks for its effect through any node.
 func (w *worker) submitTransaction(transaction *history.Transaction) {
-	transaction.IdempotencyKey = w.pickIdempotencyKey()
+	if transaction.IdempotencyKey = w.pickIdempotencyKey(); transaction.IdempotencyKey != "" {
+		transaction.IdempotencyTTL = w.pickTTL()
+	}
 	var lead time.Duration
 	if w.hasChance(5) {
 		lead = time.Duration(w.Int64N(int64(maxIDLead)))

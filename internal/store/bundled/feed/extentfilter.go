@@ -23,7 +23,7 @@ func (f *entryFilter) appendFiltered(buffer []byte, entry txn.Entry) ([]byte, er
 	}
 	reduced := txn.Transaction{Mutations: t.Mutations[:0]}
 	if len(t.IdempotencyKey) > 0 && f.extents.FindKey(t.IdempotencyKey) != nil {
-		reduced.IdempotencyKey = t.IdempotencyKey
+		reduced.IdempotencyKey, reduced.IdempotencyTTL = t.IdempotencyKey, t.IdempotencyTTL
 	}
 	isNeeded := reduced.IdempotencyKey != nil || f.extents.ContainsID(t.ID[:])
 	for index := range t.Mutations {

@@ -1,0 +1,98 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/workload"
+)
+
+// TestExpiryUnderFaults checks every expiry and every commit against the deadlines of the model.
+func TestExpiryUnderFaults(t *testing.T) {
+	t.Parallel()
+	// The checker needs the whole change feed, which the short log of shardedOptions does not retain.
+	options := shardedOptions
+	options.StoreFlags = nil
+	for name, start := range map[string]layout{
+		"three" + nodeSequencerSuffix: layouts["three"+nodeSequencerSuffix],
+		"postgres":                    layouts["postgres"],
+		"sharded":                     newBundledLayout(options, slices.Repeat([]harness.Fault{harness.SplitAndMove}, 8)...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, faults := start(t)
+			injector := harness.NewInjector(cluster, 1)
+			stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: 1, HasDeadlines: true})
+			require.NoError(t, injector.RunRound(t.Context(), harness.Kill.WithTarget(harness.Sequencer)))
+			for range shortRoundCount / 2 {
+				require.NoError(t, injector.RunRound(t.Context(), injector.PickFaults(faults)...))
+			}
+			stop()
+			t.Logf("faults %v", injector.Counts)
+			require.Positive(t, checkHistory(t, cluster, withFaults).ExpiredKeyCount)
+		})
+	}
+}
+
+// TestExpiryBacklog gives one deadline to many more keys than a batch deletes. No transaction commits on
+// one of them afterwards, and each is deleted exactly once without being read.
+func TestExpiryBacklog(t *testing.T) {
+	t.Parallel()
+	const keyCount, loadTimeout = 200_000, 6 * time.Second
+	db := startCluster(t, harness.Options{Options: devcluster.Options{}}).Clients[0].DB
+	ctx := newTimeoutContext(t, 2*time.Minute)
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "listing/%06d", index) }
+	expireTime := db.NewID().Time() + loadTimeout.Microseconds()
+	watcher, err := db.Watch(ctx, seqkv.WatchRequest{Prefix: []byte("listing/")})
+	require.NoError(t, err)
+	defer watcher.Close()
+	for first := 0; first < keyCount; first += seqkv.MaxOperations {
+		_, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+			for index := range seqkv.MaxOperations {
+				tx.Put(formatKey(first+index), nil, seqkv.WithExpireTime(expireTime))
+			}
+			return nil
+		})
+		require.NoError(t, err)
+	}
+
+	// The last keys are the last to be deleted in the background.
+	for index := keyCount - 1; ; {
+		outcome, err := db.Commit(ctx, &seqkv.Transaction{
+			ID: db.NewID(), Conditions: []seqkv.Condition{{Kind: seqkv.ConditionExists, Key: formatKey(index)}},
+		})
+		require.NoError(t, err)
+		if outcome.Status == seqkv.StatusConditionFailed {
+			if index--; index < keyCount-20 {
+				break
+			}
+		} else if outcome.Status == seqkv.StatusCommitted {
+			require.Less(t, outcome.CommitTime, expireTime)
+		}
+	}
+
+	deleteCounts := map[string]int{}
+	for len(deleteCounts) < keyCount {
+		event, err := watcher.Next(ctx)
+		require.NoError(t, err)
+		for _, change := range event.Changes {
+			if change.Kind == seqkv.MutationDelete {
+				deleteCounts[string(change.Key)]++
+				require.True(t, event.ID.IsZero() && event.CommitTime >= expireTime && deleteCounts[string(change.Key)] == 1,
+					"delete of %q at %d by %s", change.Key, event.CommitTime, event.ID)
+			}
+		}
+	}
+	page, err := db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte("listing/")})
+	require.NoError(t, err)
+	require.Empty(t, page.Entries)
+}
