@@ -4,7 +4,9 @@ package test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +97,33 @@ func TestExpiryBacklog(t *testing.T) {
 	page, err := db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte("listing/")})
 	require.NoError(t, err)
 	require.Empty(t, page.Entries)
+}
+
+// TestRestoreKeepsDeadlines restores a key whose deadline passes later, and one that is far from it.
+func TestRestoreKeepsDeadlines(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"three", "postgres"}, {"postgres", "sharded"}} {
+		t.Run(pair[0]+" to "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			source, _ := layouts[pair[0]](t)
+			target, _ := layouts[pair[1]](t)
+			ctx, endpoint := newTimeoutContext(t, 2*time.Minute), source.Nodes[0].Address
+			for key, ttl := range map[string]string{"hour": "1h", "seconds": "5s"} {
+				_, err := source.RunCommand(ctx, "put", key, "value", "--ttl", ttl, "--endpoint", endpoint)
+				require.NoError(t, err)
+			}
+			expected := read(t, source.Clients[0], "hour").Items[0]
+			require.Positive(t, expected.ExpireTime)
+			path := filepath.Join(source.GetDirectory(), "backup")
+			_, err := source.RunCommand(ctx, "backup", "--output", path, "--stores", strings.Join(source.StoreAddresses, ","))
+			require.NoError(t, err)
+			_, err = target.RunCommand(ctx, "restore", "--input", path, "--stores", strings.Join(target.StoreAddresses, ","))
+			require.NoError(t, err)
+			require.Eventually(t, func() bool {
+				snapshot := target.Clients[0].Read(ctx, []string{"seconds"}, nil).Snapshot
+				return snapshot != nil && !snapshot.Items[0].Exists
+			}, time.Minute, 50*time.Millisecond)
+			require.Equal(t, expected, read(t, target.Clients[0], "hour").Items[0])
+		})
+	}
 }

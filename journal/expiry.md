@@ -1,0 +1,53 @@
+# Expiry
+
+## Problem
+
+Locks and listings were expired by client clocks and a sweeper, and a purchase committed 1.2 s after its listing had expired. Idempotency keys never expired, which is 5 billion keys a day at 60,000 per second. The sequencer must issue each delete before any transaction that depends on the key, but it cannot hold those deadlines, and a commit names only keys, ranges and a read version.
+
+## How the sequencer knows that a key has expired
+
+| Option | Why not, or why |
+|---|---|
+| Reads hide expired rows, and a compaction drops them | One version would have several states, the feed would have no deletes, and a read before the deadline would not conflict. |
+| The commit carries the deadlines that its reads returned | A stock gRPC client does not send them, and conditions and adds read nothing. |
+| No transaction runs until every due key is deleted | Simplest, but a million listings that end at midnight stall all commits for seconds, and so does the backlog after an outage. |
+| Hold the commit time at the oldest undeleted deadline | Meets the rule only in its letter: a purchase still commits after the listing has ended. |
+| Every batch reads all its keys and ranges from the store | Always right, but one key with a TTL would add a round trip to every commit and double the reads. |
+| **Load the next second of deadlines; while that is incomplete, read the batch's keys** | The fifth option is the fallback, so a failover and a backlog are one case. It reuses the prefetch of operands and the window's overlay. |
+
+A range can be too large to read. Its reader is then aborted, which is final and safe. A range delete is not, because an operator may need it to remove the backlog; it removes the expired keys itself.
+
+All keys that a batch expires share one version. A version per key would halve the conflict window's reach at 60,000 expiries per second, and give nothing.
+
+A fresh read could still return an expired key, and `SET NX` or a transaction function would then give up on a lock without committing anything. So the node sends a transaction that reads the key at a future version. It cannot commit, but the sequencer deletes the key first.
+
+## Where deadlines are stored
+
+| Option | Why not, or why |
+|---|---|
+| Rows under a reserved prefix | Every byte string is a valid key, and the index would not be sharded with its keys. |
+| A field in the row header, and a column | 8 bytes more for every cached row; `ALTER TABLE` waits behind a backup. |
+| **Bit 63 of the version, and a prefix of the value** | The cache, undo records, checkpoints, repair and the router pass it through unchanged. Other rows keep their bytes. |
+
+| Index | Why not, or why |
+|---|---|
+| Exact | Each put and range delete would have to read the old rows to remove their entries. |
+| **Entries are only added, and dropped by time** | The sequencer reads each key once to verify its entry. An import rebuilds the index from the rows, so exports and backups do not carry it. An obsolete entry stays until its time. |
+
+Each store has one index for all its shards, so the part for one shard also visits the entries of the others. With many shards per store, a prefix per shard would be cheaper, but a split would then rewrite it.
+
+## Clocks
+
+Deadlines are in cluster time, which no wall clock moves on a running cluster. The exception is a start of all stores, where a clock that is ahead cannot be told from an outage.
+
+| Option | Why not, or why |
+|---|---|
+| Advance expiry no faster than monotonic time, as the outcome horizon does | After a real outage, transactions would commit on keys whose `expire_time` has passed. |
+| An expiry clock that stops during an outage, with a stored offset | Safe against the jump, but every outage would extend every listing, and reads, the feed, backups and the archive would all need the offset. Not built. |
+| **Deadlines run during an outage** | A start of all stores under a clock that is ahead expires keys early. The docs say so. The fix belongs in the seeding of cluster time, such as a vote of wall clocks. |
+
+A successor's clock can be behind its predecessor's. The first version raised new deadlines above the stored watermark, which made `expire_time` differ from the commit time plus the TTL, and the history checker could not model it. The commit time is now raised instead.
+
+## What failed
+
+The filter that reduces entries for a shard copied the idempotency key but not its TTL, so only stores that read entries from a peer lost the deadline. The sharded run of the backend contract found it.
