@@ -33,7 +33,7 @@ func waitForTopology(t *testing.T, cluster *harness.Cluster, check func(*cluster
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		output, err := cluster.RunCommand(ctx, "cluster", "status", "--json", "--stores", strings.Join(addresses, ","))
 		if err == nil {
-			err = protojson.Unmarshal([]byte(output), &description)
+			err = protojson.Unmarshal(output, &description)
 		}
 		if err != nil {
 			return err

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/seqkv/seqkv"
-	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/bulk"
 )
 
 const (
@@ -29,10 +27,6 @@ const (
 	// DefaultLoadConcurrency is the number of load transactions in flight.
 	DefaultLoadConcurrency = 16
 	MaxLoadConcurrency     = 256
-
-	// transientTimeout bounds the retries of one request outside the measurement.
-	transientTimeout = 2 * time.Minute
-	maxRetryDelay    = 100 * time.Millisecond
 )
 
 // LoadOptions describes a bulk load.
@@ -77,13 +71,13 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		dataset.GenerateRows(first, end, func(key, value []byte) {
 			mutations = append(mutations, seqkv.Mutation{Kind: seqkv.MutationPut, Key: key, Value: value})
 		})
-		return commitMutations(ctx, db, mutations)
+		return bulk.CommitMutations(ctx, db, mutations)
 	})
 	if err != nil {
 		return err
 	}
 	marker := fmt.Appendf(nil, dataset.MarkerPrefix+loadedFormat, first, end)
-	return commitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker}})
+	return bulk.CommitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker}})
 }
 
 // claimDataset writes playerCountMarker, unless the cluster has keys of dataset that a benchmark did not write.
@@ -159,32 +153,6 @@ func findUnloadedPlayer(ctx context.Context, db *seqkv.DB, dataset *workload.Dat
 	return start, nil
 }
 
-// commitMutations resends one ID until it is decided, so that no write can land after it returns.
-func commitMutations(ctx context.Context, db *seqkv.DB, mutations []seqkv.Mutation) error {
-	transaction := &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
-	_, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
-		outcome, err := db.Commit(ctx, transaction)
-		if err == nil && outcome.Status != seqkv.StatusCommitted {
-			transaction = &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
-			err = &seqkv.OutcomeError{Outcome: outcome}
-		}
-		return outcome, err
-	})
-	return err
-}
-
-// retryTransient repeats call while it fails for overload or unavailability.
 func retryTransient[T any](ctx context.Context, call func() (T, error)) (T, error) {
-	deadline := time.Now().Add(transientTimeout)
-	for {
-		result, err := call()
-		isTransient := errors.Is(err, seqkv.ErrOverloaded) || errors.Is(err, seqkv.ErrUnavailable) ||
-			errors.Is(err, seqkv.ErrDeadlineExceeded) || errors.Is(err, seqkv.ErrAborted)
-		if !isTransient || time.Now().After(deadline) {
-			return result, err
-		}
-		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(rand.N(maxRetryDelay))); err != nil {
-			return result, err
-		}
-	}
+	return bulk.RetryTransient(ctx, call)
 }

@@ -60,7 +60,7 @@ func (s *session) openSnapshot(ctx context.Context) *seqkv.Snapshot {
 	}
 	snapshot, err := s.db.OpenSnapshot(ctx)
 	if err != nil && !errors.Is(err, seqkv.ErrIncompatible) {
-		slog.Warn("cannot open a long snapshot, so the scan fails if it takes more than 5 s under load", "error", err)
+		slog.Warn("cannot open a long snapshot, so the snapshot lasts only 5 s under load", "error", err)
 	}
 	return snapshot
 }

@@ -95,13 +95,21 @@ func TestCopyResumesAfterPowerLoss(t *testing.T) {
 		w.Apply(w.NewWinner(storetest.Put(fmt.Sprintf("%c~~%d", 'a'+index%26, index), string(make([]byte, valueBytes)))))
 	}
 	spare := c.startSpare()
+	// Storage that opens after the change would replay the log instead of importing.
+	c.waitUntil(func() error {
+		if spare.shards.GetStore() == nil {
+			return errors.New("storage is not open")
+		}
+		return nil
+	})
+	startBytes := getCounter(t, "seqkv_store_imported_bytes_total")
 	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
 		AddAddresses: []string{spare.config.Address}, RemoveNames: []string{"store-3"},
 	})
 	require.NoError(t, err)
-	startBytes := getCounter(t, "seqkv_store_imported_bytes_total")
-	w.applyUntil(func() error {
-		if spare.cluster.GetView().Local.Import.GetCopiedBytes() < rowCount*valueBytes*2/3 {
+	w.applyBatches(3)
+	c.waitUntil(func() error {
+		if getCounter(t, "seqkv_store_imported_bytes_total")-startBytes < rowCount*valueBytes*3/4 {
 			return errors.New("the copy has not advanced")
 		}
 		return nil

@@ -1,0 +1,93 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/seqkv/seqkv"
+)
+
+// entry is one line, in the form of an entry of 'seqkv scan --json'.
+type entry struct {
+	Key         *string    `json:"key"`
+	KeyBase64   *[]byte    `json:"key_base64"`
+	Value       *string    `json:"value"`
+	ValueBase64 *[]byte    `json:"value_base64"`
+	ExpireTime  *time.Time `json:"expire_time"`
+	Exists      *bool      `json:"exists"`
+	// Version is ignored: an imported key gets the version of its transaction.
+	Version uint64 `json:"version"`
+}
+
+var strictOptions = json.RejectUnknownMembers(true)
+
+// parseEntry returns the put that line describes.
+func parseEntry(line []byte) (put seqkv.Mutation, err error) {
+	var e entry
+	if err := json.Unmarshal(line, &e, strictOptions); err != nil {
+		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
+			return put, errors.New("lines are separated by CR, expected LF or CRLF")
+		}
+		return put, describeJSONError(err)
+	}
+	put.Kind = seqkv.MutationPut
+	if put.Key, err = selectBytes("key", e.Key, e.KeyBase64, seqkv.MaxKeyBytes); err != nil {
+		return put, err
+	}
+	if put.Value, err = selectBytes("value", e.Value, e.ValueBase64, seqkv.MaxValueBytes); err != nil {
+		return put, err
+	}
+	switch {
+	case len(put.Key) == 0:
+		return put, errors.New("key is empty")
+	case e.Exists != nil && !*e.Exists:
+		return put, errors.New("exists is false; an import cannot delete keys")
+	case e.ExpireTime != nil:
+		if put.ExpireTime = e.ExpireTime.UnixMicro(); put.ExpireTime <= 0 {
+			return put, fmt.Errorf("expire_time is %s, expected a time after 1970", e.ExpireTime.Format(time.RFC3339))
+		}
+	}
+	return put, nil
+}
+
+// selectBytes returns the value of whichever of the fields name and name_base64 is present.
+func selectBytes(name string, text *string, decoded *[]byte, maxBytes int) (data []byte, err error) {
+	switch {
+	case (text == nil) == (decoded == nil):
+		return nil, fmt.Errorf("expected exactly one of the fields %s and %s_base64", name, name)
+	case text != nil:
+		data = []byte(*text)
+	default:
+		data = *decoded
+	}
+	if len(data) > maxBytes {
+		return nil, fmt.Errorf("%s has %d bytes, limit is %d", name, len(data), maxBytes)
+	}
+	return data, nil
+}
+
+func describeJSONError(err error) error {
+	const example = `expected one object per line, such as {"key":"a","value":"b"}`
+	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !isSemantic:
+		return fmt.Errorf("%w; %s", err, example)
+	case semantic.JSONPointer == "":
+		return errors.New(example)
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("unknown field %.64q; %s", semantic.JSONPointer.LastToken(), example)
+	case semantic.Err != nil:
+		return fmt.Errorf("field %.64q: %.200s", semantic.JSONPointer.LastToken(), semantic.Err.Error())
+	default:
+		return fmt.Errorf("field %.64q is a JSON %s; %s",
+			semantic.JSONPointer.LastToken(), describeKind(byte(semantic.JSONKind)), example)
+	}
+}
+
+func describeKind(kind byte) string {
+	return map[byte]string{'{': "object", '[': "array", '0': "number", '"': "string", 't': "boolean", 'f': "boolean"}[kind]
+}

@@ -1,0 +1,169 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// maxPendingPages limits the pages that are read but not written.
+const maxPendingPages = 16
+
+// ExportOptions configures Export.
+type ExportOptions struct {
+	Range seqkv.Range
+	// Concurrency limits the scans in flight. It must be positive. Only 1 gives the lines in key order.
+	Concurrency int
+	// OpenSnapshot is called if the range has more than one page. It returns nil if there is no long snapshot.
+	OpenSnapshot func(context.Context) *seqkv.Snapshot
+	// FormatItem returns a line without its end. It must be safe for concurrent use.
+	FormatItem func(seqkv.Item) string
+	// OnProgress is called, on the caller's goroutine, with the number of keys in each page that was written.
+	OnProgress func(keyCount int)
+}
+
+// ExportSummary is the work that is complete.
+type ExportSummary struct {
+	KeyCount int64
+	// LastKey is the key of the last line.
+	LastKey []byte
+	// FirstVersion and LastVersion are the first and the last snapshot that were read. If they are equal, the lines
+	// are one snapshot.
+	FirstVersion, LastVersion uint64
+}
+
+// page is the result of one scan, which another goroutine formats.
+type page struct {
+	*seqkv.ScanResponse
+	text chan []byte
+}
+
+// exporter is the state of one call of Export.
+type exporter struct {
+	ExportOptions
+	db    Database
+	scans *errgroup.Group
+	pages chan page
+	// scanCount is the number of goroutines that scan.
+	scanCount atomic.Int32
+	// version is the snapshot that scans read for as long as it lasts.
+	version atomic.Uint64
+	// snapshot is nil unless version is that of a long snapshot at first.
+	snapshot *seqkv.Snapshot
+}
+
+// Export writes one line per key to output. It reads one snapshot, and if that expires, the latest. Each key that
+// exists throughout appears once.
+func Export(ctx context.Context, db Database, output io.Writer, options ExportOptions) (ExportSummary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e := &exporter{ExportOptions: options, db: db, pages: make(chan page, min(runtime.GOMAXPROCS(0), maxPendingPages))}
+	request := seqkv.ScanRequest{Start: options.Range.Start, End: options.Range.End, Limit: seqkv.MaxScanRows}
+	first, err := e.scanPage(ctx, request, false)
+	if err != nil {
+		return ExportSummary{}, err
+	}
+	if first.More {
+		if e.snapshot = options.OpenSnapshot(ctx); e.snapshot != nil {
+			defer e.snapshot.Close()
+			e.version.Store(e.snapshot.GetID().Version)
+		}
+	}
+	summary := ExportSummary{FirstVersion: e.version.Load(), LastVersion: e.version.Load()}
+	e.scans, ctx = errgroup.WithContext(ctx)
+	e.scanCount.Store(1)
+	e.scans.Go(func() error { return e.scanRange(ctx, options.Range) })
+	var scanErr error
+	go func() {
+		scanErr = e.scans.Wait()
+		close(e.pages)
+	}()
+	for p := range e.pages {
+		if _, err := output.Write(<-p.text); err != nil {
+			return summary, err
+		}
+		summary.LastVersion = max(summary.LastVersion, p.ReadVersion)
+		if count := len(p.Entries); count > 0 {
+			summary.KeyCount, summary.LastKey = summary.KeyCount+int64(count), p.Entries[count-1].Key
+			options.OnProgress(count)
+		}
+	}
+	return summary, scanErr
+}
+
+// scanPage reads the latest snapshot unless hasVersion is set and the current one has not expired.
+func (e *exporter) scanPage(
+	ctx context.Context, request seqkv.ScanRequest, hasVersion bool,
+) (*seqkv.ScanResponse, error) {
+	request.ReadVersion, request.HasReadVersion, request.SnapshotID = 0, hasVersion, ""
+	if hasVersion {
+		request.ReadVersion = e.version.Load()
+		if e.snapshot != nil && e.snapshot.GetID().Version == request.ReadVersion {
+			request.SnapshotID = e.snapshot.GetID().String()
+		}
+	}
+	response, err := RetryTransient(ctx, func() (*seqkv.ScanResponse, error) { return e.db.Scan(ctx, request) })
+	if hasVersion && errors.Is(err, seqkv.ErrSnapshotExpired) {
+		return e.scanPage(ctx, request, false)
+	} else if err == nil && !hasVersion {
+		e.version.Store(response.ReadVersion)
+	}
+	return response, err
+}
+
+// scanRange gives the upper part of what remains to another goroutine whenever there are too few.
+func (e *exporter) scanRange(ctx context.Context, keys seqkv.Range) error {
+	defer e.scanCount.Add(-1)
+	for {
+		response, err := e.scanPage(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: seqkv.MaxScanRows}, true)
+		if err != nil {
+			return err
+		}
+		p := page{response, make(chan []byte, 1)}
+		go func() { p.text <- e.formatItems(p.Entries) }()
+		select {
+		case e.pages <- p:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if keys.Start = response.ContinueKey; !response.More {
+			return nil
+		}
+		if keys.End, err = e.shareRange(ctx, keys); err != nil {
+			return err
+		}
+	}
+}
+
+// shareRange returns the end of the part of keys that is left to the caller.
+func (e *exporter) shareRange(ctx context.Context, keys seqkv.Range) ([]byte, error) {
+	if int(e.scanCount.Add(1)) > e.Concurrency {
+		e.scanCount.Add(-1)
+		return keys.End, nil
+	}
+	var middle []byte
+	last, err := e.scanPage(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: 1, Reverse: true}, true)
+	if err == nil && len(last.Entries) > 0 {
+		middle = txn.FindMiddleKey(keys.Start, last.Entries[0].Key)
+	}
+	if middle == nil {
+		e.scanCount.Add(-1)
+		return keys.End, err
+	}
+	e.scans.Go(func() error { return e.scanRange(ctx, seqkv.Range{Start: middle, End: keys.End}) })
+	return middle, nil
+}
+
+func (e *exporter) formatItems(items []seqkv.Item) (text []byte) {
+	for _, item := range items {
+		text = append(append(text, e.FormatItem(item)...), '\n')
+	}
+	return text
+}

@@ -1,0 +1,113 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// ImportOptions configures Import.
+type ImportOptions struct {
+	// SkippedLineCount lines at the start are neither checked nor imported.
+	SkippedLineCount int64
+	// Concurrency limits the transactions in flight. It must be positive.
+	Concurrency int
+	// OnProgress is called, on the caller's goroutine, when the summary has grown.
+	OnProgress func(Summary)
+}
+
+// Summary is the work that is complete.
+type Summary struct {
+	// LineCount is the number of lines, skipped ones included, before which none is missing.
+	LineCount int64
+	// KeyCount and ByteCount are the keys in the other lines, and their size with their values.
+	KeyCount, ByteCount int64
+}
+
+// Import puts the entry of each line of input. Of lines with the same key, the last wins. With a nil db it only checks
+// the lines.
+//
+// After an InputError, exactly the lines before it are imported. After another error, some lines beyond the summary may
+// be too. In both cases a call that skips Summary.LineCount lines gives the result of an uninterrupted one. If ctx
+// ends, a blocked read of input may outlast the call.
+func Import(ctx context.Context, db Database, input io.Reader, options ImportOptions) (Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan *chunk, options.Concurrency)
+	go readChunks(ctx, newChunkReader(input), options.SkippedLineCount, chunks)
+	summary := Summary{LineCount: options.SkippedLineCount}
+	var inFlight []*chunk
+	var inputErr error
+	for inputErr == nil || len(inFlight) > 0 {
+		next, oldestFinished := chunks, (chan struct{})(nil)
+		if inputErr != nil || len(inFlight) == options.Concurrency {
+			next = nil
+		}
+		if len(inFlight) > 0 {
+			oldestFinished = inFlight[0].finished
+		}
+		select {
+		case c := <-next:
+			<-c.parsed
+			go c.commit(ctx, db, slices.Clone(inFlight))
+			inFlight, inputErr = append(inFlight, c), c.inputErr
+		case <-oldestFinished:
+			c := inFlight[0]
+			if inFlight = inFlight[1:]; c.commitErr != nil {
+				return summary, fmt.Errorf("lines %d to %d: %w", c.firstLine, c.firstLine+c.lineCount-1, c.commitErr)
+			}
+			summary = Summary{
+				summary.LineCount + c.lineCount, summary.KeyCount + int64(len(c.puts)), summary.ByteCount + c.byteCount,
+			}
+			options.OnProgress(summary)
+		case <-ctx.Done():
+			return summary, ctx.Err()
+		}
+	}
+	if errors.Is(inputErr, io.EOF) {
+		return summary, nil
+	}
+	return summary, inputErr
+}
+
+// readChunks sends chunks in input order, each of which another goroutine parses.
+func readChunks(ctx context.Context, reader *chunkReader, skippedLineCount int64, chunks chan<- *chunk) {
+	var err error
+	for err == nil && reader.lineCount < skippedLineCount {
+		if _, err = reader.readLine(); errors.Is(err, io.EOF) {
+			err = &InputError{skippedLineCount, fmt.Errorf("cannot skip it: the input has %d lines", reader.lineCount)}
+		}
+	}
+	for isLast := false; !isLast; {
+		c := &chunk{inputErr: err, parsed: make(chan struct{}), finished: make(chan struct{})}
+		if err == nil {
+			c = reader.readChunk()
+		}
+		isLast = c.inputErr != nil
+		go c.parse()
+		select {
+		case chunks <- c:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// commit waits for the elements of earlier that have one of its keys.
+func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
+	defer close(c.finished)
+	if db == nil || len(c.puts) == 0 {
+		return
+	}
+	for _, other := range earlier {
+		if c.mayShareKey(other) {
+			<-other.finished
+			if c.commitErr = other.commitErr; c.commitErr != nil {
+				return
+			}
+		}
+	}
+	c.commitErr = CommitMutations(ctx, db, c.puts)
+}
