@@ -111,3 +111,43 @@ The three trials above understate the worst case. At bfe2be6, ten trials of each
 had withheld 20% of the CPU, and were not repeated. Their longest single attempts, in ms, were 175, 123, 177,
 140, 152, 152, 227, 353, 166 and 174; with retries, six of the ten exceeded 2 s. The six rolling restarts
 began on an equally busy host: 262, 203, 113, 162, 133 and 87 ms, and 2.2, 2.1, 1.1, 2.0, 1.2 and 0.35 s.
+
+## Timeouts that added up
+
+With the sequencer inside the store leader, one fault hits both, and each waited out its own timeout. The
+causes came from the timelines of runs with 20 to 40 nodes at 5,000 to 6,000 tx/s on a shared machine.
+
+| Finding | Change | Effect |
+|---|---|---|
+| The standby began to count the holder's silence only after the election: 400 ms, and then 300 ms. | It takes over as soon as a view replaces the holder's process as leader. | A new holder 10 to 45 ms after the election. Not measured alone. |
+| After SIGKILL the followers saw the connections close only 240 to 275 ms later. The likely cause is that the kernel frees the memory of a process before its sockets. | Leader timeout of 260 ms, which still covers a heartbeat and one retransmission. The fence's scenario now holds the followers' timers, so its planted bug does not depend on this value. | A new leader 290 ms after a pause |
+| Half of the nodes stayed slow for 200 ms after the election. During it every store had counted as avoided, so they waited for a better one. | A store is avoided only after 200 ms of not being ready. | Seen in two of six trials before. Not measured alone. |
+| With one `--priority 2` node, the standby is in the store leader. After a pause of both, the new leader's candidate had only the same rank, and waited 1 s for the slot. | The stores vacate a standby whose process has lost the leadership. | Pause of both: 1.3 to 1.9 s, then 0.73 to 0.84 s. Kill of both: 1.3 to 1.4 s, then 0.61 to 0.70 s. Three trials each. |
+
+At 60,000 tx/s with 400 nodes, before the last change, on a VM of its own:
+
+| Run | Event | One attempt | With retries |
+|---|---|---|---|
+| `--sequencer-nodes 1`; the host withheld 5% of the CPU | None | | 1.8 s |
+| | Kill of the sequencer, five trials | 44 to 90 ms | 1.7 s in the first trial, then 50 to 152 ms |
+| | Pause of the sequencer, two trials | 434 to 472 ms | 668 to 833 ms |
+| | Pause of both, two trials | 1.5 to 1.7 s | 3.2 to 3.3 s |
+| Default; the host withheld 22%, and two stores could not carry the load | Kill of the store leader, two trials | 465 to 473 ms | 0.5 to 1.1 s, and 2.8 s during the return |
+| | Pause of the store leader, three trials | 0.7 to 2.7 s | 2.0 to 5.2 s, with refusals |
+
+In the second run a new holder was in place 210 to 330 ms after each of six faults. The rest was backlog.
+
+With 2% loss (`--event drop-sequencer,drop-store-leader`, 20 nodes, 5,000 tx/s, one trial), p99 was 206 and
+710 ms in the first 5 s, and then 5.8 and 14 ms, against 6.4 ms without a fault.
+
+## Ready after a kill
+
+In that second run a killed store was ready after 22 and 33 s; the target is 10 s. A checkpoint every 20 to
+30 s leaves at least that much log to replay, on one goroutine that takes about 5 µs per transaction: 2 to
+read and join, and 3 to apply. On the shared machine, a quarter of all CPU until readiness went to the first
+touch of the row cache's pages, and another quarter to a compaction.
+
+Joining the next batches on a second goroutine was built and dropped. The replay took 1.7 to 2.8 s without
+it and 1.7 to 2.9 s with it (three alternating runs, on a loaded machine), so the join was not what it waited
+for. Not tried: touching the cache's pages on several threads at the start, holding compactions until the
+store is ready, and applying many old batches as one snapshot.

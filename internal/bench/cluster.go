@@ -85,6 +85,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if procs := cmp.Or(r.options.APINodeProcs, r.placement.getAPINodeProcs(options.NodeCount)); procs > 0 {
 		options.NodeFlags = append(options.NodeFlags, "--max-procs", strconv.Itoa(procs))
 	}
+	if count := r.options.SequencerNodeCount; count > 0 {
+		options.NodeCount, options.NodeFlags = count, append(options.NodeFlags, "--priority", "2")
+	}
 	options.ServesRESP = r.options.Connection.Transport == transportRESP
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
 		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")
@@ -104,7 +107,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	}
 	r.cleanups = append(r.cleanups, r.cluster.Close)
 	r.options.Connection.StoreAddresses = r.cluster.StoreAddresses
-	for _, node := range r.cluster.Nodes {
+	for _, node := range r.cluster.Nodes[r.options.SequencerNodeCount:] {
 		address := transports[r.options.Connection.Transport].getAddress(node)
 		r.options.Connection.Endpoints = append(r.options.Connection.Endpoints, address)
 	}
@@ -119,7 +122,7 @@ func (r *runner) createNetwork(options *devcluster.Options) (err error) {
 	for index := range options.StoreCount {
 		names = append(names, devcluster.GetProcessName(devcluster.RoleStore, index+1))
 	}
-	for index := range r.options.NodeCount {
+	for index := range r.options.SequencerNodeCount + r.options.NodeCount {
 		names = append(names, devcluster.GetProcessName(devcluster.RoleNode, index+1))
 	}
 	r.logf("creating %d network namespaces", len(names))

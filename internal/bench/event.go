@@ -23,7 +23,7 @@ const (
 
 // EventSyntax describes the names of events.
 const EventSyntax = "rolling-restart, rolling-upgrade, overload, or ACTION-TARGET[+ACTION-TARGET] with ACTION " +
-	"kill, restart, pause or partition and TARGET sequencer, standby, store-leader, store-follower or both"
+	"kill, restart, pause, partition or drop and TARGET sequencer, standby, store-leader, store-follower or both"
 
 const (
 	// A cluster has recovered when no transaction has been in flight for recoveredAge.
@@ -31,6 +31,8 @@ const (
 	recoveryTimeout = 15 * time.Second
 	// settleTime is the load that a trial includes after the cluster is stable again.
 	settleTime = time.Second
+	// roleMoveTime is the time that roles get to leave a machine that loses packets.
+	roleMoveTime = 5 * time.Second
 )
 
 // PhaseResult describes the transactions of surviving nodes that finished in one phase of a trial.
@@ -92,16 +94,17 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 	return func(t *trial, ctx context.Context) error { return t.runFaults(ctx, faults) }, nil
 }
 
-// NeedsNamespaces reports whether the links are limited or an event is a partition. Run must then follow
+// NeedsNamespaces reports whether the links are limited or an event loses packets. Run must then follow
 // vnet.EnterPrivateNamespace.
 func (o *Options) NeedsNamespaces() bool {
-	isPartition := func(name string) bool { return strings.Contains(name, actionPartition) }
-	return o.LinkMegabits > 0 || slices.ContainsFunc(o.Events, isPartition)
+	return o.LinkMegabits > 0 || slices.ContainsFunc(o.Events, func(name string) bool {
+		return strings.Contains(name, actionPartition) || strings.Contains(name, actionDrop)
+	})
 }
 
 func (o *Options) validateEvents() error {
 	if o.NeedsNamespaces() && (o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
-		return errors.New("a partition event and --link-mbit exclude TLS and --backend postgres")
+		return errors.New("a partition or drop event and --link-mbit exclude TLS and --backend postgres")
 	}
 	for _, name := range o.Events {
 		_, err := parseEvent(name)

@@ -19,6 +19,9 @@ const (
 	actionRestart   = "restart"
 	actionPause     = "pause"
 	actionPartition = "partition"
+	// actionDrop loses dropShare of the packets from and to its target.
+	actionDrop = "drop"
+	dropShare  = 0.02
 
 	targetSequencer     = "sequencer"
 	targetStandby       = "standby"
@@ -39,7 +42,7 @@ func parseFaults(name string) (faults []fault, ok bool) {
 			targets = []string{targetSequencer, targetStoreLeader}
 		}
 		for _, target := range targets {
-			if !slices.Contains([]string{actionKill, actionRestart, actionPause, actionPartition}, action) ||
+			if !slices.Contains([]string{actionKill, actionRestart, actionPause, actionPartition, actionDrop}, action) ||
 				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower}, target) ||
 				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
 				return nil, false
@@ -108,6 +111,12 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 	if err := runConcurrently(injections); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(faults, func(f fault) bool { return f.action == actionDrop }) {
+		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(roleMoveTime)); err != nil {
+			return err
+		}
+		t.beginPhase("lasting")
+	}
 	if err := t.waitUntilRecovered(ctx, t.options.EventDuration); err != nil {
 		return err
 	}
@@ -130,6 +139,9 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 	case actionPartition:
 		inject = func() error { return t.network.SetPartitioned(name, true) }
 		repair = func() error { return t.network.SetPartitioned(name, false) }
+	case actionDrop:
+		inject = func() error { return t.network.SetLoss(name, dropShare) }
+		repair = func() error { return t.network.SetLoss(name, 0) }
 	}
 	excludeAndInject := func() error {
 		victim.ExcludeUntil(loadgen.Never)

@@ -44,11 +44,11 @@ func (t *trial) runRollingUpgrade(ctx context.Context) error {
 	return t.restartStores(ctx, t.options.OldBinary)
 }
 
-// restartNodes restarts the workers in waves with SIGTERM, or the nodes that serve them if they are
+// restartNodes restarts each "seqkv node" with SIGTERM, and then the workers in waves unless they are
 // clients. An empty binary keeps the current one.
 func (t *trial) restartNodes(ctx context.Context, binary string) error {
-	if t.options.Connection.isRemote() {
-		return t.restartServers(ctx, t.cluster.Nodes, binary)
+	if err := t.restartServers(ctx, t.cluster.Nodes, binary); err != nil || t.options.Connection.isRemote() {
+		return err
 	}
 	for wave := range slices.Chunk(t.fleet.Workers, (len(t.fleet.Workers)+waveCount-1)/waveCount) {
 		t.markTimeline("restarting %s to %s", wave[0].Name, wave[len(wave)-1].Name)

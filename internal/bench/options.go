@@ -44,6 +44,8 @@ type Options struct {
 	// APINodeCount is the number of "seqkv node" processes to start for a Connection.Transport other
 	// than TransportEmbedded. Zero selects a count that suits NodeCount.
 	APINodeCount int
+	// SequencerNodeCount is the number of "seqkv node" processes with priority 2 that take no load.
+	SequencerNodeCount int
 	// APINodeProcs is their --max-procs. Zero selects their share of the cores.
 	APINodeProcs int
 

@@ -126,7 +126,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 		Role:         role,
 		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
 		WorkerCount:  end - first,
-		FirstNumber:  first + 1,
+		FirstNumber:  options.SequencerNodeCount + first + 1,
 		LogDirectory: r.getLogDirectory(),
 		Seed:         options.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) {
@@ -234,6 +234,9 @@ func (r *runner) waitUntilStable(ctx context.Context) (*seqkv.ClusterStatus, err
 		status, err := r.getStatus(ctx)
 		needsStandby := r.cluster != nil && cmp.Or(r.options.APINodeCount, r.options.NodeCount) > 1
 		isSettled := status.GetSequencer() != "" && (r.cluster == nil || r.cluster.IsSequencerSettled(status))
+		if r.options.SequencerNodeCount > 0 {
+			isSettled = slices.Contains(r.cluster.Nodes, r.cluster.FindProcess(status.GetSequencer()))
+		}
 		if err != nil || isSettled && (status.GetStandby() != "" || !needsStandby) {
 			return status, err
 		}

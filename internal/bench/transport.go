@@ -22,7 +22,9 @@ const (
 	// By default there is one "seqkv node" per clientsPerAPINode clients, and at least minAPINodeCount.
 	clientsPerAPINode = 50
 	minAPINodeCount   = 4
-	maxAPINodeCount   = 1000
+	// maxSequencerNodeCount is a holder and a standby.
+	maxSequencerNodeCount = 2
+	maxAPINodeCount       = 1000
 	// clientProcessName is the name of the workers of the other transports, before their number.
 	clientProcessName devcluster.Role = "client"
 )
@@ -93,6 +95,10 @@ func (o *Options) normalizeTransport() error {
 		return fmt.Errorf("--transport is %q, expected one of %s", connection.Transport, strings.Join(Transports, ", "))
 	case !connection.isRemote() && (hasEndpoints || o.APINodeCount != 0):
 		return errors.New("--api-nodes requires a --transport other than embedded")
+	case o.SequencerNodeCount < 0 || o.SequencerNodeCount > maxSequencerNodeCount:
+		return fmt.Errorf("--sequencer-nodes is %d, expected 0 to %d", o.SequencerNodeCount, maxSequencerNodeCount)
+	case o.SequencerNodeCount > 0 && (connection.isRemote() || o.isExternal()):
+		return errors.New("--sequencer-nodes requires --transport embedded and a cluster that the benchmark starts")
 	case !connection.isRemote():
 	case o.APINodeCount < 0 || o.APINodeCount > maxAPINodeCount:
 		return fmt.Errorf("--api-nodes is %d, expected 1 to %d", o.APINodeCount, maxAPINodeCount)
@@ -104,7 +110,7 @@ func (o *Options) normalizeTransport() error {
 			connection.Transport,
 		)
 	case o.NeedsNamespaces():
-		return errors.New("a partition event and --link-mbit require --transport embedded")
+		return errors.New("a partition or drop event and --link-mbit require --transport embedded")
 	case !hasEndpoints:
 		o.APINodeCount = cmp.Or(o.APINodeCount, max(o.NodeCount/clientsPerAPINode, minAPINodeCount))
 	}

@@ -78,6 +78,8 @@ check fails.`,
 	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
 
 	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
+	flags.IntVar(&options.SequencerNodeCount, "sequencer-nodes", 0,
+		"start 1 or 2 'seqkv node --priority 2' processes without load, as the sequencer and its standby")
 	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
 	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second, "least duration of a fault or an overload")
 	flags.StringVar(&options.OldBinary, "old-binary", "", "release that runs before and after --event rolling-upgrade")

@@ -35,6 +35,9 @@ type Arbiter struct {
 	// vacancyStart is when the current standby could first have seen the lease vacant.
 	vacancyStart          time.Duration
 	nextVacate, nextOffer time.Duration
+	leader                store.LeaderTracker
+	// deposedRenewal is that of the standby slot when its process lost the commit log, or zero.
+	deposedRenewal uint64
 	// candidates is in order of registration.
 	candidates []registration
 }
@@ -59,6 +62,9 @@ func (a *Arbiter) Observe(now time.Duration, view *pb.View) {
 	hasSameStandby := store.IsOccupiedBy(previous.GetStandby(), state.Standby.GetCandidate().GetOrigin())
 	if previous.GetHolder() != nil || previous.GetRestoring() || !hasSameStandby {
 		a.vacancyStart = now
+	}
+	if a.leader.IsDeposedBy(view, state.Standby) {
+		a.deposedRenewal = state.Standby.Renewal
 	}
 	a.state, a.leaseDuration = state, time.Duration(view.LeaseDuration)*time.Microsecond
 }
@@ -97,7 +103,8 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 		updates = append(updates, NewVacateUpdate(holder))
 	}
 	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= acquireTimeout
-	if standby != nil && (isAcquireLate || now-a.standbyRenewed >= a.leaseDuration/2) {
+	// A deposed standby has the rank of the new leader's candidate, and would keep that out until it expires.
+	if standby != nil && (isAcquireLate || standby.Renewal == a.deposedRenewal || now-a.standbyRenewed >= a.leaseDuration/2) {
 		updates = append(updates, NewVacateUpdate(standby))
 	}
 	if len(updates) > 0 {

@@ -72,3 +72,17 @@ func TestOffersGoToOneCandidateAtATimeByPriority(t *testing.T) {
 	_, offer := f.Tick(2 * offerCooldown)
 	require.Nil(t, offer)
 }
+
+func TestStandbyIsVacatedWhenItsProcessLosesTheCommitLog(t *testing.T) {
+	standby := &pb.Slot{Candidate: &pb.Candidate{Origin: 2, Address: "first"}, Renewal: 2}
+	state := &pb.State{Holder: &pb.Slot{Candidate: &pb.Candidate{Origin: 1}, Renewal: 1}, Standby: standby}
+	var arbiter Arbiter
+	observeLeader := func(address string) []*pb.Update {
+		arbiter.Observe(0, &pb.View{State: state, LeaseDuration: 2e6, LeaderAddresses: []string{address}})
+		updates, _ := arbiter.Tick(0)
+		return updates
+	}
+	require.Empty(t, observeLeader("first"))
+	require.Empty(t, observeLeader(""))
+	require.Equal(t, []*pb.Update{NewVacateUpdate(standby)}, observeLeader("second"))
+}

@@ -6,6 +6,7 @@ package vnet
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -132,6 +133,18 @@ func (n Network) SetPartitioned(name string, isPartitioned bool) error {
 	return runIP(nil, fmt.Sprintf("rule %[1]s from %[2]s priority 1 blackhole\nrule %[1]s to %[2]s priority 1 blackhole\n", verb, n[name].Address))
 }
 
+// SetLoss drops share of the packets from and to the named host, at random. It needs nftables.
+func (n Network) SetLoss(name string, share float64) error {
+	script := strings.NewReplacer("TABLE", n[name].routerLink, "HOST", n[name].Address,
+		"LIMIT", fmt.Sprint(uint32(share*math.MaxUint32))).Replace(`add table ip TABLE
+add chain ip TABLE loss { type filter hook forward priority 0; }
+flush chain ip TABLE loss
+add rule ip TABLE loss ip saddr HOST meta random < LIMIT drop
+add rule ip TABLE loss ip daddr HOST meta random < LIMIT drop
+`)
+	return runScript([]string{"nft", "-f", "-"}, script)
+}
+
 // LimitLinks limits each direction of each host's link to megabits per second. Like a switch port with a
 // deep buffer, a link queues up to 200 ms of packets, in arrival order.
 func (n Network) LimitLinks(megabits int) error {
@@ -158,11 +171,14 @@ func runIP(launcher []string, script string) error { return runBatch(launcher, "
 
 // runBatch passes script to a program of iproute2.
 func runBatch(launcher []string, program, script string) error {
-	arguments := slices.Concat(launcher, []string{program, "-batch", "-"})
+	return runScript(slices.Concat(launcher, []string{program, "-batch", "-"}), script)
+}
+
+func runScript(arguments []string, script string) error {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin = strings.NewReader(script)
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", program, err, strings.TrimSpace(string(output)))
+		return fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, strings.TrimSpace(string(output)))
 	}
 	return nil
 }

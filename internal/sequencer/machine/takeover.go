@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
 const (
@@ -80,24 +81,17 @@ func (m *Machine) isHolderSilent() bool {
 		isHolderUnchanged(m.silentState, m.state) && m.resolver != nil && m.resolver.GetSequence() == m.state.Sequence
 }
 
-// logLeader is the part of a standby that notices when the holder's process has lost the leadership of the
-// commit log. The replicas have then found it silent or slow, and timing it again would double the stall.
+// logLeader is the part of a standby that notices when the holder's process has lost the commit log.
 type logLeader struct {
-	// leaderAddress is that of the last leader known.
-	leaderAddress string
-	// deposedRenewal is the renewal of the holder's slot when its process was replaced as leader, or zero.
+	leader store.LeaderTracker
+	// deposedRenewal is the renewal of the holder's slot at that time, or zero.
 	deposedRenewal uint64
 }
 
 func (m *Machine) observeLogLeader(view *pb.View) {
-	addresses, holder := view.GetLeaderAddresses(), m.state.GetHolder()
-	if len(addresses) == 0 || addresses[0] == "" || addresses[0] == m.leaderAddress {
-		return
-	}
-	if m.leaderAddress != "" && holder.GetCandidate().GetAddress() == m.leaderAddress {
+	if holder := m.state.GetHolder(); m.leader.IsDeposedBy(view, holder) {
 		m.deposedRenewal = holder.Renewal
 	}
-	m.leaderAddress = addresses[0]
 }
 
 // isHolderDeposed reports whether the holder has not renewed since its process lost the commit log.

@@ -26,6 +26,9 @@ const (
 	// drainTimeout limits how long Drain waits for clients to disconnect.
 	drainTimeout      = 500 * time.Millisecond
 	drainPollInterval = 5 * time.Millisecond
+	// avoidanceGrace covers an election, in which no process is ready. The nodes that leave the failed leader
+	// would otherwise wait for a better process after it has ended.
+	avoidanceGrace = 200 * time.Millisecond
 )
 
 // Server is the node-facing side of one store process.
@@ -35,8 +38,10 @@ type Server struct {
 	start      time.Time
 	view       atomic.Pointer[pb.View]
 	isDraining atomic.Bool
-	// isAvoided is the result of isBackendAvoided at the last tick.
+	// isAvoided says that isBackendAvoided has held for avoidanceGrace, or since the start.
 	isAvoided atomic.Bool
+	// lastPreferred belongs to the goroutine of Run.
+	lastPreferred time.Time
 	// isCutOff says that the last freshness barrier of watchBarrier failed.
 	isCutOff atomic.Bool
 
@@ -102,9 +107,16 @@ func (s *Server) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tickArbiter(ctx)
-			s.isAvoided.Store(s.isBackendAvoided())
+			s.updateAvoidance(time.Now())
 		}
 	}
+}
+
+func (s *Server) updateAvoidance(now time.Time) {
+	if !s.isBackendAvoided() {
+		s.lastPreferred = now
+	}
+	s.isAvoided.Store(now.Sub(s.lastPreferred) > avoidanceGrace)
 }
 
 // isBackendAvoided reports whether nodes should prefer another process.

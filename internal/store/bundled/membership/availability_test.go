@@ -1,0 +1,74 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+)
+
+// newHealthyAvailability has one partition on "a", "b" and "c", and one shard on "b", "c" and "d".
+func newHealthyAvailability() Availability {
+	extent := &clusterpb.Extent{SlotEnd: 1}
+	a := Availability{Reports: map[string]*clusterpb.Report{}, Topology: &clusterpb.Topology{
+		ReplicaCount: 3,
+		Partitions: []*clusterpb.Partition{
+			{Placement: &clusterpb.Placement{Members: []string{"a", "b", "c"}}, IsCreated: true},
+		},
+		Shards: []*clusterpb.Shard{{Extent: extent, Placement: &clusterpb.Placement{Members: []string{"b", "c", "d"}}}},
+	}}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		a.Topology.Processes = append(a.Topology.Processes, &clusterpb.Process{Name: name, Address: name + ":1"})
+		a.Reports[name] = &clusterpb.Report{
+			Name: name, Extents: []*clusterpb.Extent{extent},
+			Replicas: []*clusterpb.ReplicaReport{{Role: string(consensus.RoleFollower), IsCurrent: true}},
+		}
+	}
+	return a
+}
+
+func TestCheckStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(reports map[string]*clusterpb.Report)
+		// needed has the stores that cannot stop.
+		needed []string
+	}{
+		"healthy":           {func(map[string]*clusterpb.Report) {}, nil},
+		"voter unreachable": {func(r map[string]*clusterpb.Report) { delete(r, "a") }, []string{"b", "c"}},
+		"voter stopping":    {func(r map[string]*clusterpb.Report) { r["a"].IsStopping = true }, []string{"b", "c"}},
+		"voter behind": {
+			func(r map[string]*clusterpb.Report) { r["a"].Replicas[0].IsCurrent = false }, []string{"b", "c"},
+		},
+		"voter demoted": {
+			func(r map[string]*clusterpb.Report) { r["a"].Replicas[0].Role = string(consensus.RoleLearner) },
+			[]string{"b", "c"},
+		},
+		"one copy lost": {func(r map[string]*clusterpb.Report) { delete(r, "d") }, nil},
+		"last copy": {
+			func(r map[string]*clusterpb.Report) { r["b"].Lag, r["c"].Extents = LagReplaying, nil }, []string{"d"},
+		},
+	} {
+		a := newHealthyAvailability()
+		test.change(a.Reports)
+		var actual []string
+		for _, process := range a.Topology.Processes {
+			if a.CheckStop(process.Name) != nil {
+				actual = append(actual, process.Name)
+			}
+		}
+		require.Equal(t, test.needed, actual, name)
+		require.Equal(t, test.needed == nil, a.CheckAnyStop() == nil, name)
+	}
+}
+
+func TestRemedyDependsOnTheRunningMajority(t *testing.T) {
+	a := newHealthyAvailability()
+	delete(a.Reports, "a")
+	require.Empty(t, a.DescribeRemedy())
+	a.Reports["b"].Replicas[0].Role = string(consensus.RoleRecovering)
+	require.Regexp(t, `await stores \["a"\].*seqkv cluster recover --stores b:1,c:1$`, a.DescribeRemedy())
+	delete(a.Reports, "c")
+	require.Regexp(t, `await stores \["a" "c"\].*empty --data-dir$`, a.DescribeRemedy())
+}

@@ -1,0 +1,19 @@
+package store
+
+import "github.com/seqkv/seqkv/internal/pb"
+
+// LeaderTracker notices when the process of a lease slot loses the leadership of the commit log. The replicas
+// have then found that process silent or slow, and timing it again would add to the stall. The zero value is
+// ready to use.
+type LeaderTracker struct{ address string }
+
+// IsDeposedBy is called with each view. It reports whether view replaces the process of slot, which may be
+// nil, as the leader.
+func (t *LeaderTracker) IsDeposedBy(view *pb.View, slot *pb.Slot) bool {
+	addresses, previous := view.GetLeaderAddresses(), t.address
+	if len(addresses) == 0 || addresses[0] == "" || addresses[0] == previous {
+		return false
+	}
+	t.address = addresses[0]
+	return previous != "" && slot.GetCandidate().GetAddress() == previous
+}

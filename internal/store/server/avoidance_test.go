@@ -1,0 +1,31 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store"
+)
+
+type avoidableBackend struct {
+	store.Backend
+	isAvoided bool
+}
+
+func (b *avoidableBackend) IsAvoided() bool { return b.isAvoided }
+
+func TestProcessStaysPreferredThroughAnElection(t *testing.T) {
+	backend, now := &avoidableBackend{}, time.Now()
+	s := &Server{backend: backend}
+	isAvoidedAfter := func(elapsed time.Duration, isBackendAvoided bool) bool {
+		now, backend.isAvoided = now.Add(elapsed), isBackendAvoided
+		s.updateAvoidance(now)
+		return s.isAvoided.Load()
+	}
+	require.True(t, isAvoidedAfter(0, true), "a process that has never been ready")
+	require.False(t, isAvoidedAfter(0, false))
+	require.False(t, isAvoidedAfter(avoidanceGrace/2, true))
+	require.True(t, isAvoidedAfter(avoidanceGrace, true))
+}
