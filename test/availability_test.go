@@ -79,34 +79,24 @@ func TestStoresStopInTurn(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
 	first, second := cluster.Stores[0], cluster.Stores[1]
-	require.NoError(t, errors.Join(first.Signal(syscall.SIGTERM), harness.WaitUntil(t.Context(), func(context.Context) error {
-		if strings.Contains(readLog(t, first), "store is shutting down") {
-			return nil
+	require.NoError(t, errors.Join(first.Signal(syscall.SIGTERM), second.Signal(syscall.SIGTERM)))
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if !second.IsRunning() {
+			first, second = second, first
 		}
-		return errors.New("the first store has not begun its shutdown")
-	}), second.Signal(syscall.SIGTERM)))
-	waitForExit(t, first)
-	require.Contains(t, readLog(t, second), "store is shutting down")
+		return checkExited(first)
+	}))
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 	require.NoError(t, first.Start())
-	waitForExit(t, second)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error { return checkExited(second) }))
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 }
 
-func readLog(t *testing.T, process *devcluster.Process) string {
-	log, err := os.ReadFile(process.LogPath)
-	require.NoError(t, err)
-	return string(log)
-}
-
-func waitForExit(t *testing.T, process *devcluster.Process) {
-	t.Helper()
-	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-		if process.IsRunning() {
-			return fmt.Errorf("%s is running", process.Name)
-		}
-		return nil
-	}))
+func checkExited(process *devcluster.Process) error {
+	if process.IsRunning() {
+		return fmt.Errorf("%s is running", process.Name)
+	}
+	return nil
 }
 
 // TestQueueStoreDoesNotReturnFromCrashOfAll requires commits without an operator, and that the command which
@@ -125,7 +115,8 @@ func TestQueueStoreDoesNotReturnFromCrashOfAll(t *testing.T) {
 	}
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 
-	remedy := regexp.MustCompile(`partitions \[1\] await stores \["` + lost.Name + `"\].* run: seqkv (cluster recover \S+ \S+)`)
+	remedy := regexp.MustCompile(
+		`partitions \[1\] await stores \["` + lost.Name + `"\].* run: seqkv (cluster recover \S+ \S+)`)
 	var match []string
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		status, err := cluster.GetStatus(ctx)

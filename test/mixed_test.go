@@ -41,8 +41,12 @@ func TestFaultsInMixedCluster(t *testing.T) {
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
 	for name, getOrder := range map[string]func(c *mixedCluster, random *rand.Rand) []*devcluster.Process{
-		"stores first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process { return slices.Concat(c.Stores, c.Nodes) },
-		"nodes first":  func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process { return slices.Concat(c.Nodes, c.Stores) },
+		"stores first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
+			return slices.Concat(c.Stores, c.Nodes)
+		},
+		"nodes first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
+			return slices.Concat(c.Nodes, c.Stores)
+		},
 		"shuffled": func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
 			order := slices.Concat(c.Stores, c.Nodes)
 			random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })

@@ -149,6 +149,10 @@ const nodeSequencerFlag = "--store-flag=--sequencer-priority=0"
 // takeoverMilliseconds is the least silence after which a standby replaces the sequencer.
 const takeoverMilliseconds = 300.0
 
+// electionMilliseconds is the least time after which followers replace a silent store leader, and with it the
+// sequencer in its process: the leader timeout less a heartbeat interval and a tick.
+const electionMilliseconds = 200.0
+
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0],
@@ -164,7 +168,14 @@ func TestSequencerInStoreLeaderIsOneVictim(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--event=kill-both,pause-sequencer", "--event-duration=1s")
 	require.Len(t, report.Events[0].Trials[0].Victims, 1)
-	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds)
+	require.Greater(t, report.Events[1].Longest, electionMilliseconds)
+}
+
+func TestSequencerNodeIsAVictimOfItsOwn(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--event=kill-both", "--event-duration=1s", "--sequencer-nodes=1")
+	require.Len(t, report.Events[0].Trials[0].Victims, 2)
+	require.Contains(t, report.Events[0].Trials[0].Victims, "node-1")
 }
 
 func requireNamespaces(t *testing.T) {
@@ -178,7 +189,7 @@ func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
 	t.Parallel()
 	requireNamespaces(t)
 	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s")
-	require.Greater(t, report.Events[0].Longest, takeoverMilliseconds)
+	require.Greater(t, report.Events[0].Longest, electionMilliseconds)
 }
 
 func TestPartsMergeIntoOneCheckedReport(t *testing.T) {

@@ -19,15 +19,19 @@ const (
 	// absentPeerTimeout limits the wait of a shutdown for an unreachable peer. It covers the restart of
 	// that peer, or else its demotion, after which this process can recover without it.
 	absentPeerTimeout = 10 * time.Second
+	// announcementDelay lets the processes that get a signal together hear of each other.
+	announcementDelay = 100 * time.Millisecond
 )
 
 // AwaitSafeStop keeps serving until the cluster stays available without this process, or until ctx ends. It
 // does not wait if the whole cluster is stopping, and only briefly for peers that are unreachable.
 func (b *Backend) AwaitSafeStop(ctx context.Context) {
 	b.cluster.RequestStop()
+	defer b.cluster.MarkStopping()
 	if layout := b.cluster.GetView().Topology; topology.FindProcess(layout, b.name) == nil || layout.ReplicaCount == 1 {
 		return
 	}
+	wakeup.Sleep(ctx, announcementDelay)
 	for start, isLogged := time.Now(), false; ; isLogged = true {
 		view := b.cluster.GetView()
 		err := checkStopInTurn(view)

@@ -26,7 +26,9 @@ func TestCopyFillsTheLinkWithoutQueueing(t *testing.T) {
 	for _, link := range []struct {
 		bytesPerSecond int64
 		roundTrip      time.Duration
-	}{{125e6, time.Millisecond}, {125e6, 14 * time.Millisecond}, {600e6, 3 * time.Millisecond}, {30e6, time.Millisecond}} {
+	}{
+		{125e6, time.Millisecond}, {125e6, 14 * time.Millisecond}, {600e6, 3 * time.Millisecond}, {30e6, time.Millisecond},
+	} {
 		t.Run(fmt.Sprint(link.bytesPerSecond, "/", link.roundTrip), func(t *testing.T) {
 			t.Parallel()
 			s, leader, followers := startGroup(1, 3, "")

@@ -118,7 +118,9 @@ func (r *replica) needsForcedPromotion() bool {
 func (r *replica) forcePromotion() {
 	state, latest := r.recovery, r.log.getMembership(r.log.getLastIndex())
 	first := findMember(latest, func(member *logpb.Member) bool { return !member.IsLearner && state.hasAnswered(member) })
-	demoted := findMember(latest, func(member *logpb.Member) bool { return member.IsDemoted && state.hasAnswered(member) })
+	demoted := findMember(latest, func(member *logpb.Member) bool {
+		return member.IsDemoted && state.hasAnswered(member)
+	})
 	if hasQuorum(latest, state.hasAnswered) || demoted == nil || first == nil || !state.isLocal(first) {
 		return
 	}

@@ -137,7 +137,9 @@ func TestRollbackJustAfterDemotion(t *testing.T) {
 			s.dropLinks(demoted, leader)
 			s.requireProgress("demotion", func() bool { return hasPendingMembership(leader) })
 			s.holdLinks(forgetful, leader)
-			s.requireProgress("append", func() bool { return hasPendingMembership(demoted) && hasPendingMembership(forgetful) })
+			s.requireProgress("append", func() bool {
+				return hasPendingMembership(demoted) && hasPendingMembership(forgetful)
+			})
 			s.dropLinks(leader, followers...)
 			s.runFor(5 * time.Millisecond)
 			s.releaseLinks(forgetful, leader)
