@@ -54,7 +54,8 @@ func TestFreshReadOmitsExpiredKeys(t *testing.T) {
 		require.NoError(t, err)
 		start, readVersion := time.Now(), outcome.Version
 		// Cluster time, as this node knows it, must have reached the deadline.
-		require.Eventually(t, func() bool { return db.NewID().Time() > outcome.CommitTime }, time.Minute, time.Microsecond)
+		require.Eventually(t, func() bool { return db.NewID().Time() > outcome.CommitTime },
+			time.Minute, time.Microsecond)
 		request := seqkv.ReadRequest{Keys: [][]byte{formatKey(0), formatKey(seqkv.MaxOperations - 1)}}
 		response, err := db.Read(t.Context(), request)
 		require.NoError(t, err)
@@ -95,7 +96,8 @@ func BenchmarkExpiringIdempotencyKeys(b *testing.B) {
 			for limiter.Wait(ctx) == nil {
 				id := db.NewID()
 				key := fmt.Appendf(nil, "trade/%x", id[8:])
-				if _, err := db.Commit(b.Context(), &seqkv.Transaction{ID: id, IdempotencyKey: key, IdempotencyTTL: ttl}); err == nil {
+				transaction := &seqkv.Transaction{ID: id, IdempotencyKey: key, IdempotencyTTL: ttl}
+				if _, err := db.Commit(b.Context(), transaction); err == nil {
 					commitCount.Add(1)
 				}
 			}

@@ -24,10 +24,11 @@ func TestExpiryUnderFaults(t *testing.T) {
 	// The checker needs the whole change feed, which the short log of shardedOptions does not retain.
 	options := shardedOptions
 	options.StoreFlags = nil
+	moves := slices.Repeat([]harness.Fault{harness.SplitAndMove}, 8)
 	for name, start := range map[string]layout{
 		"three" + nodeSequencerSuffix: layouts["three"+nodeSequencerSuffix],
 		"postgres":                    layouts["postgres"],
-		"sharded":                     newBundledLayout(options, slices.Repeat([]harness.Fault{harness.SplitAndMove}, 8)...),
+		"sharded":                     newBundledLayout(options, moves...),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,7 +90,8 @@ func TestExpiryBacklog(t *testing.T) {
 		for _, change := range event.Changes {
 			if change.Kind == seqkv.MutationDelete {
 				deleteCounts[string(change.Key)]++
-				require.True(t, event.ID.IsZero() && event.CommitTime >= expireTime && deleteCounts[string(change.Key)] == 1,
+				require.True(t, event.ID.IsZero() && event.CommitTime >= expireTime &&
+					deleteCounts[string(change.Key)] == 1,
 					"delete of %q at %d by %s", change.Key, event.CommitTime, event.ID)
 			}
 		}
@@ -115,9 +117,11 @@ func TestRestoreKeepsDeadlines(t *testing.T) {
 			expected := read(t, source.Clients[0], "hour").Items[0]
 			require.Positive(t, expected.ExpireTime)
 			path := filepath.Join(source.GetDirectory(), "backup")
-			_, err := source.RunCommand(ctx, "backup", "--output", path, "--stores", strings.Join(source.StoreAddresses, ","))
+			_, err := source.RunCommand(ctx, "backup", "--output", path,
+				"--stores", strings.Join(source.StoreAddresses, ","))
 			require.NoError(t, err)
-			_, err = target.RunCommand(ctx, "restore", "--input", path, "--stores", strings.Join(target.StoreAddresses, ","))
+			_, err = target.RunCommand(ctx, "restore", "--input", path,
+				"--stores", strings.Join(target.StoreAddresses, ","))
 			require.NoError(t, err)
 			require.Eventually(t, func() bool {
 				snapshot := target.Clients[0].Read(ctx, []string{"seconds"}, nil).Snapshot

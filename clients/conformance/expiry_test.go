@@ -45,7 +45,8 @@ func TestDeadlines(t *testing.T) {
 		for _, milliseconds := range []int64{0, -1} {
 			require.Equal(t, "INVALID_ARGUMENT", run(newPlan(newExpiringPut("a", milliseconds))).Reason)
 		}
-		require.Equal(t, "INVALID_ARGUMENT", run(plan{Steps: []step{newAdd("n")}, IdempotencyTTL: new(int64(5))}).Reason)
+		withoutKey := plan{Steps: []step{newAdd("n")}, IdempotencyTTL: new(int64(5))}
+		require.Equal(t, "INVALID_ARGUMENT", run(withoutKey).Reason)
 	})
 }
 

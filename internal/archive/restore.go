@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -109,6 +110,10 @@ func (r *restorer) addChunk(dump *pb.Dump) error {
 		}
 	}
 	for _, row := range dump.Rows {
+		if row.ExpireTime != 0 && r.state.ClusterVersion < wire.ClusterVersion4 {
+			return txn.ErrIncompatible.Withf("key %.64q has a deadline, which requires cluster version %d, "+
+				"but the cluster has version %d", row.Key, wire.ClusterVersion4, r.state.ClusterVersion)
+		}
 		r.next.Rows = append(r.next.Rows, row)
 		if err := r.addBytes(row.SizeVT()); err != nil {
 			return err

@@ -80,7 +80,9 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	values := txn.NewReader(result.Values)
 	for index, key := range request.Keys {
 		version, value, expireTime := store.UnpackValue(store.ReadValue(&values))
-		entries[index] = txn.Item{Key: key, Value: value, Version: version, Exists: version != 0, ExpireTime: expireTime}
+		entries[index] = txn.Item{
+			Key: key, Value: value, Version: version, Exists: version != 0, ExpireTime: expireTime,
+		}
 	}
 	if values.Failed() || values.Len() > 0 {
 		return nil, txn.ErrMalformed.Withf("read result does not have %d values", len(entries))

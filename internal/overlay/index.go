@@ -41,7 +41,9 @@ func (w *Index) Update(mutations []txn.Mutation) {
 		switch mutation.Kind {
 		case txn.MutationPut, txn.MutationDelete:
 			isPut := mutation.Kind == txn.MutationPut
-			w.keys.Set(key, &pendingWrite{hasBase: true, exists: isPut, value: mutation.Value, expireTime: mutation.ExpireTime})
+			w.keys.Set(key, &pendingWrite{
+				hasBase: true, exists: isPut, value: mutation.Value, expireTime: mutation.ExpireTime,
+			})
 		case txn.MutationDeleteRange:
 			w.deleteRange(key, string(mutation.End))
 		case txn.MutationAdd:

@@ -18,7 +18,8 @@ type Expiry struct {
 
 // HasDeadlines reports whether t, which may be nil, gives a key a deadline.
 func (t *Transaction) HasDeadlines() bool {
-	return t != nil && (t.IdempotencyTTL != 0 || slices.ContainsFunc(t.Mutations, func(m Mutation) bool { return m.TTL != 0 }))
+	hasTTL := func(m Mutation) bool { return m.TTL != 0 }
+	return t != nil && (t.IdempotencyTTL != 0 || slices.ContainsFunc(t.Mutations, hasTTL))
 }
 
 // GetHighestVersion returns the highest version whose commit operations prove.
@@ -78,7 +79,9 @@ func (c *checker) checkExpiries() {
 		if !c.isReplayed(version) {
 			continue
 		}
-		index := sort.Search(len(c.observations), func(index int) bool { return c.observations[index].version >= version })
+		index := sort.Search(len(c.observations), func(index int) bool {
+			return c.observations[index].version >= version
+		})
 		for _, mutation := range expiry.transaction.Mutations {
 			item := c.model.getItem(mutation.Key, version-1)
 			if item.ExpireTime == 0 || item.ExpireTime > expiry.outcome.CommitTime {

@@ -45,7 +45,8 @@ func checkExpiries(message *seqkvv1.CommitRequest) error {
 				return txn.ErrInvalidArgument.Withf("mutations[%d]: %w", index, err)
 			}
 		}
-		if deadline := put.GetExpireTime(); deadline != nil && (!deadline.IsValid() || decodeExpireTime(deadline) <= 0) {
+		deadline := put.GetExpireTime()
+		if deadline != nil && (!deadline.IsValid() || decodeExpireTime(deadline) <= 0) {
 			return txn.ErrInvalidArgument.Withf("mutations[%d]: expire_time has %d seconds and %d nanoseconds, "+
 				"expected a time after 1970 and before the year 10000", index, deadline.Seconds, deadline.Nanos)
 		}

@@ -93,7 +93,8 @@ func TestNativeCommandsCarryDeadlines(t *testing.T) {
 	require.Regexp(t, deadlines, client.call("SEQKV.SCAN"))
 	require.Regexp(t, `^\*3 `, client.call("SEQKV.READ 1 d"))
 	invalidStatements := []string{
-		"PUT a 1 TTL 0", "ADD a 1 TTL 5", "IDEMPOTENCY-TTL 5", "PUT a 1 TTL 5 EXPIRE-TIME 5", "PUT a 1 TTL 9999999999999",
+		"PUT a 1 TTL 0", "ADD a 1 TTL 5", "IDEMPOTENCY-TTL 5", "PUT a 1 TTL 5 EXPIRE-TIME 5",
+		"PUT a 1 TTL 9999999999999",
 	}
 	for _, statements := range invalidStatements {
 		require.Contains(t, commit(statements), "-INVALID_ARGUMENT", statements)

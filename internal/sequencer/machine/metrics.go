@@ -29,7 +29,8 @@ var (
 		Name: "seqkv_sequencer_window_bytes", Help: "Size of the lease holder's conflict window.",
 	})
 	expiryLag = metrics.Factory.NewGauge(prometheus.GaugeOpts{
-		Name: "seqkv_sequencer_expiry_lag_seconds", Help: "Age of the oldest deadline whose key may not be deleted yet.",
+		Name: "seqkv_sequencer_expiry_lag_seconds",
+		Help: "Age of the oldest deadline whose key may not be deleted yet.",
 	})
 	expiredKeys = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_expired_keys_total", Help: "Keys that were deleted because their deadline had passed.",

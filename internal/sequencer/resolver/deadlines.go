@@ -217,7 +217,8 @@ func checkResults(requests []*pb.ReadRequest, results []*pb.ReadResult) error {
 			return wire.DecodeError(result.Error)
 		}
 		if minSequence := *requests[index].MinSequence; result.Sequence < minSequence {
-			return txn.ErrMalformed.Withf("read result has sequence %d, min_sequence is %d", result.Sequence, minSequence)
+			return txn.ErrMalformed.Withf("read result has sequence %d, min_sequence is %d",
+				result.Sequence, minSequence)
 		}
 	}
 	return nil

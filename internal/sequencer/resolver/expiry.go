@@ -110,7 +110,8 @@ func (c *rangeCheck) supply(result *pb.ReadResult) {
 	c.deadlines, c.asOf, c.isCut = nil, result.Version, result.More
 	for _, row := range result.Rows {
 		if row.ExpireTime != 0 {
-			c.deadlines = append(c.deadlines, deadline{key: bytes.Clone(row.Key), expireTime: row.ExpireTime, asOf: c.asOf})
+			d := deadline{key: bytes.Clone(row.Key), expireTime: row.ExpireTime, asOf: c.asOf}
+			c.deadlines = append(c.deadlines, d)
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	}
 	r.sequence, r.horizon, r.now = write.Sequence, max(r.horizon, write.Horizon), now
 	q := &r.deadlines
-	q.expiredThrough, q.maxExpireTime = max(q.expiredThrough, write.ExpiredThrough), max(q.maxExpireTime, write.MaxExpireTime)
+	q.expiredThrough = max(q.expiredThrough, write.ExpiredThrough)
+	q.maxExpireTime = max(q.maxExpireTime, write.MaxExpireTime)
 	q.restart(q.expiredThrough+1, r.sequence)
 	r.window.expire(now)
 	return nil

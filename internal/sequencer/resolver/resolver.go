@@ -167,7 +167,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
-		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.Cluster), Horizon: r.horizon,
+		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.Cluster),
+		Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}
 	r.write = write
@@ -182,7 +183,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 			b.winners = append(b.winners, &it.transaction)
 		}
 	}
-	write.LastVersion, write.MaxExpireTime, b.ExpiredKeys = r.window.version, r.deadlines.maxExpireTime, write.ExpiredKeys
+	write.LastVersion, write.MaxExpireTime = r.window.version, r.deadlines.maxExpireTime
+	b.ExpiredKeys = write.ExpiredKeys
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
 	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {

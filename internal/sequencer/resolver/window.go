@@ -79,7 +79,8 @@ func (w *window) commit(
 	}
 	if key := t.IdempotencyKey; len(key) > 0 {
 		summary := txn.AppendValueSummary(buffer[:0], []byte(t.ID.String()))
-		put, expireTime := txn.Mutation{Kind: txn.MutationPut, Key: key}, store.GetExpireTime(write, t.IdempotencyTTL, 0)
+		put := txn.Mutation{Kind: txn.MutationPut, Key: key}
+		expireTime := store.GetExpireTime(write, t.IdempotencyTTL, 0)
 		w.indexPoint(key, w.appendMutation(&put, hashKey(key), summary, version, expireTime))
 	}
 	w.finishVersion(t.ID)

@@ -69,7 +69,8 @@ func (m *model) checkUnexpired(t *txn.Transaction, commitTime int64, status txn.
 	for key, current := range m.rows {
 		containsKey := func(keyRange txn.Range) bool { return keyRange.Contains([]byte(key)) }
 		if current.isExpired(commitTime) && slices.ContainsFunc(ranges, containsKey) {
-			return fmt.Errorf("transaction %+v has %s at %d, but key %q has the row %+v", t, status, commitTime, key, current)
+			return fmt.Errorf("transaction %+v has %s at %d, but key %q has the row %+v",
+				t, status, commitTime, key, current)
 		}
 	}
 	return nil

@@ -173,7 +173,8 @@ func (m *model) applyMutations(
 		written = append(written, keyRange)
 	}
 	if len(t.IdempotencyKey) > 0 {
-		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, getExpireTime(commitTime, t.IdempotencyTTL, 0)}
+		expireTime := getExpireTime(commitTime, t.IdempotencyTTL, 0)
+		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, expireTime}
 		written = append(written, getKeyRange(t.IdempotencyKey))
 	}
 	return rows, written
