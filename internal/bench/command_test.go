@@ -225,7 +225,7 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 	t.Parallel()
 	for flag, message := range map[string]string{
 		"--workload=tpcc":         `--workload is "tpcc"`,
-		"--rate=NaN":              "--rate is NaN",
+		"--rate=NaN":              `"NaN" for "--rate" flag`,
 		"--nodes=0":               "--nodes is 0",
 		"--players=5":             "--players is 5",
 		"--duration=1500ms":       "--duration is 1.5s",
