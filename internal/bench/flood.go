@@ -26,11 +26,11 @@ const (
 	// floodNodeCount is the number of nodes that the clients of a flood share.
 	floodNodeCount = 12
 	// floodKeyBytes is the length of each key of a flood.
-	floodKeyBytes = len("bench/flood/0000/00")
+	floodKeyBytes = len("bench/flood/0000/0000")
 	// clientOffsetBytes keeps the entries that share a compressed record from sharing bytes.
 	clientOffsetBytes = lane.MaxSmallBytes
-	// minFloodBytes leaves room for a key and a value.
-	minFloodBytes = 1 << 10
+	// minFloodRowBytes leaves room for a key and a value.
+	minFloodRowBytes = 64
 )
 
 // Flood describes clients that each repeat one large request without a pause, beside the workload.
@@ -38,7 +38,7 @@ type Flood struct {
 	// Kind is empty for no flood.
 	Kind string
 	// RequestBytes is the size of the keys and values of each transaction or scan.
-	ClientCount, RequestBytes int
+	ClientCount, RequestBytes, KeyCount int
 }
 
 // FloodResult describes the requests of a flood that ended in the measured time.
@@ -59,13 +59,20 @@ func (f *Flood) validate(part Part) error {
 		return fmt.Errorf("--flood is %q, expected %s or %s", f.Kind, FloodCommits, FloodScans)
 	case f.ClientCount < 1 || f.ClientCount > maxFloodClientCount:
 		return fmt.Errorf("--flood-clients is %d, expected 1 to %d", f.ClientCount, maxFloodClientCount)
-	case f.RequestBytes < minFloodBytes || f.RequestBytes > seqkv.MaxTransactionBytes:
-		return fmt.Errorf("--flood-bytes is %d, expected %d to %d", f.RequestBytes, minFloodBytes, seqkv.MaxTransactionBytes)
+	case f.RequestBytes < 1 || f.RequestBytes > seqkv.MaxTransactionBytes:
+		return fmt.Errorf("--flood-bytes is %d, expected 1 to %d", f.RequestBytes, seqkv.MaxTransactionBytes)
+	case f.getRowBytes() < minFloodRowBytes || f.getRowBytes() > floodKeyBytes+seqkv.MaxValueBytes ||
+		f.KeyCount > seqkv.MaxOperations:
+		return fmt.Errorf("--flood-keys is %d, expected at most %d, with %d to %d of --flood-bytes (%d) for each",
+			f.KeyCount, seqkv.MaxOperations, minFloodRowBytes, seqkv.MaxValueBytes, f.RequestBytes)
 	case part != Whole:
 		return errors.New("--flood excludes --part")
 	}
 	return nil
 }
+
+// getRowBytes returns the size of one key and its value.
+func (f *Flood) getRowBytes() int { return f.RequestBytes / max(f.KeyCount, 1) }
 
 // floodRun is the state of the flood of one step.
 type floodRun struct {
@@ -129,12 +136,9 @@ func getFloodPrefix(clientIndex int) []byte {
 func (f *floodRun) commit(ctx context.Context, db *seqkv.DB, clientIndex int) (loadgen.State, error) {
 	record := &loadgen.Record{State: loadgen.StateCommitted}
 	outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
-		index := 0
-		for row := range slices.Chunk(f.content[clientIndex*clientOffsetBytes:][:f.RequestBytes], floodKeyBytes+seqkv.MaxValueBytes) {
-			if len(row) >= floodKeyBytes {
-				tx.Put(fmt.Appendf(getFloodPrefix(clientIndex), "%02d", index), row[floodKeyBytes:])
-			}
-			index++
+		for index := range max(f.KeyCount, 1) {
+			row := f.content[clientIndex*clientOffsetBytes+index*f.getRowBytes():][:f.getRowBytes()]
+			tx.Put(fmt.Appendf(getFloodPrefix(clientIndex), "%04d", index), row[floodKeyBytes:])
 		}
 		record.ID = tx.ID()
 		return nil

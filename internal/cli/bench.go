@@ -75,6 +75,7 @@ check fails.`,
 	flags.StringVar(&options.Flood.Kind, "flood", "", "add clients that repeat large requests: commits or scans")
 	flags.IntVar(&options.Flood.ClientCount, "flood-clients", 100, "number of clients of --flood")
 	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")
+	flags.IntVar(&options.Flood.KeyCount, "flood-keys", 16, "keys in each request of --flood")
 	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
 
 	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
