@@ -8,7 +8,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -20,9 +19,6 @@ const (
 	queryAllowance = 30_000
 	// maxStorageLag is the lag of a majority of a shard's copies at which transactions are refused.
 	maxStorageLag = 2 * time.Second
-	// A large record waits, for at most largeRecordTimeout, while that lag exceeds maxLagForLargeRecords.
-	maxLagForLargeRecords = membership.TickInterval / 2
-	largeRecordTimeout    = 500 * time.Millisecond
 )
 
 // Admission is an immutable decision on which entries the queue accepts.
@@ -77,18 +73,6 @@ func decideAdmission(view *membership.View) *Admission {
 		}
 	}
 	return a
-}
-
-// awaitStorage delays a large record while storage is behind. Fresh reads wait for storage, which may be
-// slower than the log, or may get its entries over a slower link.
-func (r *Replica) awaitStorage() {
-	for start := time.Now(); time.Since(start) < largeRecordTimeout; {
-		view := r.config.Cluster.GetView()
-		isBehind := func(shard *clusterpb.Shard) bool { return getMajorityLag(view, shard) > maxLagForLargeRecords }
-		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) || !wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
-			return
-		}
-	}
 }
 
 // findBlockingMembers returns the members of placement whose reports satisfy isBlocked, or nil if the

@@ -113,12 +113,14 @@ func (r *Replica) proposeLarge(data record, done resultFunc) error {
 	if err != nil {
 		return err
 	}
+	r.awaitStorage()
 	if len(data) > 2*r.window.GetFragmentBytes() && r.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
 		return r.proposeSeries(leader.Term, data, expanded, done)
 	}
-	r.awaitStorage()
-	_, err = r.appendPaced(data, expanded, r.Log.Propose, done)
-	return err
+	return r.limitUnapplied(expanded, done, func(done resultFunc) error {
+		_, err := r.appendPaced(data, expanded, r.Log.Propose, done)
+		return err
+	})
 }
 
 // appendPaced is appendRecord, but first waits for the window.
@@ -145,7 +147,6 @@ func (r *Replica) proposeSeries(term uint64, data, expanded record, done resultF
 	case <-time.After(proposalTimeout):
 		return txn.ErrOverloaded.Withf("log is busy with other large entries; the request was not enqueued")
 	}
-	r.awaitStorage()
 	content, propose := binary.AppendUvarint(nil, uint64(len(expanded))), proposeFunc(r.Log.Propose)
 	for offset := 0; offset < len(data); {
 		size := min(len(data)-offset, r.window.GetFragmentBytes())
@@ -158,11 +159,13 @@ func (r *Replica) proposeSeries(term uint64, data, expanded record, done resultF
 			return cmp.Or(err, error(errLeadershipLost))
 		}
 	}
-	for assembly := newSeriesRecord(recordAssembly, r.config.Clock.Now(), term, content); ; {
-		if _, err := r.appendRecord(assembly, expanded, nil, propose, done); err == nil || !r.awaitRetry(term) {
-			return err
+	return r.limitUnapplied(expanded, done, func(done resultFunc) error {
+		for assembly := newSeriesRecord(recordAssembly, r.config.Clock.Now(), term, content); ; {
+			if _, err := r.appendRecord(assembly, expanded, nil, propose, done); err == nil || !r.awaitRetry(term) {
+				return err
+			}
 		}
-	}
+	})
 }
 
 func (r *Replica) isLeaderOf(term uint64) bool {

@@ -65,6 +65,8 @@ type Replica struct {
 	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
 	window     lane.Window
 	seriesTurn chan struct{}
+	// unappliedSlots has an element for each entry that counts toward maxUnappliedCount.
+	unappliedSlots chan struct{}
 
 	mutex            sync.Mutex
 	entries, batches recordIndex

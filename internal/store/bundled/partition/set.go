@@ -60,6 +60,9 @@ type Config struct {
 	// TruncationPointBytes is the distance between possible truncation points.
 	TruncationPointBytes uint64
 
+	// Read is store.Log.Read of this process. Unlike the other callbacks, it blocks.
+	Read func(context.Context, []*pb.ReadRequest) []*pb.ReadResult
+
 	// OnChange reports a change of the replicas, of a leader or of the lease.
 	OnChange func()
 	// OnFailure reports that a replica has stopped, after which the process must exit.
@@ -156,7 +159,10 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		)
 		seeds = topology.GetAddresses(layout, topology.GetHolders(layout.Partitions[partition].Placement))
 	}
-	local := &Replica{config: &s.config, partition: partition, seriesTurn: make(chan struct{}, 1)}
+	local := &Replica{
+		config: &s.config, partition: partition,
+		seriesTurn: make(chan struct{}, 1), unappliedSlots: make(chan struct{}, maxUnappliedCount),
+	}
 	local.Log, err = consensus.Open(consensus.Config{
 		Group:        partition,
 		Name:         s.name,

@@ -1,0 +1,74 @@
+package partition
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// The sequencer and storage take entries in queue order, and fresh reads wait for both. So a large entry
+// gets its position only while they keep up.
+
+const (
+	// maxLagForLargeRecords is the lag of a majority of a shard's copies above which large records wait.
+	maxLagForLargeRecords = membership.TickInterval / 2
+	// maxUnappliedCount limits the entries above lane.MaxMediumBytes that are in the queue but not in
+	// storage. A few of them are a long delay, sooner than a report of the lag could tell.
+	maxUnappliedCount = 2
+	// largeRecordTimeout limits either wait, so that large entries make progress under any load.
+	largeRecordTimeout = 500 * time.Millisecond
+)
+
+// awaitStorage delays a large record while storage is behind.
+func (r *Replica) awaitStorage() {
+	for start := time.Now(); time.Since(start) < largeRecordTimeout; {
+		view := r.config.Cluster.GetView()
+		isBehind := func(shard *clusterpb.Shard) bool { return getMajorityLag(view, shard) > maxLagForLargeRecords }
+		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) || !wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
+			return
+		}
+	}
+}
+
+// limitUnapplied calls propose, which gives the one entry of expanded its position, within maxUnappliedCount.
+func (r *Replica) limitUnapplied(expanded record, done resultFunc, propose func(resultFunc) error) error {
+	if len(expanded) <= lane.MaxMediumBytes {
+		return propose(done)
+	}
+	// Each slot is released after an error, or within largeRecordTimeout of the record's result.
+	r.unappliedSlots <- struct{}{}
+	elements := expanded.getElements()
+	id := txn.Entry(elements.ReadBytes()).ID()
+	err := propose(func(state *pb.State, err error) {
+		go func() {
+			if err == nil {
+				r.awaitOutcome(id)
+			}
+			<-r.unappliedSlots
+		}()
+		done(state, err)
+	})
+	if err != nil {
+		<-r.unappliedSlots
+	}
+	return err
+}
+
+// awaitOutcome returns once storage has the outcome of id, or after largeRecordTimeout.
+func (r *Replica) awaitOutcome(id txn.ID) {
+	ctx, cancel := context.WithTimeout(r.Log.Context(), largeRecordTimeout)
+	defer cancel()
+	for {
+		outcomes := r.config.Read(ctx, []*pb.ReadRequest{{OutcomeIds: [][]byte{id[:]}}})[0].Outcomes
+		if (len(outcomes) > 0 && len(outcomes[0]) > 0) || !wakeup.Sleep(ctx, proposalRetryDelay) {
+			return
+		}
+	}
+}
