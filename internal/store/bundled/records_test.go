@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,4 +92,14 @@ func TestLargeEntriesAreFragmentedFromClusterVersion4(t *testing.T) {
 	c.restartProcesses()
 	w.Backends = c.getBackends()
 	w.CheckContent()
+}
+
+// No batch decides the first two entries, so the third waits for the timeout of one of them.
+func TestLargeEntryWaitsForEarlierOnesToBeApplied(t *testing.T) {
+	c := startCluster(t, defaultLayout)
+	c.setClusterVersion(wire.ClusterVersion4)
+	w := c.startWorkload()
+	start := time.Now()
+	w.Enqueue(w.newLargeWinner(), w.newLargeWinner(), w.newLargeWinner())
+	require.Greater(t, time.Since(start), 500*time.Millisecond)
 }
