@@ -44,6 +44,10 @@ None of these was built.
   player has the same row limit as one of 4 MiB. A 4 MiB scan wastes 13% that way.
 - **Fragments in the log** carry their term. A leader that loses and regains its leadership between two calls could
   otherwise commit an assembly whose fragments were overwritten.
+- **The sequencer and storage stay in order,** so the leader limits what can be ahead of a small entry there: two large
+  entries without an outcome in storage. The reason was a flood of 10,000-key transactions on loopback, beside which
+  `trade` had a p99 of 473 ms. The gain is not established: on a machine with a load average of 80, two runs each gave
+  120 and 130 ms without the limit, and 95 and 376 ms with it.
 
 ## Wrong guesses
 
