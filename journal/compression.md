@@ -30,6 +30,9 @@ nothing on either.
 An attempt on random bytes costs 0.2 to 0.4 µs per KiB, so there is no sampling before it. A block that does not
 shrink by an eighth is stored as it is.
 
+In a running cluster at 5,000 tx/s, where most blocks have one entry, the records shrank to 0.61 (`trade`), 0.48
+(`documents`) and 0.88 (`blobs`). The effect on latency and throughput at 60,000 tx/s has not been measured.
+
 ## Where
 
 - The enqueuer compresses, because that is where entries are first batched. A node has about one entry per write,
