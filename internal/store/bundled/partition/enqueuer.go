@@ -57,7 +57,12 @@ type Enqueuer struct {
 
 // NewEnqueuer returns an enqueuer that follows the queue leader in the result of GetView.
 // maxPendingBytes limits the entries that are accepted but not yet durable.
-func NewEnqueuer(endpoint *wire.Endpoint, getView func() *membership.View, replicas Source, maxPendingBytes int) *Enqueuer {
+func NewEnqueuer(
+	endpoint *wire.Endpoint,
+	getView func() *membership.View,
+	replicas Source,
+	maxPendingBytes int,
+) *Enqueuer {
 	selectLeader := func() membership.Leader { return getView().QueueLeader }
 	e := &Enqueuer{
 		proposer:        proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
