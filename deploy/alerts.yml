@@ -1,4 +1,5 @@
-# Prometheus alert rules for one cluster whose processes are scraped as the jobs seqkv-store and seqkv-node.
+# Prometheus alert rules for one cluster whose processes are scraped as the jobs seqkv-store, seqkv-node
+# and, if there is an archiver, seqkv-archive.
 groups:
   - name: seqkv
     rules:
@@ -128,3 +129,18 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Cluster time differs from the wall clock of {{ $labels.instance }}. See 'seqkv status'."}
+      # With two archivers, the one that is further ahead counts.
+      - alert: SeqkvArchiveBehind
+        expr: min(seqkv_archive_lag_seconds{job="seqkv-archive"}) > 5 or max(up{job="seqkv-archive"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archive is more than 5 s behind. It gets a gap once the stores drop their log."}
+      - alert: SeqkvArchiveGap
+        expr: max_over_time(seqkv_archive_gaps_total[1h]) > (seqkv_archive_gaps_total offset 1h or seqkv_archive_gaps_total * 0)
+        labels: {severity: page}
+        annotations: {summary: "The archive has a gap. Later commits cannot be restored until its new base is complete."}
+      - alert: SeqkvArchiveWithoutBase
+        expr: max(seqkv_archive_has_base{job="seqkv-archive"}) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive cannot restore the current state until its base is complete."}

@@ -263,3 +263,30 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SeqkvClockOffset"}', value: 1}]
+  - name: ArchiveBehind
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_archive_lag_seconds{job="seqkv-archive"}', values: 2x5 6x50}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvArchiveBehind"}', value: 1}]
+  - name: ArchiveGap
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_archive_gaps_total{job="seqkv-archive"}', values: 1x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvArchiveGap"}', value: 1}]
+  - name: ArchiveWithoutBase
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_archive_has_base{job="seqkv-archive"}', values: 0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="SeqkvArchiveWithoutBase"}', value: 1}]

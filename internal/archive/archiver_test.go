@@ -99,7 +99,8 @@ func commitRandomly(c *testCluster, count int) []state {
 				mutation := seqkv.Mutation{Kind: kinds[random.IntN(len(kinds))], Key: fmt.Appendf(nil, "%02d", index)}
 				if mutation.Kind == txn.MutationPut {
 					mutation.Value = fmt.Append(nil, seed)
-				} else if mutation.Kind == txn.MutationDeleteRange {
+				}
+				if mutation.Kind == txn.MutationDeleteRange {
 					mutation.End = fmt.Appendf(nil, "%02d", index+1+random.IntN(4))
 				}
 				transaction.Mutations = append(transaction.Mutations, mutation)

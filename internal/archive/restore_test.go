@@ -22,11 +22,11 @@ import (
 
 type testCluster struct {
 	*seqkvtest.Cluster
-	t      *testing.T
+	t      testing.TB
 	client *client.Client
 }
 
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t testing.TB) *testCluster {
 	c := &testCluster{Cluster: seqkvtest.StartCluster(t), t: t}
 	var err error
 	c.client, err = client.Open(t.Context(), client.Config{Endpoint: &wire.Endpoint{Name: "test"}, Addresses: c.StoreAddresses})

@@ -38,6 +38,7 @@ func Run(t *testing.T, startCluster func(t *testing.T) []store.Backend) {
 		{"Outcomes", testOutcomes},
 		{"OutcomeExpiry", testOutcomeExpiry},
 		{"Backup", testBackup},
+		{"Pages", testPages},
 		{"Restore", testRestore},
 		{"Deadlines", testDeadlines},
 		{"RestoredDeadlines", testRestoredDeadlines},
