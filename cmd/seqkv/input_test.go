@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -67,6 +68,11 @@ func TestScanAdviceContinuesAfterExpiredSnapshot(t *testing.T) {
 	}
 	cli.withStdin(file.String()).requireExit(0, "txn")
 	cli.withStdin("put row/1 a\nput row/10 b\nput row/11 c\nput row/12 d").requireExit(0, "txn")
+	// With every long snapshot taken, the scan has only the 5 s of its version.
+	for range txn.MaxSnapshots {
+		_, err := cluster.DB.CreateSnapshot(t.Context())
+		require.NoError(t, err)
+	}
 
 	scan := cli.newProcess(os.Args[0], "scan", "row/", "--limit", "10002")
 	var stderr strings.Builder

@@ -144,7 +144,11 @@ func TestLosersOfCutBatchAreDropped(t *testing.T) {
 	newRecord := func(status txn.Status, version uint64) []byte {
 		return txn.AppendRecord(nil, txn.NewID(1e15), txn.Hash{}, status, version, 0, nil)
 	}
-	records := [][]byte{newRecord(txn.StatusCommitted, 5), newRecord(txn.StatusCommitted, 6), newRecord(txn.StatusAborted, 0)}
+	records := [][]byte{
+		newRecord(txn.StatusCommitted, 5),
+		newRecord(txn.StatusCommitted, 6),
+		newRecord(txn.StatusAborted, 0),
+	}
 	require.Equal(t, records[:1], (&Plan{Target: Position{Version: 5}}).selectOutcomes(records, true))
 	require.Equal(t, records, (&Plan{Target: Position{Version: 6}}).selectOutcomes(records, false))
 	require.Empty(t, (&Plan{Target: Position{Version: 6}, horizon: 2e15}).selectOutcomes(records, false))
@@ -178,12 +182,17 @@ func TestBaseResumesWhileKeysChange(t *testing.T) {
 	source, objects := startCluster(t), openDirectory(t)
 	source.fill()
 	var blockedCount atomic.Int32
-	stop := startArchiver(t, &hookedCluster{Cluster: source.client, beforePages: func(ctx context.Context, r *pb.PageRequest) {
-		if !r.HasOutcomes && len(r.Start) > 0 {
-			blockedCount.Add(1)
-			<-ctx.Done()
-		}
-	}}, objects, testConfig)
+	stop := startArchiver(
+		t,
+		&hookedCluster{Cluster: source.client, beforePages: func(ctx context.Context, r *pb.PageRequest) {
+			if !r.HasOutcomes && len(r.Start) > 0 {
+				blockedCount.Add(1)
+				<-ctx.Done()
+			}
+		}},
+		objects,
+		testConfig,
+	)
 	require.Eventually(t, func() bool {
 		r, err := openRepository(t.Context(), objects)
 		if err != nil {

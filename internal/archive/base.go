@@ -97,7 +97,10 @@ func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 		base.Parts = append(base.Parts, result.name)
 		base.End.Sequence = max(base.End.Sequence, result.end.Sequence)
 		base.End.Version = max(base.End.Version, result.end.Version)
-		base.Pending = slices.DeleteFunc(base.Pending, func(request *pb.PageRequest) bool { return request == result.request })
+		base.Pending = slices.DeleteFunc(
+			base.Pending,
+			func(request *pb.PageRequest) bool { return request == result.request },
+		)
 		for _, request := range a.splitRange(ctx, result.remainder, len(base.Pending)+2 <= a.config.Parallelism) {
 			base.Pending = append(base.Pending, request)
 			startPart(request)
@@ -119,7 +122,13 @@ func (a *Archiver) writePart(
 	result := partResult{request: request, name: path.Join(directory, "range-"+rand.Text())}
 	var records []byte
 	err := a.cluster.ReadPages(ctx, request, func(page *pb.Dump) (err error) {
-		result.end.Sequence, result.end.Version = max(result.end.Sequence, page.Sequence), max(result.end.Version, page.Version)
+		result.end.Sequence, result.end.Version = max(
+			result.end.Sequence,
+			page.Sequence,
+		), max(
+			result.end.Version,
+			page.Version,
+		)
 		if records, err = appendMessage(records, page); err != nil {
 			return err
 		} else if err := waitForBytes(ctx, limiter, page.SizeVT()); err != nil {

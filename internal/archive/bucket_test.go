@@ -56,7 +56,11 @@ func startSeaweedFS(t *testing.T) objectstore.BucketOptions {
 			t.Log(&output)
 		}
 	})
-	options := objectstore.BucketOptions{Endpoint: "http://" + address, AccessKeyID: "test", SecretAccessKey: "test-secret"}
+	options := objectstore.BucketOptions{
+		Endpoint:        "http://" + address,
+		AccessKeyID:     "test",
+		SecretAccessKey: "test-secret",
+	}
 	client, err := minio.New(address, &minio.Options{
 		Creds: credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""), MaxRetries: 1,
 	})

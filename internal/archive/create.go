@@ -33,11 +33,19 @@ type Source interface {
 	Backup(ctx context.Context, emit func(*pb.Dump) error) error
 }
 
-var errRestoring = txn.ErrUnavailable.Withf("the cluster is being restored, or its restore was interrupted, so its data is incomplete")
+var errRestoring = txn.ErrUnavailable.Withf(
+	"the cluster is being restored, or its restore was interrupted, so its data is incomplete",
+)
 
 // Create writes a backup of source to path, which it replaces only once the backup is complete and
 // synced. A bytesPerSecond of zero means no limit.
-func Create(ctx context.Context, source Source, path string, bytesPerSecond int64, progressOutput io.Writer) (summary Summary, err error) {
+func Create(
+	ctx context.Context,
+	source Source,
+	path string,
+	bytesPerSecond int64,
+	progressOutput io.Writer,
+) (summary Summary, err error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return Summary{}, txn.ErrInvalidArgument.Withf("output %q exists and is not a regular file", path)
 	}
@@ -77,7 +85,13 @@ func (w *syncingWriter) Write(data []byte) (int, error) {
 }
 
 // Write writes a backup of source to output. After an error the output lacks the end marker.
-func Write(ctx context.Context, source Source, output io.Writer, bytesPerSecond int64, progressOutput io.Writer) (Summary, error) {
+func Write(
+	ctx context.Context,
+	source Source,
+	output io.Writer,
+	bytesPerSecond int64,
+	progressOutput io.Writer,
+) (Summary, error) {
 	status, err := source.GetStatus(ctx)
 	if err != nil {
 		return Summary{}, err

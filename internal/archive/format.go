@@ -120,7 +120,13 @@ func (d *decoder) readFrame() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.checksum = crc32.Update(d.checksum, checksumTable, rest[:length]); d.checksum != binary.LittleEndian.Uint32(rest[length:]) {
+	if d.checksum = crc32.Update(
+		d.checksum,
+		checksumTable,
+		rest[:length],
+	); d.checksum != binary.LittleEndian.Uint32(
+		rest[length:],
+	) {
 		return nil, fmt.Errorf("%w: frame at byte %d has a wrong checksum", ErrDamaged, offset)
 	}
 	return rest[:length], nil
@@ -135,7 +141,12 @@ func (d *decoder) readHeader() error {
 		return fmt.Errorf("%w: it starts with %q, expected %q", ErrDamaged, preamble[:len(magic)], magic)
 	}
 	if version := binary.LittleEndian.Uint32(preamble[len(magic):]); version != formatVersion {
-		return fmt.Errorf("%w: it has format version %d, and this release reads version %d", ErrDamaged, version, formatVersion)
+		return fmt.Errorf(
+			"%w: it has format version %d, and this release reads version %d",
+			ErrDamaged,
+			version,
+			formatVersion,
+		)
 	}
 	d.checksum = crc32.Checksum(preamble, checksumTable)
 	header, err := d.readFrame()
@@ -151,7 +162,8 @@ func (d *decoder) readHeader() error {
 
 func checkChunk(dump *pb.Dump) error {
 	for _, row := range dump.Rows {
-		if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes || row.Version == 0 || row.Version > dump.Version {
+		if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes || row.Version == 0 ||
+			row.Version > dump.Version {
 			return fmt.Errorf("row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
 				len(row.Key), len(row.Value), row.Version, dump.Version)
 		}

@@ -44,7 +44,10 @@ func (s *fixedSource) Backup(_ context.Context, emit func(*pb.Dump) error) error
 
 func newFixedSource() *fixedSource {
 	return &fixedSource{dumps: []*pb.Dump{
-		{Version: 9, Rows: []*pb.Row{{Key: []byte("a"), Value: []byte("first"), Version: 3}, {Key: []byte("empty"), Version: 9}}},
+		{
+			Version: 9,
+			Rows:    []*pb.Row{{Key: []byte("a"), Value: []byte("first"), Version: 3}, {Key: []byte("empty"), Version: 9}},
+		},
 		{Version: 9, Rows: []*pb.Row{{Key: []byte("z"), Value: []byte("other"), Version: 4}}},
 		{Version: 9, Outcomes: [][]byte{txn.AppendRecord(nil, txn.ID{1}, txn.Hash{2}, txn.StatusCommitted, 9, 5, nil)}},
 		{Version: 9, Horizon: 7, Last: true},
@@ -74,7 +77,19 @@ func TestGoldenFile(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.True(t, slices.EqualFunc(source.dumps, dumps, (*pb.Dump).EqualVT))
-	require.Equal(t, Summary{ClusterID: "cluster", Time: source.Now(), Version: 9, Horizon: 7, RowCount: 3, OutcomeCount: 1, ByteCount: int64(len(expected))}, summary)
+	require.Equal(
+		t,
+		Summary{
+			ClusterID:    "cluster",
+			Time:         source.Now(),
+			Version:      9,
+			Horizon:      7,
+			RowCount:     3,
+			OutcomeCount: 1,
+			ByteCount:    int64(len(expected)),
+		},
+		summary,
+	)
 }
 
 func TestDamageIsRefused(t *testing.T) {
@@ -136,7 +151,13 @@ func TestRateLimit(t *testing.T) {
 		row := &pb.Row{Key: []byte("key"), Value: make([]byte, txn.MaxValueBytes), Version: 1}
 		chunk := &pb.Dump{Version: 1, Rows: slices.Repeat([]*pb.Row{row}, 12)}
 		start := time.Now()
-		_, err := Write(t.Context(), &fixedSource{dumps: []*pb.Dump{chunk, chunk, chunk, {Last: true}}}, io.Discard, 2<<20, io.Discard)
+		_, err := Write(
+			t.Context(),
+			&fixedSource{dumps: []*pb.Dump{chunk, chunk, chunk, {Last: true}}},
+			io.Discard,
+			2<<20,
+			io.Discard,
+		)
 		require.NoError(t, err)
 		require.InDelta(t, 4, time.Since(start).Seconds(), 0.1, "9 MiB at 2 MiB/s after a burst of 1 MiB")
 	})

@@ -75,7 +75,8 @@ func PlanRestore(
 	}
 	switch {
 	case last != nil:
-		return nil, fmt.Errorf("%w\nthe last version that it can restore up to that point is %d (%s); use --until-version %[2]d",
+		return nil, fmt.Errorf(
+			"%w\nthe last version that it can restore up to that point is %d (%s); use --until-version %[2]d",
 			failure, last.Version, time.UnixMicro(last.Time).UTC().Format(time.RFC3339Nano))
 	case first != nil:
 		return nil, errors.Join(failure, fmt.Errorf("the archive has no usable base before %s", first))
@@ -120,7 +121,8 @@ func (p *Plan) verify(
 			return nil
 		})
 	}
-	isIdle := err == nil && point.Time != nil && p.Target.Sequence >= c.head.Sequence && point.Time.UnixMicro() <= c.head.Time
+	isIdle := err == nil && point.Time != nil && p.Target.Sequence >= c.head.Sequence &&
+		point.Time.UnixMicro() <= c.head.Time
 	if isReached() || isIdle || errors.Is(err, errReached) {
 		return true, nil
 	} else if err == nil {

@@ -35,7 +35,12 @@ func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writ
 	if finish(); err != nil {
 		return err
 	}
-	advance, finish = progress.Start(progressOutput, "replay log", int64(p.Target.Version-p.base.Start.Version), "versions")
+	advance, finish = progress.Start(
+		progressOutput,
+		"replay log",
+		int64(p.Target.Version-p.base.Start.Version),
+		"versions",
+	)
 	defer finish()
 	writes, sequence := newFold(), p.base.Start.Sequence
 	var event txn.Event

@@ -77,7 +77,10 @@ func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks f
 		err = r.finish()
 	}
 	if err != nil {
-		return 0, fmt.Errorf("restore did not finish; the cluster serves no partial data, and must be replaced by a new one: %w", err)
+		return 0, fmt.Errorf(
+			"restore did not finish; the cluster serves no partial data, and must be replaced by a new one: %w",
+			err,
+		)
 	}
 	return r.baseVersion, nil
 }

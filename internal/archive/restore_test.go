@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -29,7 +30,10 @@ type testCluster struct {
 func startCluster(t testing.TB) *testCluster {
 	c := &testCluster{Cluster: seqkvtest.StartCluster(t), t: t}
 	var err error
-	c.client, err = client.Open(t.Context(), client.Config{Endpoint: &wire.Endpoint{Name: "test"}, Addresses: c.StoreAddresses})
+	c.client, err = client.Open(
+		t.Context(),
+		client.Config{Endpoint: &wire.Endpoint{Name: "test"}, Addresses: c.StoreAddresses},
+	)
 	require.NoError(t, err)
 	t.Cleanup(c.client.Close)
 	return c
@@ -129,7 +133,10 @@ func TestInterruptedRestoreServesNothing(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 		return 0, io.EOF
 	})
-	_, err := target.restore(data, io.MultiReader(bytes.NewReader(data[:len(data)-1]), waitForBatch, iotest.ErrReader(errRead)))
+	_, err := target.restore(
+		data,
+		io.MultiReader(bytes.NewReader(data[:len(data)-1]), waitForBatch, iotest.ErrReader(errRead)),
+	)
 	require.ErrorIs(t, err, errRead)
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -148,3 +155,9 @@ func TestInterruptedRestoreServesNothing(t *testing.T) {
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestDeadlinesNeedClusterVersion4(t *testing.T) {
+	r := &restorer{ctx: t.Context(), state: &pb.State{ClusterVersion: wire.ClusterVersion4 - 1}, next: &pb.Dump{}}
+	require.NoError(t, r.addChunk(&pb.Dump{Rows: []*pb.Row{{Key: []byte("key")}}}))
+	require.ErrorIs(t, r.addChunk(&pb.Dump{Rows: []*pb.Row{{Key: []byte("key"), ExpireTime: 1}}}), txn.ErrIncompatible)
+}

@@ -118,7 +118,7 @@ func newHistoryCommand(*application) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "history PREFIX --from DIRECTORY_OR_URL",
 		Short:   "Print the archived changes under a prefix",
-		Long:    "Print each archived transaction that changed a key under PREFIX, as 'seqkv watch' does. It contacts no cluster.",
+		Long:    "Print each archived transaction that changed a key under PREFIX, as 'seqkv watch' does.",
 		Example: "  seqkv history player/alice/ --from /srv/archive --since 2027-01-08T14:00:00Z",
 		GroupID: groupData,
 		Args:    cobra.ExactArgs(1),

@@ -32,7 +32,7 @@ const (
 
 var (
 	openSnapshots = metrics.NewGauge("seqkv_store_long_snapshots", "Long snapshots that this store has pinned.")
-	errNotPinned  = txn.ErrSnapshotExpired.Withf("long snapshot was released, has expired, or has lost every copy of a shard")
+	errNotPinned  = txn.ErrSnapshotExpired.Withf("long snapshot was released, has expired or has lost a shard")
 )
 
 // pin is this process's part of one long snapshot.
