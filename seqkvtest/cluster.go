@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
 	"github.com/seqkv/seqkv/internal/frontend/resp"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/server"
@@ -96,6 +97,7 @@ func startStore(t testing.TB, name string, listener net.Listener, peers []string
 	endpoint := &wire.Endpoint{Name: name}
 	backend, err := bundled.Open(bundled.Config{
 		Endpoint: endpoint, Address: listener.Addr().String(), Peers: peers, Dir: t.TempDir(), MemoryBytes: storeMemoryBytes,
+		FeedRetention: store.DefaultFeedRetention,
 	})
 	requireSuccess(t, "open "+name, err)
 	// t.Context ends before the cleanup functions, in which nodes still need the stores.

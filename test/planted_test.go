@@ -41,6 +41,16 @@ var lostCommitRules = []history.Rule{history.RuleFinalOutcome, history.RuleSnaps
 
 var plantedBugs = []plantedBug{
 	{
+		name: "watch skips", path: "internal/store/changefeed/cursor.go",
+		original: "if w.version >= event.Version {", replacement: "if w.version+1 >= event.Version {",
+		rules: []history.Rule{history.RuleFeed},
+	},
+	{
+		name: "watch repeats", path: "internal/store/changefeed/cursor.go",
+		original: "if w.version >= event.Version {", replacement: "if w.version > event.Version {",
+		rules: []history.Rule{history.RuleFeed},
+	},
+	{
 		name: "no fence", path: "internal/store/state.go",
 		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
 		faults: []harness.Fault{harness.DeposeUnnoticed},

@@ -25,6 +25,9 @@ func startGoDriver(t *testing.T, config clientConfig) planRunner {
 	}
 	t.Cleanup(func() { _ = db.Close() })
 	return func(p plan) result {
+		if p.Watch != nil {
+			return runGoWatch(t.Context(), db, p.Watch)
+		}
 		options := []seqkv.TransactionOption{seqkv.WithMaxAttempts(p.MaxAttempts)}
 		if p.IdempotencyKey != nil {
 			options = append(options, seqkv.WithIdempotencyKey([]byte(*p.IdempotencyKey)))

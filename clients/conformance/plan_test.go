@@ -30,6 +30,8 @@ type plan struct {
 	IdempotencyTTL *int64
 	MaxAttempts    int
 	Steps          []step
+	// Watch, if set, replaces the transaction.
+	Watch *watchPlan
 }
 
 // Kinds of a step, besides those of history.Mutation and history.Condition.
@@ -67,6 +69,7 @@ type attempt struct {
 type result struct {
 	Tag      int
 	Attempts []attempt
+	Events   []history.Event
 	// Outcome has the upper-case names of RESP until normalizeNames is called.
 	Outcome *history.Outcome
 	// Reason is empty for a success. UnknownID is set for reasonUnknown.

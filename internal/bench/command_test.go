@@ -240,6 +240,14 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 	}
 }
 
+func TestWatchesAreCheckedAndReported(t *testing.T) {
+	t.Parallel()
+	_, storesFlag := startStores(t)
+	report := runBench(t, storesFlag, "--watches=200", "--duration=2s")
+	require.Positive(t, report.Watches.Players.EventCount)
+	require.Positive(t, report.Watches.Keyspace.EventCount)
+}
+
 func TestFloodIsCheckedAndReported(t *testing.T) {
 	t.Parallel()
 	_, storesFlag := startStores(t)

@@ -61,6 +61,8 @@ type Options struct {
 	// LinkMegabits, if not zero, limits each direction of the network link of each store and node.
 	LinkMegabits int
 	Flood        Flood
+	// WatchCount, if not zero, adds that many watches of players, and one of all keys.
+	WatchCount int
 
 	// Each of Events is injected TrialCount times, after Duration of steady load.
 	Events     []string
@@ -137,5 +139,6 @@ func (o *Options) Normalize() error {
 	case o.isExternal() && o.UseTLS:
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
-	return cmp.Or(o.Workload.Validate(), o.Flood.validate(o.Part), o.validateEvents(), o.normalizeTransport())
+	return cmp.Or(o.Workload.Validate(), o.Flood.validate(o.Part), o.validateEvents(), o.validateWatches(),
+		o.normalizeTransport())
 }

@@ -44,11 +44,12 @@ type Step struct {
 
 // Recording is the raw data of one part of a run.
 type Recording struct {
-	Format   int      `json:"format"`
-	Part     Part     `json:"part"`
-	Settings Settings `json:"settings"`
-	Steps    []*Step  `json:"steps"`
-	Evidence Evidence `json:"evidence"`
+	Format   int          `json:"format"`
+	Part     Part         `json:"part"`
+	Settings Settings     `json:"settings"`
+	Steps    []*Step      `json:"steps"`
+	Evidence Evidence     `json:"evidence"`
+	Watches  *WatchResult `json:"watches,omitempty"`
 
 	// mergeErr is why the evidence of the parts could not be merged.
 	mergeErr error

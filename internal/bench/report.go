@@ -40,12 +40,13 @@ type Report struct {
 	SustainedRate float64 `json:"sustained_rate"`
 	StepReport
 	// Steps is set if there are several.
-	Steps []StepReport `json:"steps,omitempty"`
+	Steps   []StepReport `json:"steps,omitempty"`
+	Watches *WatchResult `json:"watches,omitempty"`
 }
 
 // GetReport summarizes r and checks the answers.
 func (r *Recording) GetReport() *Report {
-	report := &Report{Settings: r.Settings, Check: CheckOK, IsScanned: r.Evidence.Totals != nil}
+	report := &Report{Settings: r.Settings, Check: CheckOK, IsScanned: r.Evidence.Totals != nil, Watches: r.Watches}
 	if r.Part != Whole {
 		report.Check = CheckPending
 	} else if err := r.check(); err != nil {
@@ -102,6 +103,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	r.writeDetails(table)
+	if w := r.Watches; w != nil {
+		fmt.Fprintf(table, "  %d watches of players\t%s\n  watch of all keys\t%s\n", w.WatchCount, w.Players, w.Keyspace)
+	}
 	r.writeTrend(table)
 	r.writeEvents(table)
 	if len(steps) > 1 {

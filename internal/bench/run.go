@@ -43,6 +43,7 @@ type runner struct {
 	fleet     *loadgen.Fleet
 	db        *seqkv.DB
 	auditor   auditor
+	watches   watchRun
 	// sequencers has the names of the workers that were seen as sequencer or standby.
 	sequencers map[string]bool
 	// injection is held while an event may have stopped processes.
@@ -78,7 +79,9 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		devcluster.SetAffinity(r.placement.serviceCPUs)
 		defer devcluster.SetAffinity(cpus)
 	}
-	for _, stage := range []func(context.Context) error{r.startCluster, r.startNodes, r.prepareDataset, r.runSteps, r.gatherEvidence} {
+	for _, stage := range []func(context.Context) error{
+		r.startCluster, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps, r.gatherEvidence, r.finishWatches,
+	} {
 		if err := stage(ctx); err != nil {
 			return nil, err
 		}
@@ -131,7 +134,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 		Seed:         options.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) {
 			config := workerConfig{
-				Connection: options.Connection, Workload: options.Workload,
+				Connection: options.Connection, Workload: options.Workload, WatchCount: options.WatchCount,
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
 			}
 			config.Connection.Endpoints = rotateEndpoints(options.Connection.Endpoints, first+workerCount)
@@ -142,7 +145,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 			}
 			worker.Config, worker.CPUs = config, config.NodeCPUs
 		},
-		Observe: r.auditor.observe,
+		Observe: r.observeRecord,
 	})
 	if err == nil {
 		r.cleanups = append(r.cleanups, r.fleet.Close)

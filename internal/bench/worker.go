@@ -75,6 +75,7 @@ type workerConfig struct {
 	NodeCPUs, SequencerCPUs []int
 	Connection              Connection    `json:"connection"`
 	Workload                workload.Spec `json:"workload"`
+	WatchCount              int           `json:"watches,omitempty"`
 }
 
 // ServeWorker is the main function of a worker process: a game server that embeds a node or calls one.
@@ -114,6 +115,9 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	configureRuntime(false)
 	db, err := config.Connection.open(ctx, name, configureRuntime)
+	if err == nil && config.WatchCount > 0 {
+		err = startPlayerWatches(db, config.Workload, config.WatchCount)
+	}
 	return &worker{db: db, workload: selected, isDirect: config.Workload.Name == workload.Market}, err
 }
 

@@ -72,6 +72,8 @@ check fails.`,
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and allocation profiles to this directory")
 	flags.BoolVar(&options.SkipScan, "skip-scan", false, "leave the scan of the whole data set out of the check")
 
+	flags.IntVar(&options.WatchCount, "watches", 0,
+		"watch this many players from the nodes and all keys once, check the watches and report their delay")
 	flags.StringVar(&options.Flood.Kind, "flood", "", "add clients that repeat large requests: commits or scans")
 	flags.IntVar(&options.Flood.ClientCount, "flood-clients", 100, "number of clients of --flood")
 	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")

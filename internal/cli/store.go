@@ -45,9 +45,9 @@ const (
 type storeSettings struct {
 	endpoint *wire.Endpoint
 	// address is where other processes reach endpoint.
-	address                         string
-	leaseDuration, outcomeRetention time.Duration
-	sequencerPriority               uint32
+	address                                        string
+	leaseDuration, outcomeRetention, feedRetention time.Duration
+	sequencerPriority                              uint32
 	// applyMemoryBudget takes sequencerBytes out of memoryBytes, which leaves the backend's budget.
 	memoryBytes, sequencerBytes int64
 }
@@ -103,6 +103,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	flags.StringVar(&settings.address, "advertise", "", "--listen as other processes dial it, if it differs")
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
 	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
+	flags.DurationVar(&settings.feedRetention, "feed-retention", store.DefaultFeedRetention,
+		"time for which a watch or the archiver can resume, if the log of that time fits its size limit")
 	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention, "time for which outcomes can be queried")
 	flags.Var((*byteSize)(&settings.memoryBytes), "memory",
 		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")
@@ -123,6 +125,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return newUsageError("--backend is %q, expected one of %q", *backendName, slices.Sorted(maps.Keys(openers)))
 		case settings.leaseDuration < minLeaseDuration:
 			return newUsageError("--lease-duration is %s, minimum is %s", settings.leaseDuration, minLeaseDuration)
+		case settings.feedRetention < 0:
+			return newUsageError("--feed-retention is %s, expected 0 or more", settings.feedRetention)
 		case settings.outcomeRetention < minOutcomeRetention:
 			return newUsageError("--outcome-retention is %s, minimum is %s", settings.outcomeRetention, minOutcomeRetention)
 		}

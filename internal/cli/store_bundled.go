@@ -51,6 +51,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 			return nil, err
 		}
 		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address, app.FS, app.WallClock
+		config.FeedRetention = settings.feedRetention
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
 		settings.limitHeap(config.GetOffHeapBytes())
 		return bundled.Open(config)

@@ -35,6 +35,7 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 			debug.SetGCPercent(gatewayGCPercent)
 		}
 		config.Name, config.Address, config.WallClock = settings.endpoint.Name, settings.address, app.WallClock
+		config.FeedRetention = settings.feedRetention
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
 		gateway, err := postgres.Open(ctx, config)
 		if err != nil {

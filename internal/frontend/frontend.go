@@ -38,6 +38,7 @@ type Gateway struct {
 	callCounts [MethodWatch + 1]atomic.Int32
 	// bufferedBytes is the sum of all charges.
 	bufferedBytes atomic.Int64
+	idleWatches   idleWatches
 }
 
 // NewGateway returns a Gateway whose sessions answer "unavailable" until SetDatabase is called.

@@ -2274,7 +2274,9 @@ type Member struct {
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Build    string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	// Highest protocol version. Zero if the process did not answer.
-	MaxVersion    uint32 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The gateway serves a watch or an archiver, for which the log is kept.
+	HasFeed       bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2356,6 +2358,13 @@ func (x *Member) GetMaxVersion() uint32 {
 		return x.MaxVersion
 	}
 	return 0
+}
+
+func (x *Member) GetHasFeed() bool {
+	if x != nil {
+		return x.HasFeed
+	}
+	return false
 }
 
 type StoreStatus struct {
@@ -3102,7 +3111,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
-	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xb5\x01\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xd0\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3111,7 +3120,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\a \x01(\rR\n" +
-	"maxVersion\"\xb6\x02\n" +
+	"maxVersion\x12\x19\n" +
+	"\bhas_feed\x18P \x01(\bR\ahasFeed\"\xb6\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +

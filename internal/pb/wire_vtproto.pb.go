@@ -744,6 +744,7 @@ func (m *Member) CloneVT() *Member {
 	r.Sequence = m.Sequence
 	r.Build = m.Build
 	r.MaxVersion = m.MaxVersion
+	r.HasFeed = m.HasFeed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1938,6 +1939,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.MaxVersion != that.MaxVersion {
+		return false
+	}
+	if this.HasFeed != that.HasFeed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4071,6 +4075,18 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFeed {
+		i--
+		if m.HasFeed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MaxVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
 		i--
@@ -5398,6 +5414,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.MaxVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
+	}
+	if m.HasFeed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10612,6 +10631,26 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16783,6 +16822,26 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

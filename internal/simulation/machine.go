@@ -78,10 +78,15 @@ func (c *Cluster) newStore() *Machine {
 	if c.layout.zoneCount > 0 {
 		m.zone = fmt.Sprint("zone-", (c.createdStoreCount-1)*c.layout.zoneCount/c.layout.storeCount)
 	}
+	// A short retention lets the log be truncated within a run. The check of deadlines needs all of it.
+	feedRetention := 5 * time.Second
+	if c.layout.hasDeadlines {
+		feedRetention = maxRunDuration
+	}
 	m.main = func(ctx context.Context) error {
 		return c.runCommand(ctx, cli.Environment{FS: m.disk.Mount()}, slices.Concat([]string{
 			"store", "--name", m.name, "--listen", m.getAddress(), "--admin-listen", m.getAdminAddress(),
-			"--zone", m.zone, "--data-dir", "/data", "--memory", "256MiB",
+			"--zone", m.zone, "--data-dir", "/data", "--memory", "256MiB", "--feed-retention", feedRetention.String(),
 			"--peers", strings.Join(c.listStoreAddresses(), ","),
 		}, c.layout.storeFlags)...)
 	}

@@ -34,6 +34,16 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
+		name: "watch-skips-after-resume", directory: "internal/store",
+		original: "AfterVersion: w.version, Credit:", replacement: "AfterVersion: w.version + 1, Credit:",
+		layout: "three", expected: `(?m)^feed: .* skipped`,
+	},
+	{
+		name: "watch-repeats", directory: "internal/store",
+		original: "if w.version >= event.Version {", replacement: "if w.version > event.Version {",
+		layout: "three", expected: `(?m)^feed: .* repeated`,
+	},
+	{
 		name: "no-guard", directory: "internal/store",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
 		layout: "three", faults: "lose-drained-entries", expected: lostCommit,

@@ -3,9 +3,18 @@ package store
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// DefaultFeedRetention is how long the log is kept for change feeds.
+	DefaultFeedRetention = 10 * time.Minute
+	// IdleFeedBytes limits that log while no feed has been open for the retention. A long log slows the
+	// restart of a store process, which a cluster without feeds should not pay for.
+	IdleFeedBytes = 64 << 20
 )
 
 // maxChangeBatchBytes is the size of events after which a batch continues in another message.

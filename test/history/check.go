@@ -43,6 +43,8 @@ const (
 	RuleExpiredKey Rule = "expired-key"
 	// RuleValidRequest: a valid request gets only the errors that the API allows for it.
 	RuleValidRequest Rule = "valid-request"
+	// RuleFeed: a watch delivers each commit in its range exactly once, whole and in version order.
+	RuleFeed Rule = "feed"
 	// RuleBoundedCall: every call returns within Options.MaxCallDuration.
 	RuleBoundedCall Rule = "bounded-call"
 )
@@ -91,6 +93,8 @@ type Report struct {
 	ViolationCounts map[Rule]int
 	OperationCount  int
 	ExpiredKeyCount int
+	// FeedEventCount counts the transactions of watches that were compared with their commits.
+	FeedEventCount int
 	// StatusCounts counts transaction IDs by outcome, and ErrorCounts failed calls by kind.
 	StatusCounts map[Status]int
 	ErrorCounts  map[ErrorKind]int
@@ -167,7 +171,7 @@ func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
 	}
 	for index, argument := range arguments {
 		switch argument.(type) {
-		case *Operation, *Outcome, *Transaction, Item, []Item, []Failure, []AddResult:
+		case *Operation, *Outcome, *Transaction, Item, []Item, []Failure, []AddResult, *Event, []Change:
 			encoded, _ := json.Marshal(argument) // These types have no value that JSON rejects.
 			arguments[index] = string(encoded[:min(len(encoded), maxFormattedBytes)])
 		}
@@ -259,7 +263,7 @@ func getObservedVersion(operation *Operation) uint64 {
 	}
 	outcome := operation.Outcome
 	if outcome == nil {
-		return 0
+		return operation.Feed.getLastVersion()
 	}
 	version := outcome.Version
 	if outcome.Conflict.Reason == ConflictKey || outcome.Conflict.Reason == ConflictRange {
@@ -334,6 +338,8 @@ func (c *checker) checkOperation(operation *Operation) {
 		c.reportViolation(RuleRealTime, "%v was first sent at %d, after version %d was observed: %v", late.outcome, late.firstSent, version, operation)
 	}
 	switch {
+	case operation.Feed != nil:
+		c.checkFeed(operation)
 	case operation.Snapshot != nil:
 		c.checkSnapshot(operation)
 	case operation.Method == MethodLookupOutcome && operation.Error == "" && operation.Outcome == nil:

@@ -22,6 +22,7 @@ const (
 	MethodCommit        Method = "commit"
 	MethodGetOutcome    Method = "get_outcome"
 	MethodLookupOutcome Method = "lookup_outcome"
+	MethodWatch         Method = "watch"
 	// MethodExpiry is no call. It is an event of the change feed that has no transaction ID.
 	MethodExpiry Method = "expiry"
 )
@@ -39,6 +40,8 @@ const (
 	ErrorReused ErrorKind = "reused"
 	// ErrorSnapshotExpired means that the requested read version is no longer readable.
 	ErrorSnapshotExpired ErrorKind = "snapshot_expired"
+	// ErrorTruncated means that the next changes of a watch are no longer retained.
+	ErrorTruncated ErrorKind = "truncated"
 	// ErrorNoEffect is an attempt of RunTransaction that the library discarded or repeated.
 	ErrorNoEffect ErrorKind = "no_effect"
 	// ErrorUnexpected is any other error. A valid request must never get one.
@@ -61,13 +64,14 @@ type Operation struct {
 	// Keys is the request of a read, and Scan that of a scan.
 	Keys []string `json:",omitempty"`
 	Scan *Scan    `json:",omitempty"`
-	// AtVersion is the requested read version. Nil requests a fresh read.
+	// AtVersion is the requested read version, or the one after which a watch starts. Nil requests a fresh read.
 	AtVersion *uint64 `json:",omitempty"`
 
 	// Outcome is nil after an error and for a lookup of an undecided ID.
 	Outcome   *Outcome  `json:",omitempty"`
 	Snapshot  *Snapshot `json:",omitempty"`
 	Expiry    *Expiry   `json:",omitempty"`
+	Feed      *Feed     `json:",omitempty"`
 	Error     ErrorKind `json:",omitempty"`
 	ErrorText string    `json:",omitempty"`
 }

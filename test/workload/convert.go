@@ -134,6 +134,8 @@ func classifyError(method history.Method, err error) history.ErrorKind {
 		return history.ErrorUnknown
 	case errors.Is(err, seqkv.ErrOverloaded), errors.Is(err, seqkv.ErrDiskFull):
 		return history.ErrorRefused
+	case errors.Is(err, seqkv.ErrHistoryTruncated):
+		return history.ErrorTruncated
 	case errors.Is(err, seqkv.ErrIDReused):
 		return history.ErrorReused
 	case errors.Is(err, seqkv.ErrSnapshotExpired):

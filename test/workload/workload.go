@@ -39,7 +39,7 @@ type Options struct {
 	HasDeadlines bool
 }
 
-// Start runs workers on each of clients. The returned function stops them and waits for their calls.
+// Start runs workers and a watch on each of clients. The returned function stops them and waits for their calls.
 func Start(clients []*Client, options Options) (stop func()) {
 	var isStopped atomic.Bool
 	var idempotencyCounter atomic.Int64
@@ -63,8 +63,14 @@ func Start(clients []*Client, options Options) (stop func()) {
 			}
 		})
 	}
+	watchContext, stopWatches := context.WithCancel(context.Background())
+	for index, client := range clients {
+		w := &worker{generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, ^uint64(index)))}, home: client}
+		group.Go(func() { w.runWatches(watchContext) })
+	}
 	return func() {
 		isStopped.Store(true)
+		stopWatches()
 		group.Wait()
 	}
 }

@@ -13,7 +13,42 @@ using var client = new Client(new ClientOptions
 using var input = new StreamReader(Console.OpenStandardInput(), Encoding.UTF8);
 while (input.ReadLine() is string line)
 {
-    _ = Task.Run(() => RunPlanAsync(JsonSerializer.Deserialize<Plan>(line)!));
+    Plan plan = JsonSerializer.Deserialize<Plan>(line)!;
+    _ = Task.Run(() => plan.Watch == null ? RunPlanAsync(plan) : RunWatchAsync(plan.Tag, plan.Watch));
+}
+
+async Task RunWatchAsync(int tag, WatchPlan watch)
+{
+    var events = new List<object>();
+    var result = new Dictionary<string, object?> { ["Tag"] = tag, ["Events"] = events };
+    try
+    {
+        var options = new WatchOptions { Prefix = watch.Prefix, AfterVersion = watch.AfterVersion };
+        await foreach (WatchEvent next in client.WatchAsync(options))
+        {
+            if (next.Changes.Count == 0) continue;
+            events.Add(new
+            {
+                next.Version,
+                ID = next.TransactionId,
+                CommitTime = next.CommitTimeMicroseconds,
+                Changes = next.Changes.Select(change => new
+                {
+                    Kind = JsonNamingPolicy.SnakeCaseLower.ConvertName($"{change.Kind}"),
+                    Key = $"{change.Key}",
+                    Value = $"{change.Value}",
+                    End = $"{change.End}",
+                    ExpireTime = change.ExpireTimeMicroseconds,
+                }),
+            });
+            if (events.Count == watch.Count) break;
+        }
+    }
+    catch (SeqkvException error)
+    {
+        (result["Reason"], result["Message"]) = (error.Reason, error.Message);
+    }
+    Console.WriteLine(JsonSerializer.Serialize(result));
 }
 
 async Task RunPlanAsync(Plan plan)
@@ -110,4 +145,6 @@ static object EncodeOutcome(Outcome outcome) => new
 record Step(string Kind, string Key, string Value, string End, string[] Keys, int Limit, bool Reverse,
     long Delta, long? Min, long? Max, bool Clamp, long Version, long? TTL, long ExpireTime);
 
-record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps);
+record WatchPlan(string Prefix, long? AfterVersion, int Count);
+
+record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps, WatchPlan? Watch);

@@ -98,7 +98,37 @@ void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transac
   transaction.Commit();
 }
 
+json EncodeEvent(const seqkv::Event& event) {
+  json encoded = {
+      {"Version", event.version}, {"ID", event.transaction_id}, {"CommitTime", event.commit_time_microseconds}};
+  const json kinds = {"put", "delete", "delete_range"};
+  for (const auto& [kind, key, value, end, expire_time] : event.changes) {
+    encoded["Changes"].push_back({{"Kind", kinds[static_cast<std::size_t>(kind)]},
+                                  {"Key", key},
+                                  {"Value", value},
+                                  {"End", end},
+                                  {"ExpireTime", expire_time}});
+  }
+  return encoded;
+}
+
+void StartWatch(seqkv::Client& client, const json& plan) {
+  auto run = std::make_shared<Run>(Run{plan["Watch"], {{"Tag", plan["Tag"]}}});
+  auto on_event = [run](const seqkv::Event& event) {
+    if (!event.changes.empty()) run->result["Events"].push_back(EncodeEvent(event));
+    bool is_done = run->result["Events"].size() == run->plan["Count"];
+    if (is_done) std::cout << run->result << std::endl;
+    return !is_done;
+  };
+  auto on_error = [run](const seqkv::Error& error) {
+    run->result.update({{"Reason", error.reason}, {"Message", error.message}});
+    std::cout << run->result << std::endl;
+  };
+  client.Watch({run->plan["Prefix"], {}, GetOptional<std::int64_t>(run->plan["AfterVersion"])}, on_event, on_error);
+}
+
 void StartPlan(seqkv::Client& client, const json& plan) {
+  if (!plan["Watch"].is_null()) return StartWatch(client, plan);
   auto run = std::make_shared<Run>(Run{plan, {{"Tag", plan["Tag"]}}});
   auto run_attempt = [run](const seqkv::Transaction& transaction) {
     run->result["Attempts"].push_back(json::object());

@@ -1,5 +1,6 @@
 """Runs the plans of the conformance suite with the Python library. plan_test.go describes the protocol."""
 
+import itertools
 import json
 import ssl
 import sys
@@ -93,6 +94,35 @@ def run_step(transaction: seqkv.Transaction, step: dict[str, Any], reads: list[d
             raise RuntimeError("the plan fails")
 
 
+def run_watch(client: seqkv.Client, plan: dict[str, Any]) -> None:
+    watch, result = plan["Watch"], {"Tag": plan["Tag"], "Events": []}
+    try:
+        events = (e for e in client.watch(watch["Prefix"], after_version=watch["AfterVersion"]) if e.changes)
+        for event in itertools.islice(events, watch["Count"]):
+            changes = [
+                {
+                    "Kind": change.kind.lower(),
+                    "Key": change.key.decode(),
+                    "Value": change.value.decode(),
+                    "End": change.end.decode(),
+                    "ExpireTime": change.expire_time_microseconds,
+                }
+                for change in event.changes
+            ]
+            result["Events"].append(
+                {
+                    "Version": event.version,
+                    "ID": event.transaction_id,
+                    "CommitTime": event.commit_time_microseconds,
+                    "Changes": changes,
+                }
+            )
+    except seqkv.Error as error:
+        result.update(Reason=error.reason, Message=str(error))
+    with output_lock:
+        print(json.dumps(result), flush=True)
+
+
 def run_plan(client: seqkv.Client, plan: dict[str, Any]) -> None:
     result: dict[str, Any] = {"Tag": plan["Tag"], "Attempts": []}
 
@@ -128,7 +158,8 @@ def main() -> None:
     tls = ssl.create_default_context(cafile=authority_path) if authority_path else None
     with seqkv.Client(endpoints, token=token, tls=tls) as client:
         for line in sys.stdin:
-            threading.Thread(target=run_plan, args=(client, json.loads(line))).start()
+            plan = json.loads(line)
+            threading.Thread(target=run_watch if plan["Watch"] else run_plan, args=(client, plan)).start()
 
 
 if __name__ == "__main__":

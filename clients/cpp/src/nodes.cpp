@@ -12,13 +12,14 @@ constexpr Clock::duration kResolveTimeout = std::chrono::seconds(30);
 constexpr Clock::duration kFirstAttemptTimeout = std::chrono::milliseconds(500);
 // The longest pause after every node has failed.
 constexpr Clock::duration kMaxRoundDelay = std::chrono::milliseconds(50);
+constexpr Clock::duration kFirstPollTimeout = std::chrono::seconds(3);
+
+}  // namespace
 
 bool IsRetryable(std::string_view reason, bool is_resolving) {
   return reason == "UNAVAILABLE" || reason == "DEADLINE_EXCEEDED" || reason == "CANCELED" ||
          reason == "OUTCOME_UNKNOWN" || (is_resolving && (reason == "OVERLOADED" || reason == "DISK_FULL"));
 }
-
-}  // namespace
 
 struct NodeSet::Request {
   Command command;
@@ -42,21 +43,25 @@ NodeSet::NodeSet(const ClientOptions& options) : node_count_(options.endpoints.s
 }
 
 void NodeSet::Call(Command command, ResponseCallback on_response) {
-  Start(std::move(command), false, std::move(on_response));
+  Start(std::move(command), false, kFirstAttemptTimeout, std::move(on_response));
+}
+
+void NodeSet::Poll(Command command, ResponseCallback on_response) {
+  Start(std::move(command), false, kFirstPollTimeout, std::move(on_response));
 }
 
 void NodeSet::Resolve(const std::string& transaction_id, ResponseCallback on_response) {
-  Start(Command().Add("SEQKV.GETOUTCOME", transaction_id), true, std::move(on_response));
+  Start(Command().Add("SEQKV.GETOUTCOME", transaction_id), true, kFirstAttemptTimeout, std::move(on_response));
 }
 
 Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
   return Clock::duration(std::uniform_int_distribution<Clock::rep>(0, limit.count())(random_));
 }
 
-void NodeSet::Start(Command command, bool is_resolving, ResponseCallback on_response) {
+void NodeSet::Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response) {
   auto request = std::make_shared<Request>(Request{std::move(command), is_resolving, std::move(on_response),
                                                    Clock::now() + (is_resolving ? kResolveTimeout : kCallTimeout),
-                                                   node_count_ > 1 ? kFirstAttemptTimeout : kCallTimeout});
+                                                   node_count_ > 1 ? first_timeout : kCallTimeout});
   transport_->Post([this, request] {
     if (options_error_) return request->on_response({{}, options_error_, false});
     request->node_index = preferred_index_;

@@ -17,12 +17,14 @@ class NodeSet {
   void Call(Command command, ResponseCallback on_response);
   // Is like Call for the outcome query after an unanswered commit, but lasts 30 s and also retries refusals.
   void Resolve(const std::string& transaction_id, ResponseCallback on_response);
+  // Is like Call for a command that a node answers only after up to 1.5 s.
+  void Poll(Command command, ResponseCallback on_response);
 
  private:
   struct Request;
 
   Clock::duration GetRandomDelay(Clock::duration limit);
-  void Start(Command command, bool is_resolving, ResponseCallback on_response);
+  void Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response);
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);
 
@@ -31,6 +33,9 @@ class NodeSet {
   std::size_t node_count_, preferred_index_ = 0;
   std::minstd_rand random_{std::random_device()()};
 };
+
+// Reports whether another attempt may succeed. With is_resolving, that includes refusals.
+bool IsRetryable(std::string_view reason, bool is_resolving);
 
 // Returns the outcome in response, or its error.
 Result DecodeResult(const Response& response);

@@ -80,6 +80,15 @@ namespace Seqkv
         public Task<Outcome?> LookupOutcomeAsync(string transactionId, CancellationToken cancellation = default) =>
             QueryOutcomeAsync("SEQKV.LOOKUPOUTCOME", transactionId, cancellation);
 
+        /// <summary>
+        /// Yields each transaction that changes a prefix or a range exactly once, in version order, and a progress mark
+        /// after at most 1.5 s without one. It resumes by itself after failures. It throws a SeqkvException with the
+        /// reason HISTORY_TRUNCATED if the next changes are no longer retained.
+        /// </summary>
+        public IAsyncEnumerable<WatchEvent> WatchAsync(
+            WatchOptions options, CancellationToken cancellation = default) =>
+            Watch.PollEventsAsync(nodes, options, cancellation);
+
         private async Task<Outcome?> QueryOutcomeAsync(
             string name, string transactionId, CancellationToken cancellation)
         {

@@ -32,6 +32,8 @@ namespace Seqkv
             connections = new Connection?[addresses.Length];
         }
 
+        public bool IsDisposed => Volatile.Read(ref isDisposed);
+
         private Uri ParseEndpoint(string endpoint)
         {
             if (!Uri.TryCreate("resp://" + endpoint, UriKind.Absolute, out Uri address) || address.Port < 0)
@@ -74,10 +76,12 @@ namespace Seqkv
         /// Repeats command, which is safe because an ID has one outcome. The query after an unanswered commit, for
         /// which isResolving is set, lasts longer and also retries refusals.
         /// </summary>
-        public async Task<Response> CallAsync(Command command, CancellationToken cancellation, bool isResolving = false)
+        public async Task<Response> CallAsync(
+            Command command, CancellationToken cancellation, bool isResolving = false,
+            double minTimeoutSeconds = FirstAttemptTimeoutSeconds)
         {
             var elapsed = Stopwatch.StartNew();
-            double timeoutSeconds = addresses.Length > 1 ? FirstAttemptTimeoutSeconds : CallTimeoutSeconds;
+            double timeoutSeconds = addresses.Length > 1 ? minTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
             SeqkvException? lastError = null;
             for (int attempt = 1, index = preferredIndex; ; attempt++)
@@ -110,7 +114,7 @@ namespace Seqkv
             }
         }
 
-        private static bool IsRetryable(string reason, bool isResolving) =>
+        public static bool IsRetryable(string reason, bool isResolving) =>
             reason is "UNAVAILABLE" or "DEADLINE_EXCEEDED" or "CANCELED" or "OUTCOME_UNKNOWN" ||
             (isResolving && reason is "OVERLOADED" or "DISK_FULL");
     }

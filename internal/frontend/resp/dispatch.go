@@ -92,6 +92,7 @@ var commandSpecs = map[string]*commandSpec{
 	"SEQKV.COMMIT":        {minArguments: 1, maxArguments: unlimited, serveNative: serveCommit, isCommit: true},
 	"SEQKV.GETOUTCOME":    {minArguments: 1, maxArguments: 1, serveNative: serveGetOutcome},
 	"SEQKV.LOOKUPOUTCOME": {minArguments: 1, maxArguments: 1, serveNative: serveLookupOutcome},
+	"SEQKV.WATCH":         {maxArguments: unlimited, serveNative: serveNativeWatch},
 	"SEQKV.NEWID":         {serveNative: serveNewID},
 }
 

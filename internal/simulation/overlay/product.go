@@ -27,6 +27,8 @@ var initialVersionPatch = Patch{
 // Each Original is the name of a constant, and each Replacement its value.
 var reducedConstants = []Patch{
 	{"internal/store", "defaultCheckpointInterval", "2 * time.Second"},
+	{"internal/store/changefeed", "maxOverdraftBytes", "256"},
+	{"internal/store/client", "minWindowBytes", "1 << 10"},
 	{"internal/store", "defaultTruncationPointBytes", "16 << 10"},
 	{"internal/store/bundled", "maxSegmentBytes", "128 << 10"},
 	{"internal/store/bundled", "zeroFillStepBytes", "64 << 10"},

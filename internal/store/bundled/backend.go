@@ -45,6 +45,7 @@ type Backend struct {
 	commitLog  *partition.CommitLog
 	barrier    *barrier.Quorum
 	feed       *feed.Feed
+	retention  partition.FeedRetention
 	shards     *shard.Manager
 	router     *router.Router
 	controller *admin.Controller
@@ -78,7 +79,7 @@ func Open(config Config) (*Backend, error) {
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
 	b.tasks.Go(func() { b.cancel(b.shards.Run(b.ctx)) })
-	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx) })
+	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx, &b.retention) })
 	b.tasks.Go(func() { b.controller.Run(b.ctx) })
 	return b, nil
 }
@@ -103,6 +104,7 @@ func (b *Backend) createParts() {
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
 	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas)
+	b.retention.Duration = config.FeedRetention
 	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas)
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
 	b.shards = shard.NewManager(shard.Config{

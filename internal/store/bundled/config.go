@@ -53,6 +53,8 @@ type Config struct {
 	// behind. Free disk space and memory limit it too. A copy that needs more
 	// is rebuilt from its peers.
 	LogRetentionBytes int64
+	// FeedRetention is how long the log is kept for change feeds, within those limits. Zero keeps none.
+	FeedRetention time.Duration
 	// CopyRate limits the bytes per second that this process imports or reads for a backup.
 	CopyRate int64
 	// RebuildDelay is how long a process may be unreachable before its copies are assigned to others.

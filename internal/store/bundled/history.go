@@ -9,6 +9,7 @@ import (
 
 // FollowChanges implements store.History.
 func (b *Backend) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*store.Changes) error) error {
+	defer b.retention.BeginFeed()()
 	return b.feed.FollowChanges(ctx, afterSequence, emit)
 }
 

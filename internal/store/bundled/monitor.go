@@ -46,7 +46,8 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
 		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
-		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion, Zone: b.config.Zone,
+		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
 	b.cluster.AddLatencyToReport(report, now)

@@ -56,6 +56,8 @@ type Config struct {
 	MemoryBytes int64
 	// LeaseDuration and OutcomeRetention are passed on in each view.
 	LeaseDuration, OutcomeRetention time.Duration
+	// FeedRetention is how long the log is kept for change feeds, up to maxFeedBytes. Zero keeps none.
+	FeedRetention time.Duration
 	// IgnoredSettings is a subset of IgnorableSettings.
 	IgnoredSettings []string
 	// AcceptLostCommits is a cluster ID. If the schema has that ID, Open gives up the commits that the
@@ -107,6 +109,9 @@ type Gateway struct {
 	// leaseSession holds the session of Update while it is not in use.
 	leaseSession chan *session
 	backupCount  atomic.Int32
+	// feedCount counts the open change feeds. readLogBytes is the size of all records that rounds have read.
+	feedCount    atomic.Int32
+	readLogBytes atomic.Int64
 
 	// head is the newest confirmed record, and replica has the log up to it or is catching up.
 	head       atomic.Pointer[logRecord]

@@ -20,6 +20,8 @@ const maxHistoryReadBytes = 4 << 20
 func (g *Gateway) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*store.Changes) error) error {
 	a, tables := &applier{}, g.newLogCursor()
 	defer tables.close()
+	g.feedCount.Add(1)
+	defer g.feedCount.Add(-1)
 	for ctx.Err() == nil {
 		added := g.batchesAdded.getChannel()
 		changes, err := a.expandAfter(g.replica.Load(), afterSequence)

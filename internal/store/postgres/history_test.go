@@ -1,14 +1,17 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // A gateway that starts after a checkpoint has the earlier batches only in the log tables.
@@ -38,4 +41,26 @@ func TestHistoryIsReadFromLogTables(t *testing.T) {
 	for _, version := range []uint64{0, 1, 2, 31, d.State.Version - 1} {
 		d.CheckHistory(late, version, events)
 	}
+}
+
+func TestLogIsKeptForTheFeedRetention(t *testing.T) {
+	t.Parallel()
+	config := newConfig(pgtest.StartCluster(t))
+	config.FeedRetention, config.timing = 5*time.Second, timing{
+		segmentDuration: 10 * time.Millisecond, flushDelay: 10 * time.Millisecond, rotationInterval: 20 * time.Millisecond,
+	}
+	d := storetest.NewDriver(t, openGateways(t, config, 1))
+	start := time.Now()
+	require.Eventually(t, func() bool {
+		d.Apply(d.NewWinner(storetest.Put("key", "value")))
+		events, _, err := d.ReadChanges(d.Backends[0], 0)
+		if errors.Is(err, txn.ErrTruncated) {
+			return true
+		}
+		assert.NoError(t, err)
+		assert.Len(t, events, int(d.State.Version))
+		return false
+	}, storetest.Timeout, 100*time.Millisecond)
+	// The first batch may follow the first record of the log by the time of a few commits.
+	require.Greater(t, time.Since(start), config.FeedRetention*3/4)
 }

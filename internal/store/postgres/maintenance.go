@@ -32,11 +32,12 @@ const (
 func (g *Gateway) runLogCleaner() {
 	s := g.database.newSession()
 	defer s.close()
+	var hold feedHold
 	for wakeup.Sleep(g.ctx, g.config.timing.rotationInterval) {
-		flushed := g.membership.Load().checkpoint
+		flushed, cutoff := g.membership.Load().checkpoint, hold.updateCutoff(g)
 		if flushed.owner != g.config.Name || g.checkActive() != nil {
 			s.close()
-		} else if err := s.cleanLog(g.ctx, flushed); err != nil {
+		} else if err := s.cleanLog(g.ctx, flushed, cutoff); err != nil {
 			g.logFailure("log cleanup failed", err)
 			s.close()
 		}
@@ -49,9 +50,9 @@ type logTable struct {
 	LastPosition int64
 }
 
-// cleanLog empties the tables that flushed has made obsolete. It rotates afterwards, so that a table
-// is kept for at least rotationInterval after its last record.
-func (s *session) cleanLog(ctx context.Context, flushed checkpoint) error {
+// cleanLog empties the tables that flushed has made obsolete, up to cutoff. It rotates afterwards, so
+// that a table is kept for at least rotationInterval after its last record.
+func (s *session) cleanLog(ctx context.Context, flushed checkpoint, cutoff logCutoff) error {
 	var obsolete []logTable
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 		batch.Queue(`SELECT table_index, last_position FROM log_tables
@@ -63,9 +64,14 @@ func (s *session) cleanLog(ctx context.Context, flushed checkpoint) error {
 	}); err != nil {
 		return err
 	}
-	for _, table := range obsolete {
-		if err := s.deleteRecords(ctx, table); err != nil {
+	for index, table := range obsolete {
+		isReleased, err := s.deleteRecords(ctx, table, cutoff)
+		if err != nil {
 			return err
+		}
+		if !isReleased {
+			obsolete = obsolete[:index]
+			break
 		}
 	}
 	if err := s.execute(ctx, roundTimeout, `CALL rotate_log()`); err != nil {
@@ -79,20 +85,24 @@ func (s *session) cleanLog(ctx context.Context, flushed checkpoint) error {
 	return nil
 }
 
-// deleteRecords deletes the oldest records first, so that the log never has a gap, and then releases
-// table. The abandoned rows of append_entries have negative positions.
-func (s *session) deleteRecords(ctx context.Context, table logTable) error {
-	query := fmt.Sprintf(`WITH deleted AS (DELETE FROM log_%d WHERE log_position = ANY(ARRAY(
-			SELECT log_position FROM log_%[1]d WHERE log_position > $1 AND log_position <= $2 ORDER BY 1 LIMIT $3))
-		RETURNING log_position) SELECT coalesce(max(log_position), $2) FROM deleted`, table.Index)
+// deleteRecords deletes the oldest records first, so that the log never has a gap. It releases table unless
+// some are after cutoff. The abandoned rows of append_entries have negative positions.
+func (s *session) deleteRecords(ctx context.Context, table logTable, cutoff logCutoff) (isReleased bool, err error) {
+	query := fmt.Sprintf(`WITH oldest AS (SELECT log_position FROM log_%d
+			WHERE log_position > $1 AND log_position <= $2 ORDER BY 1 LIMIT $3),
+		deleted AS (DELETE FROM log_%[1]d WHERE log_position = ANY(ARRAY(TABLE oldest))
+			AND (log_position <= $4 OR cluster_time < $5) RETURNING log_position)
+		SELECT coalesce(max(log_position), $2), count(*) < (SELECT count(*) FROM oldest) FROM deleted`, table.Index)
 	for position := int64(math.MinInt64); position < table.LastPosition; {
+		var isHeld bool
 		if err := s.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
-			batch.Queue(query, position, table.LastPosition, maxDeleteRecords).QueryRow(scanInto(&position))
-		}); err != nil {
-			return err
+			batch.Queue(query, position, table.LastPosition, maxDeleteRecords, cutoff.position, cutoff.time).
+				QueryRow(scanInto(&position, &isHeld))
+		}); err != nil || isHeld {
+			return false, err
 		}
 	}
-	return s.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
+	return true, s.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
 		batch.Queue(`DELETE FROM log_tables WHERE last_position = $1`, table.LastPosition)
 	})
 }

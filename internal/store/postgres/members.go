@@ -47,7 +47,7 @@ func (m *membership) needsOwner(name string) bool {
 
 func (g *Gateway) newMember(health string) *pb.Member {
 	return &pb.Member{
-		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
+		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health, HasFeed: g.feedCount.Load() > 0,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 	}
 }

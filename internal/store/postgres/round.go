@@ -182,6 +182,9 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()
 	}
+	for _, record := range records {
+		g.readLogBytes.Add(int64(len(record.entries) + len(record.batches)))
+	}
 	hasEntries, hasBatches, err := current.addRecords(records)
 	if errors.Is(err, txn.ErrTruncated) {
 		slog.Warn("gateway fell behind the log and restarts from the checkpoint", "error", err)

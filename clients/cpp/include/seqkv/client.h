@@ -168,6 +168,32 @@ struct TransactionOptions {
   std::optional<std::chrono::milliseconds> idempotency_ttl = std::nullopt;
 };
 
+// Selects a prefix or a range.
+struct WatchOptions {
+  std::string prefix;
+  Range range;
+  // The last version seen. Without it, the first event is a progress mark with the current version.
+  std::optional<std::int64_t> after_version;
+};
+
+enum class ChangeKind { kPut, kDelete, kDeleteRange };
+
+// A put of value, a delete, or a delete of the keys from key up to but excluding end.
+struct Change {
+  ChangeKind kind = ChangeKind::kPut;
+  std::string key, value, end;
+  std::int64_t expire_time_microseconds = 0;
+};
+
+// A committed transaction. Without changes it is a progress mark: everything through version has arrived.
+struct Event {
+  std::int64_t version = 0;
+  // Empty for the deletes of expired keys.
+  std::string transaction_id;
+  std::int64_t commit_time_microseconds = 0;
+  std::vector<Change> changes;
+};
+
 struct ClientOptions {
   // The host:port addresses of "seqkv node --resp-listen", in order of preference.
   std::vector<std::string> endpoints;
@@ -183,6 +209,8 @@ class Client {
  public:
   using TransactionFunction = std::function<void(const Transaction&)>;
   using ResultCallback = std::function<void(Result)>;
+  using EventCallback = std::function<bool(Event)>;
+  using ErrorCallback = std::function<void(Error)>;
 
   // Connects on demand. With invalid options, every call fails with "INVALID_ARGUMENT".
   explicit Client(const ClientOptions& options);
@@ -201,6 +229,11 @@ class Client {
   void GetOutcome(std::string_view transaction_id, ResultCallback on_result);
   // Gets the outcome of a transaction, or an empty Result while it is undecided. It changes nothing.
   void LookupOutcome(std::string_view transaction_id, ResultCallback on_result);
+
+  // Passes each transaction that changes a prefix or a range to on_event exactly once, in version order, and a
+  // progress mark after at most 1.5 s without one, until on_event returns false. It resumes by itself after
+  // failures. on_error gets the error that ends it otherwise, such as "HISTORY_TRUNCATED" or "CLOSED".
+  void Watch(WatchOptions options, EventCallback on_event, ErrorCallback on_error);
 
  private:
   std::shared_ptr<internal::NodeSet> nodes_;

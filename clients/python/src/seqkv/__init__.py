@@ -3,11 +3,14 @@
 from ._client import Client
 from ._transaction import Transaction
 from ._types import Conflict, Error, Failure, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status
+from ._watch import Change, Event
 
 __all__ = [
+    "Change",
     "Client",
     "Conflict",
     "Error",
+    "Event",
     "Failure",
     "Item",
     "Outcome",

@@ -3,11 +3,12 @@
 import itertools
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from ._nodes import Node, NodeSet
 from ._transaction import Transaction
 from ._types import Outcome, OutcomeError, Status, decode_outcome
+from ._watch import Event, poll_events
 
 # These are retried at once, because the sequencer orders the retries of conflicting transactions.
 RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
@@ -30,7 +31,8 @@ class Client:
         beyond loopback without it.
         """
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._nodes = NodeSet([Node(address, token, tls, insecure) for address in addresses])
+        self._create_nodes: Callable[[], NodeSet] = lambda: NodeSet([Node(a, token, tls, insecure) for a in addresses])
+        self._nodes = self._create_nodes()
 
     def __enter__(self) -> "Client":
         return self
@@ -78,3 +80,19 @@ class Client:
         """Returns the outcome of a transaction, or None while it is undecided. It changes nothing."""
         reply = self._nodes.call(["SEQKV.LOOKUPOUTCOME", transaction_id])
         return None if reply is None else decode_outcome(reply)
+
+    def watch(
+        self,
+        prefix: bytes | str = b"",
+        *,
+        start: bytes | str = b"",
+        end: bytes | str = b"",
+        after_version: int | None = None,
+    ) -> Iterator[Event]:
+        """Yields each transaction that changes a prefix or a range exactly once, in version order, for ever.
+
+        It yields a progress mark after at most 1.5 s without a transaction, and resumes by itself after failures.
+        Without `after_version`, the first event is a mark with the current version. It raises `Error` with the
+        reason HISTORY_TRUNCATED if the next changes are no longer retained. Each watch has its own connection.
+        """
+        return poll_events(self._create_nodes(), ["PREFIX", prefix, "START", start, "END", end], after_version)

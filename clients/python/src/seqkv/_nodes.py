@@ -96,11 +96,15 @@ class NodeSet:
         self.preferred_index = 0
 
     def call(
-        self, arguments: Sequence[Argument], timeout: float = CALL_TIMEOUT, reasons: frozenset[str] = FAILOVER_REASONS
+        self,
+        arguments: Sequence[Argument],
+        timeout: float = CALL_TIMEOUT,
+        reasons: frozenset[str] = FAILOVER_REASONS,
+        min_attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT,
     ) -> Any:
         """Repeats a command after errors with `reasons`. That is safe because an ID has one outcome."""
         command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self.preferred_index
-        attempt_timeout = FIRST_ATTEMPT_TIMEOUT if len(self.nodes) > 1 else CALL_TIMEOUT
+        attempt_timeout = min_attempt_timeout if len(self.nodes) > 1 else CALL_TIMEOUT
         may_have_run = False
         for attempt in itertools.count():
             index = (first_index + attempt) % len(self.nodes)

@@ -1168,8 +1168,10 @@ type Report struct {
 	// The index of the sender's log has all the memory that it may use.
 	IsLogIndexFull bool `protobuf:"varint,42,opt,name=is_log_index_full,json=isLogIndexFull,proto3" json:"is_log_index_full,omitempty"`
 	// The sender will stop once the cluster stays available without it.
-	IsStopRequested bool   `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
-	Zone            string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
+	IsStopRequested bool `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
+	// The sender serves a watch or an archiver, for which every process keeps its log.
+	HasFeed bool   `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
+	Zone    string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Size of the tables of rows and outcomes.
 	StoredBytes uint64 `protobuf:"varint,61,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Sum of ShardUsage.read_load and write_load.
@@ -1367,6 +1369,13 @@ func (x *Report) GetIsLogIndexFull() bool {
 func (x *Report) GetIsStopRequested() bool {
 	if x != nil {
 		return x.IsStopRequested
+	}
+	return false
+}
+
+func (x *Report) GetHasFeed() bool {
+	if x != nil {
+		return x.HasFeed
 	}
 	return false
 }
@@ -2493,7 +2502,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xcc\a\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xe7\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2521,7 +2530,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
-	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12\x12\n" +
+	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12\x19\n" +
+	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\x12\n" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
 	"\x04load\x18> \x01(\x04R\x04load\x12!\n" +

@@ -402,6 +402,7 @@ func (m *Report) CloneVT() *Report {
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
 	r.IsStopRequested = m.IsStopRequested
+	r.HasFeed = m.HasFeed
 	r.Zone = m.Zone
 	r.StoredBytes = m.StoredBytes
 	r.Load = m.Load
@@ -1490,6 +1491,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.ReadLatency != that.ReadLatency {
+		return false
+	}
+	if this.HasFeed != that.HasFeed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3023,6 +3027,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFeed {
+		i--
+		if m.HasFeed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ReadLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadLatency))
@@ -4709,6 +4725,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.ReadLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadLatency))
+	}
+	if m.HasFeed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8103,6 +8122,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13336,6 +13375,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

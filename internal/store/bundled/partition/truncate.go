@@ -45,10 +45,12 @@ func (c *truncationPoint) isCoveredBy(state *pb.State, partition uint32) bool {
 		c.snapshot.EntryCount <= store.GetCursor(state, partition)
 }
 
-// truncate discards what no copy needs. While the log exceeds limit it also discards what only
-// a minority of copies needs. All copies are durable through allDurable, and a majority through
+// truncate discards what no copy needs and hold does not keep. While the log exceeds limit it also
+// discards what only a minority of copies needs. All copies are durable through allDurable, and a majority through
 // majorityDurable; either may be nil. It returns the size of what a later majorityDurable would let it discard.
-func (r *Replica) truncate(allDurable, majorityDurable *pb.State, limit logSize) (required logSize, err error) {
+func (r *Replica) truncate(
+	allDurable, majorityDurable *pb.State, limit logSize, hold feedHold,
+) (required logSize, err error) {
 	r.mutex.Lock()
 	for index, point := range r.truncationPoints[min(1, len(r.truncationPoints)):] {
 		if !point.isCoveredBy(majorityDurable, r.partition) {
@@ -60,8 +62,10 @@ func (r *Replica) truncate(allDurable, majorityDurable *pb.State, limit logSize)
 	count := 0
 	for ; count+1 < len(r.truncationPoints); count++ {
 		next := &r.truncationPoints[count+1]
-		isOverLimit := r.truncationPoints[count].measureUntil(r.lastApplied, r.logBytes).exceeds(limit)
-		if !next.isCoveredBy(majorityDurable, r.partition) || (!isOverLimit && !next.isCoveredBy(allDurable, r.partition)) {
+		size := r.truncationPoints[count].measureUntil(r.lastApplied, r.logBytes)
+		if !next.isCoveredBy(majorityDurable, r.partition) ||
+			(!size.exceeds(limit) && !next.isCoveredBy(allDurable, r.partition)) ||
+			(!size.exceeds(hold.limit) && !next.isCoveredBy(hold.released, r.partition)) {
 			break
 		}
 	}
@@ -93,7 +97,7 @@ func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
 }
 
 // RunTruncation truncates the local logs until ctx ends.
-func (s *Set) RunTruncation(ctx context.Context) {
+func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 	var marks []mark
 	for wakeup.Sleep(ctx, TruncationInterval) {
 		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
@@ -116,14 +120,15 @@ func (s *Set) RunTruncation(ctx context.Context) {
 		if index := findMark(marks, majority, maxTime); index >= 0 {
 			majorityDurable = marks[index].state
 		}
-		if index := findMark(marks, all, maxTime); index >= 0 {
-			allDurable, marks = marks[index].state, marks[index:]
-		}
 		replicas := s.GetReplicas()
 		limit := s.getRetentionLimit(replicas)
+		hold, holdIndex := feeds.updateHold(view, marks, limit, len(replicas))
+		if index := findMark(marks, all, maxTime); index >= 0 {
+			allDurable, marks = marks[index].state, marks[min(index, holdIndex):]
+		}
 		var totalRequired logSize
 		for _, local := range replicas {
-			required, err := local.truncate(allDurable, majorityDurable, limit.divide(len(replicas)))
+			required, err := local.truncate(allDurable, majorityDurable, limit.divide(len(replicas)), hold)
 			if totalRequired = totalRequired.add(required); err != nil {
 				slog.Warn("cannot truncate log", "partition", local.partition, "error", err)
 			}

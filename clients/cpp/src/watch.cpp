@@ -1,0 +1,80 @@
+#include <stdexcept>
+
+#include "nodes.h"
+
+namespace seqkv {
+namespace {
+
+using internal::Command;
+using internal::NodeSet;
+using internal::Reply;
+
+constexpr std::chrono::milliseconds kRetryDelay{250};
+
+Change DecodeChange(Reply& reply) {
+  Change change;
+  const std::string& kind = reply.elements.at(0).text;
+  change.kind = kind == "PUT" ? ChangeKind::kPut : kind == "DELETE" ? ChangeKind::kDelete : ChangeKind::kDeleteRange;
+  change.key = std::move(reply.elements.at(1).text);
+  (change.kind == ChangeKind::kDeleteRange ? change.end : change.value) = std::move(reply.elements.at(2).text);
+  change.expire_time_microseconds = reply.elements.at(3).number;
+  return change;
+}
+
+// Throws std::out_of_range unless reply is a list of events.
+std::vector<Event> DecodeEvents(Reply& reply) {
+  std::vector<Event> events;
+  for (Reply& element : reply.elements) {
+    std::vector<Reply>& fields = element.elements;
+    events.push_back({fields.at(0).number, std::move(fields.at(1).text), fields.at(2).number, {}});
+    for (Reply& change : fields.at(3).elements) events.back().changes.push_back(DecodeChange(change));
+  }
+  return events;
+}
+
+// The polls of one watch. The client's thread ends before its NodeSet is destroyed.
+struct Poller : std::enable_shared_from_this<Poller> {
+  NodeSet* nodes = nullptr;
+  WatchOptions options;
+  Client::EventCallback on_event;
+  Client::ErrorCallback on_error;
+
+  void Poll() {
+    Command command;
+    command.Add("SEQKV.WATCH", "PREFIX", options.prefix, "START", options.range.start, "END", options.range.end);
+    if (options.after_version) command.Add("AFTER", *options.after_version);
+    nodes->Poll(std::move(command),
+                [self = shared_from_this()](internal::Response response) { self->HandleResponse(response); });
+  }
+
+  void HandleResponse(internal::Response& response) {
+    if (response.error && internal::IsRetryable(response.error->reason, true)) {
+      return nodes->GetTransport().PostAfter(kRetryDelay, [self = shared_from_this()] { self->Poll(); });
+    }
+    if (response.error) return on_error(std::move(*response.error));
+    std::vector<Event> events;
+    try {
+      events = DecodeEvents(response.reply);
+    } catch (const std::out_of_range& error) {
+      return on_error({"MALFORMED", error.what(), {}});
+    }
+    for (Event& event : events) {
+      options.after_version = event.version;
+      if (!on_event(std::move(event))) return;
+    }
+    Poll();
+  }
+};
+
+}  // namespace
+
+void Client::Watch(WatchOptions options, EventCallback on_event, ErrorCallback on_error) {
+  auto poller = std::make_shared<Poller>();
+  poller->nodes = nodes_.get();
+  poller->options = std::move(options);
+  poller->on_event = std::move(on_event);
+  poller->on_error = std::move(on_error);
+  poller->Poll();
+}
+
+}  // namespace seqkv

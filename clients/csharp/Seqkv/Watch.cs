@@ -1,0 +1,95 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Runtime.CompilerServices;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Seqkv
+{
+    /// <summary>Selects a prefix or a range.</summary>
+    public sealed class WatchOptions
+    {
+        public Bytes Prefix { get; set; }
+        public Bytes Start { get; set; }
+        /// <summary>Exclusive. Empty means no upper bound.</summary>
+        public Bytes End { get; set; }
+        /// <summary>The last version seen. Without it, the first event is a mark with the current version.</summary>
+        public long? AfterVersion { get; set; }
+    }
+
+    public enum ChangeKind { Put, Delete, DeleteRange }
+
+    /// <summary>A put of Value, a delete, or a delete of the keys from Key up to but excluding End.</summary>
+    public sealed class Change
+    {
+        internal Change(Reply reply)
+        {
+            Kind = reply[0].Text switch
+            {
+                "PUT" => ChangeKind.Put,
+                "DELETE" => ChangeKind.Delete,
+                _ => ChangeKind.DeleteRange,
+            };
+            (Key, ExpireTimeMicroseconds) = (reply[1].Bytes, reply[3].Number);
+            if (Kind == ChangeKind.DeleteRange) End = reply[2].Bytes;
+            else Value = reply[2].Bytes;
+        }
+
+        public ChangeKind Kind { get; }
+        public Bytes Key { get; }
+        public Bytes Value { get; }
+        public Bytes End { get; }
+        public long ExpireTimeMicroseconds { get; }
+    }
+
+    /// <summary>A committed transaction, or without changes a mark that all through Version has arrived.</summary>
+    public sealed class WatchEvent
+    {
+        internal WatchEvent(Reply reply)
+        {
+            (Version, TransactionId, CommitTimeMicroseconds) = (reply[0].Number, reply[1].Text, reply[2].Number);
+            Changes = reply[3].Elements.Select(change => new Change(change)).ToArray();
+        }
+
+        public long Version { get; }
+        /// <summary>Empty for the deletes of expired keys.</summary>
+        public string TransactionId { get; }
+        public long CommitTimeMicroseconds { get; }
+        public IReadOnlyList<Change> Changes { get; }
+    }
+
+    internal static class Watch
+    {
+        // A node answers a poll within 1.5 s.
+        private const double PollTimeoutSeconds = 3;
+        private static readonly TimeSpan RetryDelay = TimeSpan.FromMilliseconds(250);
+
+        public static async IAsyncEnumerable<WatchEvent> PollEventsAsync(
+            NodeSet nodes, WatchOptions options, [EnumeratorCancellation] CancellationToken cancellation)
+        {
+            Command range = new Command().Add("SEQKV.WATCH")
+                .Add("PREFIX").Add(options.Prefix).Add("START").Add(options.Start).Add("END").Add(options.End);
+            for (long? version = options.AfterVersion; ;)
+            {
+                Command command = new Command().Add(range);
+                if (version != null) command.Add("AFTER").Add(version.Value);
+                Response response = await nodes
+                    .CallAsync(command, cancellation, minTimeoutSeconds: PollTimeoutSeconds).ConfigureAwait(false);
+                cancellation.ThrowIfCancellationRequested();
+                if (response.Error != null && NodeSet.IsRetryable(response.Error.Reason, true) && !nodes.IsDisposed)
+                {
+                    await Task.Delay(RetryDelay, cancellation).ConfigureAwait(false);
+                    continue;
+                }
+                foreach (Reply reply in response.GetReplyOrThrow().Elements)
+                {
+                    var next = new WatchEvent(reply);
+                    version = next.Version;
+                    yield return next;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+"""The change feed."""
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from ._connection import Argument
+from ._nodes import FAILOVER_REASONS, NodeSet
+from ._types import Error
+
+# A node answers a poll within 1.5 s.
+POLL_TIMEOUT = 3.0
+RETRY_REASONS = FAILOVER_REASONS | {"OVERLOADED"}
+RETRY_DELAY = 0.25
+
+
+@dataclass(frozen=True)
+class Change:
+    """A put of `value`, a delete, or a delete of the keys from `key` up to but excluding `end`."""
+
+    kind: Literal["PUT", "DELETE", "DELETE_RANGE"]
+    key: bytes
+    value: bytes
+    end: bytes
+    expire_time_microseconds: int
+
+
+@dataclass(frozen=True)
+class Event:
+    """A committed transaction. Without changes it is a progress mark: everything through `version` has arrived."""
+
+    version: int
+    transaction_id: str
+    """Empty for the deletes of expired keys."""
+    commit_time_microseconds: int
+    changes: list[Change]
+
+
+def decode_change(reply: Any) -> Change:
+    kind, key, operand, expire_time = reply
+    value, end = (b"", operand) if kind == b"DELETE_RANGE" else (operand, b"")
+    return Change(kind.decode(), key, value, end, expire_time)
+
+
+def poll_events(nodes: NodeSet, range_options: list[Argument], after_version: int | None) -> Iterator[Event]:
+    """Yields events for ever. It closes the connections of `nodes` when it ends."""
+    try:
+        while True:
+            cursor: list[Argument] = [] if after_version is None else ["AFTER", after_version]
+            try:
+                reply = nodes.call(["SEQKV.WATCH", *range_options, *cursor], min_attempt_timeout=POLL_TIMEOUT)
+            except Error as error:
+                if error.reason not in RETRY_REASONS:
+                    raise
+                time.sleep(RETRY_DELAY)
+                continue
+            for after_version, transaction_id, commit_time, changes in reply:
+                yield Event(after_version, transaction_id.decode(), commit_time, list(map(decode_change, changes)))
+    finally:
+        for node in nodes.nodes:
+            node.close_idle_connections()

@@ -1,0 +1,65 @@
+package partition
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+)
+
+// FeedRetention decides what the logs keep for change feeds, within the limit for copies.
+type FeedRetention struct {
+	// Duration is the age up to which records are kept. Zero keeps none.
+	Duration time.Duration
+
+	// openCount counts the open feeds, and hasBegun says that one began since the last truncation.
+	openCount         atomic.Int32
+	hasBegun, hasFeed atomic.Bool
+	// lastFeedTime is when Set.RunTruncation last saw a report with a feed.
+	lastFeedTime time.Time
+}
+
+// feedHold is the log that a replica keeps for change feeds: what released does not cover, up to limit.
+// The zero value keeps nothing.
+type feedHold struct {
+	released *pb.State
+	limit    logSize
+}
+
+// BeginFeed lifts store.IdleFeedBytes on every store process, until Duration after end is called.
+func (f *FeedRetention) BeginFeed() (end func()) {
+	f.openCount.Add(1)
+	f.hasBegun.Store(true)
+	return func() { f.openCount.Add(-1) }
+}
+
+// HasFeed returns the field of this process's report.
+func (f *FeedRetention) HasFeed() bool { return f.hasFeed.Load() }
+
+// updateHold returns the hold of each of replicaCount replicas, given the limit of all. It also returns the
+// index of the oldest mark that a later call can need.
+func (f *FeedRetention) updateHold(
+	view *membership.View, marks []mark, limit logSize, replicaCount int,
+) (hold feedHold, markIndex int) {
+	f.hasFeed.Store(f.hasBegun.Swap(false) || f.openCount.Load() > 0)
+	if f.Duration == 0 || replicaCount == 0 {
+		return hold, len(marks)
+	}
+	now := time.Now()
+	for _, report := range view.Reports {
+		if report.GetHasFeed() {
+			f.lastFeedTime = now
+		}
+	}
+	if now.Sub(f.lastFeedTime) > f.Duration {
+		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
+	}
+	hold.limit = limit.divide(replicaCount)
+	if markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration)); markIndex >= 0 {
+		hold.released = marks[markIndex].state
+	}
+	return hold, max(markIndex, 0)
+}

@@ -1,0 +1,76 @@
+package changefeed
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+func TestIndexMatchesLinearSearch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	pickKey := func() []byte { return []byte{byte(random.IntN(6)), byte(random.IntN(6))}[:random.IntN(3)] }
+	pickRange := func() txn.Range {
+		for {
+			if keyRange := (txn.Range{Start: pickKey(), End: pickKey()}); keyRange.Contains(keyRange.Start) {
+				return keyRange
+			}
+		}
+	}
+	var index rangeIndex
+	var watches []*watch
+	for id := range uint64(3000) {
+		if len(watches) > 0 && random.IntN(100) < 48 {
+			victim := random.IntN(len(watches))
+			index.remove(watches[victim])
+			watches = slices.Delete(watches, victim, victim+1)
+		} else {
+			watches = append(watches, &watch{id: id, keyRange: pickRange()})
+			index.insert(watches[len(watches)-1])
+		}
+		check := func(search func(func(*watch)), matches func(txn.Range) bool) {
+			var expected, actual []uint64
+			for _, w := range watches {
+				if matches(w.keyRange) {
+					expected = append(expected, w.id)
+				}
+			}
+			search(func(w *watch) { actual = append(actual, w.id) })
+			slices.Sort(actual)
+			require.Equal(t, expected, actual)
+		}
+		key, keyRange := pickKey(), pickRange()
+		check(func(visit func(*watch)) { index.visitKey(key, visit) }, func(r txn.Range) bool { return r.Contains(key) })
+		check(func(visit func(*watch)) { index.visitRange(keyRange, visit) }, keyRange.Overlaps)
+		check(index.visitAll, func(txn.Range) bool { return true })
+	}
+}
+
+// BenchmarkMatchTrade matches transactions of 2 players and 10 keys against a third of 100,000 watches.
+func BenchmarkMatchTrade(b *testing.B) {
+	const playerCount = 1_000_000
+	c := &cursor{}
+	for player := 0; player < playerCount; player += 30 {
+		c.index.insert(&watch{keyRange: txn.PrefixRange(fmt.Appendf(nil, "player/%08d/", player))})
+	}
+	events := make([]txn.Event, 1<<14)
+	for index := range events {
+		events[index].Version = 1
+		for _, player := range []int{rand.N(playerCount), rand.N(playerCount)} {
+			for item := range 5 {
+				key := fmt.Appendf(nil, "player/%08d/item/%d", player, item)
+				events[index].Changes = append(events[index].Changes, txn.Change{Kind: txn.MutationPut, Key: key})
+			}
+		}
+	}
+	for index := 0; b.Loop(); index++ {
+		c.matchEvent(&events[index%len(events)])
+		for index := range c.matches {
+			c.matches[index] = match{changes: c.matches[index].changes[:0]}
+		}
+	}
+}
