@@ -94,7 +94,7 @@ func (s *Store) readExpiryIndex(scan *pb.ExpiryScan, sequence uint64, result *pb
 
 // scanRows answers a forward scan. It may return a part of the rows, as a store does if they are large.
 func (s *Store) scanRows(scan *pb.ScanRange, sequence uint64, result *pb.ReadResult) {
-	const maxRows = 20
+	maxRows := 1 << (sequence % 6)
 	s.Coverage["range checked for expired keys"]++
 	for _, key := range slices.Sorted(maps.Keys(s.snapshots[sequence])) {
 		if !(txn.Range{Start: scan.Start, End: scan.End}).Contains([]byte(key)) {
