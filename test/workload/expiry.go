@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -75,7 +76,7 @@ func completeExpiries(ctx context.Context, clients []*Client) error {
 		if err == nil {
 			break
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || errors.Is(err, seqkv.ErrHistoryTruncated) {
 			return fmt.Errorf("change feed up to version %d: %w", version, err)
 		}
 		time.Sleep(errorDelay)
