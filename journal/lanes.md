@@ -69,7 +69,7 @@ Same command and machine.
 | Case | Result | Cause |
 |---|---|---|
 | Commits, `--stores 6` | p50 438 ms, 24% refused, 23 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, and the wait for storage to 24%. The fix is to stream the fragments as they commit. |
-| Commits, `--flood-bytes 30000` | p50 502 ms, 9% failed, 4 changes of the leader for slowness | These are small, and their blocks have a fixed window of 2 MiB per store. A lower threshold would put the tail of `documents` behind a reservation. |
+| Commits, `--flood-bytes 30000` | p50 502 ms, 9% failed, 4 epoch changes | These are small, and their blocks have a fixed window of 2 MiB per store. A lower threshold would put the tail of `documents` behind a reservation. |
 | Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 476 ms and 1 failure, from 52% failed | The gateway's own queue and its flushes are in order. |
 
 The client's backoff after a late heartbeat, and its test for a large frame in progress, remain for stores of protocol
