@@ -5,7 +5,6 @@ package test
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -46,6 +45,7 @@ var shardedOptions = devcluster.Options{
 }
 
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
+	options.ServesRESP = true
 	return func(t *testing.T) (*harness.Cluster, []harness.Fault) {
 		return startCluster(t, harness.Options{Options: options}), slices.Concat(harness.BundledFaults, extraFaults)
 	}
@@ -69,16 +69,21 @@ var placements = map[string]func(devcluster.Options) devcluster.Options{
 
 // An element of a catalog that is repeated is drawn more often.
 var layouts = func() map[string]layout {
-	all := map[string]layout{"large": startLargeLayout, "tls": startTLSLayout}
+	all := map[string]layout{
+		"large": startLargeLayout, "tls": startTLSLayout, "mixed": newMixedLayout(devcluster.Options{}, false),
+		"mixed-sharded": newMixedLayout(shardedOptions, false), "mixed-postgres": newMixedLayout(devcluster.Options{}, true),
+	}
 	shardedFaults := append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)
 	for suffix, place := range placements {
 		all["three"+suffix] = newBundledLayout(place(devcluster.Options{}))
 		all["five"+suffix] = newBundledLayout(place(devcluster.Options{StoreCount: 5, Replicas: 5}))
 		all["short-log"+suffix] = newBundledLayout(place(devcluster.Options{StoreFlags: slowCopyFlags}))
 		all["sharded"+suffix] = newBundledLayout(place(shardedOptions), shardedFaults...)
+		all["automatic"+suffix] = newBundledLayout(place(automaticOptions))
 		all["postgres"+suffix] = func(t *testing.T) (*harness.Cluster, []harness.Fault) {
 			database := pgtest.StartCluster(t)
-			cluster := startCluster(t, harness.Options{Options: place(devcluster.Options{PostgresURL: database.GetURL()})})
+			options := place(devcluster.Options{PostgresURL: database.GetURL(), ServesRESP: true})
+			cluster := startCluster(t, harness.Options{Options: options})
 			return cluster, slices.Concat(harness.CommonFaults, slices.Repeat(harness.NewPostgresFaults(database), 2))
 		}
 	}
@@ -87,8 +92,14 @@ var layouts = func() map[string]layout {
 
 // runFaults runs the workload during injectFaults, and checks the history even if that fails.
 func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
-	injector := harness.NewInjector(cluster, seed)
-	stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: seed, TenantCount: cluster.TenantCount})
+	return newFaultRun(cluster, nil).runFaults(t, seed, injectFaults)
+}
+
+func (r *faultRun) runFaults(
+	t *testing.T, seed uint64, injectFaults func(*harness.Injector) error,
+) (map[string]int, *history.Report) {
+	cluster, injector := r.Cluster, harness.NewInjector(r.Cluster, seed)
+	stop := r.startLoad(t, seed)
 	err := injectFaults(injector)
 	stop()
 	t.Logf("seed %d, faults %v", seed, injector.Counts)
@@ -186,15 +197,14 @@ func TestLongFaults(t *testing.T) {
 	var clusters sync.WaitGroup
 	for index := range *faultClusters {
 		name, seed := names[index%len(names)], firstSeed+uint64(index)
-		require.Contains(t, slices.Collect(maps.Keys(layouts)), name, "-fault-layouts")
 		clusters.Go(func() {
 			t.Run(fmt.Sprintf("%s-%d", name, seed), func(t *testing.T) {
-				cluster, catalog := layouts[name](t)
-				catalog = slices.DeleteFunc(slices.Clone(catalog), func(fault harness.Fault) bool {
+				run := startFaultRun(t, name)
+				catalog := slices.DeleteFunc(slices.Clone(run.catalog), func(fault harness.Fault) bool {
 					return *faultNames != "" && !slices.Contains(strings.Split(*faultNames, ","), fault.Name)
 				})
 				require.NotEmpty(t, catalog, "-fault-names selects no fault")
-				counts, report := runFaults(t, cluster, seed, func(injector *harness.Injector) (err error) {
+				counts, report := run.runFaults(t, seed, func(injector *harness.Injector) (err error) {
 					for deadline := time.Now().Add(*faultDuration); time.Now().Before(deadline) && err == nil; {
 						err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
 					}

@@ -55,13 +55,16 @@ type mixedCluster struct {
 	outcomes []history.Outcome
 }
 
-func startMixedCluster(t *testing.T) *mixedCluster {
+func startMixedCluster(t *testing.T) *mixedCluster { return startMixedLayout(t, devcluster.Options{}) }
+
+func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
 	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("the previous release is built from git history, and this is not a git checkout")
 	}
 	oldBinary, err := buildPreviousBinary()
 	require.NoError(t, err)
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: oldBinary}})
+	options.Binary = oldBinary
+	cluster := startCluster(t, harness.Options{Options: options})
 	return &mixedCluster{Cluster: cluster, t: t, oldBinary: oldBinary, newBinary: getBinary(t), decided: map[string]*history.Transaction{}}
 }
 
@@ -199,7 +202,7 @@ func TestRollingUpgrade(t *testing.T) {
 		}
 		return nil
 	}))
-	c.decideEveryStatus()
+	c.checkPairings()
 	getStatus(t, c.Cluster).sequencer.Kill()
 	require.NoError(t, c.WaitForRecovery(t.Context()))
 	c.checkOutcomesUnchanged()

@@ -66,7 +66,7 @@ func (c *respCommand) encodeRequest(method frontend.Method, request convert.Mess
 			c.add("REVERSE")
 		}
 	case *seqkvv1.CommitRequest:
-		return c.encodeCommit(request)
+		c.encodeCommit(request)
 	case *seqkvv1.GetOutcomeRequest:
 		c.add("SEQKV.GETOUTCOME", []byte(request.TransactionId))
 	case *seqkvv1.LookupOutcomeRequest:
@@ -79,11 +79,23 @@ func (c *respCommand) encodeRequest(method frontend.Method, request convert.Mess
 	return nil
 }
 
-// encodeCommit has the statements that workloads use.
-func (c *respCommand) encodeCommit(request *seqkvv1.CommitRequest) error {
-	if len(request.Conditions) > 0 {
-		return txn.ErrInvalidArgument.Withf("--transport resp does not support conditions")
+func (c *respCommand) encodeCondition(condition *seqkvv1.Condition) {
+	switch expected := condition.Expected.(type) {
+	case *seqkvv1.Condition_Version:
+		c.add("REQUIRE-VERSION", condition.Key, strconv.AppendUint(nil, expected.Version, 10))
+	case *seqkvv1.Condition_Value:
+		c.add("REQUIRE-VALUE", condition.Key, expected.Value)
+	case *seqkvv1.Condition_Exists:
+		if expected.Exists {
+			c.add("REQUIRE-EXISTS", condition.Key)
+		} else {
+			c.add("REQUIRE-ABSENT", condition.Key)
+		}
 	}
+}
+
+// encodeCommit has the statements that workloads use, which give no key a deadline.
+func (c *respCommand) encodeCommit(request *seqkvv1.CommitRequest) {
 	c.add("SEQKV.COMMIT")
 	c.add(request.TransactionId)
 	addRESPNumber(c, "READ-VERSION", request.ReadVersion)
@@ -95,6 +107,9 @@ func (c *respCommand) encodeCommit(request *seqkvv1.CommitRequest) error {
 	}
 	for _, keyRange := range request.ReadRanges {
 		c.add("READ-RANGE", keyRange.Start, keyRange.End)
+	}
+	for _, condition := range request.Conditions {
+		c.encodeCondition(condition)
 	}
 	for _, mutation := range request.Mutations {
 		switch operation := mutation.Operation.(type) {
@@ -113,7 +128,6 @@ func (c *respCommand) encodeCommit(request *seqkvv1.CommitRequest) error {
 			}
 		}
 	}
-	return nil
 }
 
 // copyReadKeys completes the reply to a read, which does not repeat the keys.

@@ -70,7 +70,8 @@ var (
 	}}
 
 	// DeposeUnnoticed delivers the batches of a sequencer after its successor has taken over, and
-	// before the sequencer itself can learn that. Only the fence stops it from reporting them.
+	// before the sequencer itself can learn that. They arrive after the successor's first batches or
+	// before them. Only the fence stops one of the two from reporting batches that did not land.
 	DeposeUnnoticed = Fault{Name: "depose-unnoticed", Target: Sequencer,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			newRule := func(frameTypes ...wire.Type) proxy.Rule {
@@ -80,7 +81,12 @@ var (
 			}
 			releaseBatches := i.Network.AddRule(newRule(store.TypeCommit))
 			time.Sleep(takeoverDelay / 4)
-			leaseRule := newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister)
+			if i.Counts["depose-unnoticed"]%2 == 0 {
+				defer i.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+					return link.From != target.Name && link.Service == store.Service && link.FrameType == store.TypeCommit
+				}})()
+			}
+			leaseRule := newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister, store.TypeAnnounce)
 			heal := i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
 				return leaseRule.Matches(link) || (link.Service == verdict.Service && getPeer(link, target.Name) != "")
 			}})
