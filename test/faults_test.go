@@ -67,6 +67,17 @@ var placements = map[string]func(devcluster.Options) devcluster.Options{
 	"": func(options devcluster.Options) devcluster.Options { return options }, nodeSequencerSuffix: withNodeSequencer,
 }
 
+// runOnPlacements runs test once per placement of the sequencer, with options adapted to it.
+func runOnPlacements(t *testing.T, options harness.Options, test func(*testing.T, *harness.Cluster)) {
+	for suffix, place := range placements {
+		t.Run("sequencer"+suffix, func(t *testing.T) {
+			placed := options
+			placed.Options = place(options.Options)
+			test(t, startCluster(t, placed))
+		})
+	}
+}
+
 // An element of a catalog that is repeated is drawn more often.
 var layouts = func() map[string]layout {
 	all := map[string]layout{
@@ -146,14 +157,19 @@ func runEachFault(t *testing.T, cluster *harness.Cluster, faults []harness.Fault
 // TestSequencerThatCannotReceiveLosesLease covers a holder whose renewals arrive unanswered.
 func TestSequencerThatCannotReceiveLosesLease(t *testing.T) {
 	t.Parallel()
-	runEachFault(t, startCluster(t, nodeSequencerOptions), []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
+	runOnPlacements(t, harness.Options{}, func(t *testing.T, cluster *harness.Cluster) {
+		runEachFault(t, cluster, []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
+	})
 }
 
 // TestCommitsContinueWithSlowLinksToStoreLeader makes a lease update take longer than its first
 // timeout: one round trip to the leader, and one from there to a follower.
 func TestCommitsContinueWithSlowLinksToStoreLeader(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, harness.Options{})
+	runOnPlacements(t, harness.Options{}, testSlowLinksToStoreLeader)
+}
+
+func testSlowLinksToStoreLeader(t *testing.T, cluster *harness.Cluster) {
 	before := getStatus(t, cluster)
 	rule := harness.NewIsolationRule(before.storeLeader.Name)
 	rule.Delay = harness.MaxLinkDelay

@@ -4,6 +4,7 @@ package test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,14 +22,20 @@ import (
 func TestNodesLeaveFollowerThatCannotReceive(t *testing.T) {
 	t.Parallel()
 	for role, frameTypes := range map[string][]wire.Type{
-		"drain":  {store.TypeDrain, store.TypeFollow},
-		"lease":  {store.TypeUpdate},
-		"commit": {store.TypeCommit},
-		"home":   {store.TypeHeartbeat},
+		"drain-node":  {store.TypeDrain, store.TypeFollow},
+		"lease-node":  {store.TypeUpdate},
+		"commit-node": {store.TypeCommit},
+		"home-node":   {store.TypeHeartbeat},
+		"home":        {store.TypeHeartbeat},
 	} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, harness.Options{})
+			options := harness.Options{}
+			// Only a sequencer outside the stores drains, renews and commits through a connection.
+			if strings.HasSuffix(role, nodeSequencerSuffix) {
+				options = nodeSequencerOptions
+			}
+			cluster := startCluster(t, options)
 			leader := getStatus(t, cluster).storeLeader
 			follower := cluster.Stores[slices.IndexFunc(cluster.Stores, func(process *devcluster.Process) bool { return process != leader })]
 			releaseOtherStores := cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {

@@ -74,9 +74,12 @@ func holdSequencerBatches(
 
 // TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
 func TestBacklogOutlastsLease(t *testing.T) {
-	const backlog = 20_000
 	skipWithRaceDetector(t)
-	cluster := startCluster(t, harness.Options{EmbeddedCount: 4})
+	runOnPlacements(t, harness.Options{EmbeddedCount: 4}, testBacklogOutlastsLease)
+}
+
+func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
+	const backlog = 20_000
 	embedded := cluster.GetClientsExcept(cluster.Nodes...)
 	// Long read keys make the batches small, so that the drain takes many round trips.
 	var readKeys []string
@@ -161,14 +164,18 @@ func TestHeldSubmissionLosesToQuery(t *testing.T) {
 
 func TestFreshReadsCommitAtOnceAfterFailover(t *testing.T) {
 	t.Parallel()
-	for _, successor := range []string{"warm", "cold"} {
+	for _, successor := range []string{"warm", "cold", "store"} {
 		t.Run(successor, func(t *testing.T) {
-			cluster := startCluster(t, nodeSequencerOptions)
+			options := nodeSequencerOptions
+			if successor == "store" {
+				options = harness.Options{}
+			}
+			cluster := startCluster(t, options)
 			survivor := cluster.Clients[3]
 			stop := startWorkload(t, cluster.Clients, 1)
 			time.Sleep(time.Second)
 			before := getStatus(t, cluster)
-			if successor == "warm" {
+			if successor != "cold" {
 				before.sequencer.Kill()
 			} else {
 				killAll(cluster.Nodes)
@@ -187,11 +194,16 @@ func TestFreshReadsCommitAtOnceAfterFailover(t *testing.T) {
 	}
 }
 
+const pausedNodeCount = 10
+
 // TestPausedFollowerAndNodesBlockNobody sends more bytes than the socket buffers of the paused
 // processes hold. A sender that waited for one of them would make a commit time out.
 func TestPausedFollowerAndNodesBlockNobody(t *testing.T) {
-	const pausedNodeCount, commitsPerClient = 10, 200
-	cluster := startCluster(t, harness.Options{Options: withNodeSequencer(devcluster.Options{NodeCount: pausedNodeCount + 2})})
+	runOnPlacements(t, harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}}, testPausedProcesses)
+}
+
+func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
+	const commitsPerClient = 200
 	stop := startWorkload(t, cluster.Clients, 1)
 	time.Sleep(500 * time.Millisecond)
 	before := getStatus(t, cluster)

@@ -175,8 +175,10 @@ func (r *propertyRun) acknowledge() error {
 	b := r.committed[0]
 	r.committed = r.committed[1:]
 	resolveTime := r.resolveTimes[b.write.Sequence-1]
+	isInBatch := map[waiterKey]bool{}
 	for _, encoded := range b.chunk.GetEntries()[:b.Len()] {
 		entry := txn.Entry(encoded)
+		isInBatch[waiterKey{entry.Origin(), entry.ID()}] = true
 		if _, exists := r.unanswered[waiterKey{entry.Origin(), entry.ID()}]; !exists {
 			r.unanswered[waiterKey{entry.Origin(), entry.ID()}] = resolveTime
 		}
@@ -186,6 +188,9 @@ func (r *propertyRun) acknowledge() error {
 		key := waiterKey{verdict.Origin, verdict.Record.ID()}
 		if !r.addressees[key] {
 			return fmt.Errorf("origin %d got a verdict for transaction %s, which it did not send", key.origin, key.id)
+		}
+		if status := verdict.Record.Status(); !isInBatch[key] && status != txn.StatusConflict && status != txn.StatusDeferred {
+			return fmt.Errorf("verdict %s for transaction %s was withheld, which only a conflict may be", status, key.id)
 		}
 		if err := r.store.CheckVerdict(verdict.Record); err != nil {
 			return err

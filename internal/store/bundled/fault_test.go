@@ -246,7 +246,9 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 
 	c.start(absent)
 	c.waitUntilSettled(1)
-	for _, extent := range absent.shards.GetStore().GetExtents() {
+	extents := absent.shards.GetStore().GetExtents()
+	require.NotEmpty(t, extents)
+	for _, extent := range extents {
 		require.Zero(t, extent.FromVersion, "the copy was imported instead of replayed")
 	}
 	w.checkAll()

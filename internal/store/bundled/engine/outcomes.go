@@ -123,6 +123,9 @@ func (e *Engine) expireOutcomes() error {
 	if e.compactions.isAnyRunning(func(info pebble.CompactionInfo) bool { return readsKeyBelow(info, span.end) }) {
 		return nil
 	}
+	// Pebble reports the end of a compaction before SSTables lists its outputs. Metrics waits for the mutex
+	// that it holds in between.
+	e.db.Metrics()
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(span.start, span.end))
 	if err != nil {
 		return err
