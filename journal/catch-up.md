@@ -27,6 +27,16 @@ the copy, on the source's link. The rows with 128 KiB also have syncs of up to 5
 | 125 MB/s, 1 ms | | 7.9 ms | | 2.1 ms |
 | 600 MB/s, 3 ms | | 2.8 ms | | 2.1 ms |
 
+## On a real link
+
+`seqkv bench --nodes 12 --rate 4000 --players 100000 --link-mbit 300 --event kill-store-follower
+--event-duration 30s`, on a heavily loaded machine, had a p99 of 340 ms during the copy, against 24 ms before
+it. The queue built up in the last second of three. The latency of a fetch had been derived from the rate of
+replies, so a wait for the local disk passed for a long round trip and opened the window. That explanation
+fits the timeline, and `TestCopyDoesNotQueueAfterSlowSyncs` shows the effect, but with a queue of only 21 ms
+against 12 ms now. The window now counts only the time in flight, and shrinks in one step. The same command
+then gave 70 ms against 38 ms (one run each). So the copy still raises p99 on a slow link with a deep buffer.
+
 ## Loss of the source
 
 The answers of the peers prove one thing: the log must reach a certain position. The replica now keeps

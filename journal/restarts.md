@@ -140,6 +140,10 @@ In the second run a new holder was in place 210 to 330 ms after each of six faul
 With 2% loss (`--event drop-sequencer,drop-store-leader`, 20 nodes, 5,000 tx/s, one trial), p99 was 206 and
 710 ms in the first 5 s, and then 5.8 and 14 ms, against 6.4 ms without a fault.
 
+A rolling upgrade from the first release and its rollback (20 nodes, 4,000 tx/s) stalled for 86 and 56 ms,
+with a p99 of 17 and 22 ms. An earlier run, with three times as many runnable threads as cores, stalled for
+3 s in the upgrade and had failures. Its logs were not kept, and the cause is unknown.
+
 ## Ready after a kill
 
 In that second run a killed store was ready after 22 and 33 s; the target is 10 s. A checkpoint every 20 to

@@ -14,7 +14,8 @@ const (
 	defaultFetchBytes = 128 << 10
 	// maxFetchBytes limits a reply. A replica that has one fetch in flight at a time gets that much.
 	maxFetchBytes = 512 << 10
-	// unsyncedWindows is the number of fetch windows that may wait for the disk.
+	// No fetch starts while unsyncedFetches, plus unsyncedWindows fetch windows, wait for the disk.
+	unsyncedFetches = 32
 	unsyncedWindows = 3
 	// fetchTimeoutTicks is the silence of the source after which recovery looks for another. What has
 	// been copied is kept.
@@ -56,7 +57,7 @@ func (r *replica) findBestLog() (source string, best position) {
 func (r *replica) startCopy() {
 	state := r.recovery
 	state.stage = stageCopy
-	state.copyState = copyState{previousIndex: r.log.getLastIndex(), window: fetchWindow{epochTick: r.now}}
+	state.copyState = copyState{previousIndex: r.log.getLastIndex()}
 	state.source, state.target = r.findBestLog()
 	r.advanceCopy()
 }
@@ -78,7 +79,7 @@ func (r *replica) advanceCopy() {
 		state.stage, r.open.isDirty = stageSync, true
 	case len(state.requested) > 0 && r.now-state.fetchTick >= fetchTimeoutTicks:
 		r.abandonSource(state.source)
-	case r.getUnsyncedBytes() < int64(unsyncedWindows*state.window.getSize())*r.fetchBytes:
+	case r.getUnsyncedBytes() < int64(unsyncedFetches+unsyncedWindows*state.window.getSize())*r.fetchBytes:
 		r.fillFetchWindow()
 	}
 }
@@ -162,7 +163,7 @@ func (r *replica) handleFetchReply(reply *logpb.Message) {
 		return
 	}
 	state.requested, state.planned, state.fetchTick = state.requested[1:], reply.NextFetches, r.now
-	state.window.observeReply(r.now)
+	state.window.observeReply()
 	switch {
 	case getReportedPosition(reply).compare(state.target) < 0:
 		// The source has lost entries, or a new leader has replaced them.

@@ -54,6 +54,27 @@ func TestCopyFillsTheLinkWithoutQueueing(t *testing.T) {
 	}
 }
 
+// A slow disk must not open the window, which would fill the link's queue once the disk is fast again.
+func TestCopyDoesNotQueueAfterSlowSyncs(t *testing.T) {
+	const scale, bytesPerSecond = 16, 30e6
+	s, leader, followers := startGroup(1, 3, "")
+	s.fetchBytes = defaultFetchBytes / scale
+	returning := followers[0]
+	s.stopNode(returning, false)
+	s.appendBytes(leader, 6*bytesPerSecond/scale, 7500)
+	s.bytesPerSecond = bytesPerSecond / scale
+	s.startNode(returning)
+	var longestQueue time.Duration
+	slowUntil := s.now + 5*time.Second
+	s.requireProgress("copy", func() bool {
+		returning.stalledUntil = min(s.now+100*time.Millisecond, slowUntil)
+		longestQueue = max(longestQueue, leader.sendingUntil-s.now, followers[1].sendingUntil-s.now)
+		return returning.recovery == nil
+	})
+	t.Logf("longest queue %v", longestQueue)
+	require.Less(t, longestQueue, 4*defaultFetchBytes*time.Second/bytesPerSecond)
+}
+
 // The leader is lost for good while a member that it had demoted copies the log.
 func TestCopySurvivesLossOfTheLeader(t *testing.T) {
 	for seed := range uint64(10) {

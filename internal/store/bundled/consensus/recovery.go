@@ -188,6 +188,7 @@ func (r *replica) receiveInRecovery(address string, message *logpb.Message) {
 func (r *replica) tickRecovery() {
 	state := r.recovery
 	if state.stage >= stageCopy {
+		state.window.observeTick(len(state.requested))
 		r.advanceCopy()
 		return
 	}
