@@ -106,11 +106,26 @@ an old store. 6b0aee4 with only the readiness fix was not measured.
 
 ## Ten trials
 
-The three trials above understate the worst case. At bfe2be6, ten trials of each fault gave the table in
-[performance.md](../docs/performance.md#stalls). The kills of the sequencer ran first, right after the host
+The three trials above understate the worst case. At bfe2be6, ten trials of each fault gave the table
+below. The kills of the sequencer ran first, right after the host
 had withheld 20% of the CPU, and were not repeated. Their longest single attempts, in ms, were 175, 123, 177,
 140, 152, 152, 227, 353, 166 and 174; with retries, six of the ten exceeded 2 s. The six rolling restarts
 began on an equally busy host: 262, 203, 113, 162, 133 and 87 ms, and 2.2, 2.1, 1.1, 2.0, 1.2 and 0.35 s.
+
+| Event | Goal | One attempt | With retries | Failed, all trials | Host |
+|---|---|---|---|---|---|
+| None: the 10 s before the events | | 56 to 79 ms | 106 to 190 ms | 0 | |
+| | | 308 to 310 ms | 2.1 s | 17 to 40 | Busy |
+| Rolling restart of every node and store (6 trials) | 100 ms | 262 ms | 2.2 s | 487 | Busy |
+| SIGKILL of the sequencer | 300 ms | 353 ms | 2.3 s | 675 | Busy |
+| SIGKILL of the store leader | 1 s | 694 ms | 2.1 s | 36 | |
+| Pause of the sequencer | 2.5 s | 510 ms | 2.3 s | 2 | Busy |
+| Pause of the store leader | 2.5 s | 1.0 s | 2.0 s | 5 | Busy |
+| Partition of the sequencer | 2.5 s | 686 ms | 1.1 s | 0 | |
+| Partition of the store leader | 2.5 s | 1.1 s | 2.0 s | 0 | |
+| SIGKILL of both | 5 s | 909 ms | 1.4 s | 0 | |
+| Pause of both | 5 s | 1.2 s | 2.7 s | 7 | Busy |
+| Partition of both | 5 s | 1.4 s | 2.3 s | 0 | |
 
 ## Timeouts that added up
 
