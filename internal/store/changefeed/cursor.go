@@ -152,8 +152,10 @@ func (c *cursor) matchEvent(event *txn.Event) {
 	for index := range event.Changes {
 		if change = &event.Changes[index]; change.Kind == txn.MutationDeleteRange {
 			c.index.visitRange(txn.Range{Start: change.Key, End: change.End}, addMatch)
-		} else {
-			c.index.visitKey(change.Key, addMatch)
+			continue
+		}
+		for _, w := range c.index.findKey(change.Key) {
+			addMatch(w)
 		}
 	}
 }

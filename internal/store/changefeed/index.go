@@ -18,6 +18,8 @@ type rangeIndex struct {
 	count int
 	// insertCount orders the watches that have the same start.
 	insertCount uint64
+	// last is the result of findKey. Its end is nil after a change.
+	last keySearch
 }
 
 // indexNode is the part of a watch that belongs to a rangeIndex.
@@ -36,7 +38,7 @@ func getBoundedEnd(keyRange txn.Range) []byte {
 }
 
 func (x *rangeIndex) insert(w *watch) {
-	x.count, x.insertCount = x.count+1, x.insertCount+1
+	x.count, x.insertCount, x.last.end = x.count+1, x.insertCount+1, nil
 	end := getBoundedEnd(w.keyRange)
 	w.indexNode = indexNode{start: w.keyRange.Start, end: end, maxEnd: end, priority: rand.Uint64(), serial: x.insertCount}
 	lower, higher := splitTree(x.root, w)
@@ -44,7 +46,7 @@ func (x *rangeIndex) insert(w *watch) {
 }
 
 func (x *rangeIndex) remove(w *watch) {
-	x.count--
+	x.count, x.last = x.count-1, keySearch{}
 	x.root = joinTrees(splitTree(x.root, w))
 	w.indexNode = indexNode{}
 }
@@ -90,26 +92,74 @@ func updateMaxEnd(node *watch) *watch {
 
 // The visit methods call a function that must not change the index.
 
-func (x *rangeIndex) visitAll(visit func(*watch)) { visitTree(x.root, nil, unboundedEnd, 0, visit) }
-
-func (x *rangeIndex) visitKey(key []byte, visit func(*watch)) { visitTree(x.root, key, key, 1, visit) }
+func (x *rangeIndex) visitAll(visit func(*watch)) { visitTree(x.root, nil, unboundedEnd, visit) }
 
 func (x *rangeIndex) visitRange(keyRange txn.Range, visit func(*watch)) {
-	visitTree(x.root, keyRange.Start, getBoundedEnd(keyRange), 0, visit)
+	visitTree(x.root, keyRange.Start, getBoundedEnd(keyRange), visit)
 }
 
-// visitTree visits the nodes that end above low and whose start compares with high as less than
-// limit: 0 excludes high, and 1 includes it.
-func visitTree(node *watch, low, high []byte, limit int, visit func(*watch)) {
-	for node != nil && bytes.Compare(node.maxEnd, low) > 0 {
-		if bytes.Compare(node.start, high) >= limit {
-			node = node.left
-			continue
+// visitTree visits the nodes that overlap the keys from start up to but excluding end.
+func visitTree(node *watch, start, end []byte, visit func(*watch)) {
+	for node != nil && bytes.Compare(node.maxEnd, start) > 0 {
+		visitTree(node.left, start, end, visit)
+		if bytes.Compare(node.start, end) >= 0 {
+			return
 		}
-		visitTree(node.left, low, high, limit, visit)
-		if bytes.Compare(node.end, low) > 0 {
+		if bytes.Compare(node.end, start) > 0 {
 			visit(node)
 		}
 		node = node.right
+	}
+}
+
+// findKey returns the watches that contain key. The result is valid until the next call of any method.
+func (x *rangeIndex) findKey(key []byte) []*watch {
+	if last := &x.last; bytes.Compare(key, last.start) < 0 || bytes.Compare(key, last.end) >= 0 {
+		clear(last.watches)
+		*last = keySearch{end: unboundedEnd, watches: last.watches[:0]}
+		last.searchTree(x.root, key)
+	}
+	return x.last.watches
+}
+
+// keySearch has the watches of every key from start up to but excluding end. The keys of a transaction
+// are mostly adjacent, so one search serves several.
+type keySearch struct {
+	start, end []byte
+	watches    []*watch
+}
+
+func (s *keySearch) searchTree(node *watch, key []byte) {
+	for node != nil {
+		if bytes.Compare(node.maxEnd, key) <= 0 {
+			s.raiseStart(node.maxEnd)
+			return
+		}
+		if bytes.Compare(node.start, key) > 0 {
+			s.lowerEnd(node.start)
+			node = node.left
+			continue
+		}
+		s.searchTree(node.left, key)
+		if bytes.Compare(node.end, key) > 0 {
+			s.watches = append(s.watches, node)
+			s.raiseStart(node.start)
+			s.lowerEnd(node.end)
+		} else {
+			s.raiseStart(node.end)
+		}
+		node = node.right
+	}
+}
+
+func (s *keySearch) raiseStart(bound []byte) {
+	if bytes.Compare(bound, s.start) > 0 {
+		s.start = bound
+	}
+}
+
+func (s *keySearch) lowerEnd(bound []byte) {
+	if bytes.Compare(bound, s.end) < 0 {
+		s.end = bound
 	}
 }

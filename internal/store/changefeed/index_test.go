@@ -43,8 +43,15 @@ func TestIndexMatchesLinearSearch(t *testing.T) {
 			slices.Sort(actual)
 			require.Equal(t, expected, actual)
 		}
-		key, keyRange := pickKey(), pickRange()
-		check(func(visit func(*watch)) { index.visitKey(key, visit) }, func(r txn.Range) bool { return r.Contains(key) })
+		for range 4 {
+			key := pickKey()
+			check(func(visit func(*watch)) {
+				for _, w := range index.findKey(key) {
+					visit(w)
+				}
+			}, func(r txn.Range) bool { return r.Contains(key) })
+		}
+		keyRange := pickRange()
 		check(func(visit func(*watch)) { index.visitRange(keyRange, visit) }, keyRange.Overlaps)
 		check(index.visitAll, func(txn.Range) bool { return true })
 	}
