@@ -255,7 +255,8 @@ func (w *watchRun) summarize(warmup time.Duration) (*WatchResult, error) {
 func (w *watchRun) computeDelays(samples []watchSample, start loadgen.Time, eventCount uint64) WatchDelays {
 	var delays []time.Duration
 	for _, sample := range samples {
-		if index := sample.Version - w.startVersion - 1; index < uint64(len(w.verdicts)) && w.verdicts[index].time >= start {
+		index := sample.Version - w.startVersion - 1
+		if index < uint64(len(w.verdicts)) && w.verdicts[index].time >= start {
 			delays = append(delays, max(sample.Time.Sub(w.verdicts[index].time), 0))
 		}
 	}

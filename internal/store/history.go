@@ -104,8 +104,9 @@ func StreamChangeBatches(
 			outcomes = append(outcomes, record)
 		}
 		return emit(&pb.ChangeBatch{
-			Sequence: batch.Sequence, FirstVersion: batch.FirstVersion, LastVersion: batch.LastVersion, Time: batch.Time,
-			Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime, Events: events, Outcomes: outcomes, EventOffset: offset,
+			Sequence: batch.Sequence, FirstVersion: batch.FirstVersion, LastVersion: batch.LastVersion,
+			Time: batch.Time, Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime,
+			Events: events, Outcomes: outcomes, EventOffset: offset,
 		})
 	})
 }

@@ -50,7 +50,8 @@ func (c *checker) checkFeed(operation *Operation) {
 	case len(feed.Events[0].Changes) > 0, after != nil && *after != position:
 		c.reportViolation(RuleFeed, "watch does not start with a progress mark at its version: %v", operation)
 	case after == nil && position < c.getLowerBound(operation.Start):
-		c.reportViolation(RuleFreshRead, "watch starts before version %d: %v", c.getLowerBound(operation.Start), operation)
+		c.reportViolation(RuleFreshRead, "watch starts before version %d: %v",
+			c.getLowerBound(operation.Start), operation)
 	}
 	commits := c.commits[sort.Search(len(c.commits), func(index int) bool {
 		return c.commits[index].outcome.Version > position
@@ -68,7 +69,8 @@ func (c *checker) checkFeed(operation *Operation) {
 			if !isMark && commits[0].outcome.Version == position {
 				matching = commits[0]
 			} else if len(c.listChanges(commits[0], feed.Range)) > 0 {
-				c.reportViolation(RuleFeed, "watch of %q on %s skipped %v", feed.Range, operation.Node, commits[0].outcome)
+				c.reportViolation(RuleFeed, "watch of %q on %s skipped %v",
+					feed.Range, operation.Node, commits[0].outcome)
 			}
 		}
 		if matching != nil {
@@ -84,14 +86,16 @@ func (c *checker) checkEvent(event Event, commit *record, keyRange Range) {
 	for index, change := range actual {
 		// The model has only the deadline that a transaction leaves.
 		isOverwritten := slices.ContainsFunc(actual[index+1:], func(later Change) bool {
-			return later.Key == change.Key || later.Kind == DeleteRange && (Range{later.Key, later.End}).contains(change.Key)
+			return later.Key == change.Key ||
+				later.Kind == DeleteRange && (Range{later.Key, later.End}).contains(change.Key)
 		})
 		if index < len(expected) && isOverwritten {
 			expected[index].ExpireTime = change.ExpireTime
 		}
 	}
 	if event.ID != commit.id || event.CommitTime != commit.outcome.CommitTime || !slices.Equal(actual, expected) {
-		c.reportViolation(RuleFeed, "watch of %q received %v for %v, expected %v", keyRange, &event, commit.outcome, expected)
+		c.reportViolation(RuleFeed, "watch of %q received %v for %v, expected %v",
+			keyRange, &event, commit.outcome, expected)
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 )
 
 var changeKinds = map[seqkv.MutationKind]history.MutationKind{
-	seqkv.MutationPut: history.Put, seqkv.MutationDelete: history.Delete, seqkv.MutationDeleteRange: history.DeleteRange,
+	seqkv.MutationPut: history.Put, seqkv.MutationDelete: history.Delete,
+	seqkv.MutationDeleteRange: history.DeleteRange,
 }
 
 // DecodeEvent converts event for package history.
@@ -29,8 +30,8 @@ func DecodeEvent(event *seqkv.Event) history.Event {
 	}
 	decoded.Changes = mapSlice(event.Changes, func(change seqkv.Change) history.Change {
 		return history.Change{
-			Kind: changeKinds[change.Kind], Key: string(change.Key), Value: string(change.Value), End: string(change.End),
-			ExpireTime: change.ExpireTime,
+			Kind: changeKinds[change.Kind], Key: string(change.Key), Value: string(change.Value),
+			End: string(change.End), ExpireTime: change.ExpireTime,
 		}
 	})
 	return decoded

@@ -70,7 +70,7 @@ namespace Seqkv
             NodeSet nodes, WatchOptions options, [EnumeratorCancellation] CancellationToken cancellation)
         {
             Command range = new Command().Add("SEQKV.WATCH")
-                .Add("PREFIX").Add(options.Prefix).Add("START").Add(options.Start).Add("END").Add(options.End);
+                .Add("PREFIX").Add(options.Prefix).Add("RANGE").Add(options.Start).Add(options.End);
             for (long? version = options.AfterVersion; ;)
             {
                 Command command = new Command().Add(range);

@@ -53,7 +53,8 @@ func encodeChange(change txn.Change) *seqkvv1.Change {
 func DecodeEvent(message *seqkvv1.WatchResponse) (event *txn.Event, err error) {
 	event = &txn.Event{Version: message.Version}
 	if len(message.Changes) > 0 {
-		event.CommitTime, event.Changes = message.CommitTime.AsTime().UnixMicro(), mapSlice(message.Changes, decodeChange)
+		event.CommitTime = message.CommitTime.AsTime().UnixMicro()
+		event.Changes = mapSlice(message.Changes, decodeChange)
 	}
 	if message.TransactionId != "" {
 		event.ID, err = DecodeResponseID(message.TransactionId)

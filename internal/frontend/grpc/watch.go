@@ -51,7 +51,8 @@ func (s *Server) registerWatch() {
 	serve := func(ctx context.Context, request *envelope, stream *connect.ServerStream[envelope]) error {
 		return convert.EncodeError(ctx.Value(watchStreamKey{}).(*watchStream).sendEvents(ctx, request, stream.Send))
 	}
-	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, newHandlerOptions(method, maxWatchRequestBytes))
+	options := newHandlerOptions(method, maxWatchRequestBytes)
+	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options)
 	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
 		token := security.ParseBearerToken(request.Header.Get("Authorization"))
 		stream := &watchStream{ResponseWriter: writer, server: s}
@@ -66,7 +67,8 @@ func (s *Server) registerWatch() {
 		case strings.HasPrefix(request.Header.Get("Content-Type"), "application/json"):
 			stream.serveLines(request)
 		default:
-			handler.ServeHTTP(stream, request.WithContext(context.WithValue(request.Context(), watchStreamKey{}, stream)))
+			ctx := context.WithValue(request.Context(), watchStreamKey{}, stream)
+			handler.ServeHTTP(stream, request.WithContext(ctx))
 		}
 	})
 }
@@ -111,7 +113,8 @@ func (w *watchStream) serveLines(request *http.Request) {
 	codec, decoded := jsonCodec{method: frontend.MethodWatch}, &envelope{}
 	body, err := io.ReadAll(http.MaxBytesReader(w.ResponseWriter, request.Body, maxWatchRequestBytes))
 	if err != nil {
-		decoded.err = txn.ErrInvalidArgument.Withf("cannot read a request of at most %d bytes: %v", maxWatchRequestBytes, err)
+		decoded.err = txn.ErrInvalidArgument.Withf("cannot read a request of at most %d bytes: %v",
+			maxWatchRequestBytes, err)
 	} else {
 		_ = codec.Unmarshal(body, decoded)
 	}

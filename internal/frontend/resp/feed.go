@@ -7,7 +7,7 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// serveNativeWatch serves "SEQKV.WATCH [PREFIX prefix] [START start] [END end] [AFTER version]". It answers
+// serveNativeWatch serves "SEQKV.WATCH [PREFIX prefix | RANGE start end] [AFTER version]". It answers
 //
 //	[[version, id, commit time, [[kind, key, value or end, expire time]...]]...]
 func serveNativeWatch(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
@@ -41,14 +41,12 @@ func parseWatchRequest(arguments [][]byte) (request txn.WatchRequest, err error)
 		switch string(name.convertToUpper(parser.name)) {
 		case "PREFIX":
 			request.Prefix = parser.takeBytes()
-		case "START":
-			request.Start = parser.takeBytes()
-		case "END":
-			request.End = parser.takeBytes()
+		case "RANGE":
+			request.Start, request.End = parser.takeBytes(), parser.takeBytes()
 		case "AFTER":
 			request.AfterVersion, request.HasAfterVersion = parser.takeUnsigned(), true
 		default:
-			parser.fail("unknown option, expected PREFIX, START, END or AFTER")
+			parser.fail("unknown option, expected PREFIX, RANGE or AFTER")
 		}
 	}
 	return request, parser.err

@@ -69,7 +69,9 @@ func (l *generatedLog) FollowChanges(ctx context.Context, sequence uint64, emit 
 			continue
 		}
 		sequence++
-		batch := &pb.Batch{Sequence: sequence, FirstVersion: (sequence-1)*l.batchSize + 1, LastVersion: sequence * l.batchSize}
+		batch := &pb.Batch{
+			Sequence: sequence, FirstVersion: (sequence-1)*l.batchSize + 1, LastVersion: sequence * l.batchSize,
+		}
 		if sequence <= l.restored {
 			batch.Restore = &pb.Dump{}
 		}
@@ -155,7 +157,8 @@ func TestWatchesCatchUpAndShareOneCursor(t *testing.T) {
 	for index := range uint64(watchCount) {
 		prefix := []string{"key/", "key/3"}[index%2]
 		watches.Go(func() error { return checkWatch(ctx, c, prefix, index*601, batchSize*batchCount) })
-		_, err := c.Watch(ctx, txn.WatchRequest{Prefix: []byte("quiet/"), AfterVersion: index * 601, HasAfterVersion: true})
+		request := txn.WatchRequest{Prefix: []byte("quiet/"), AfterVersion: index * 601, HasAfterVersion: true}
+		_, err := c.Watch(ctx, request)
 		require.NoError(t, err)
 	}
 	require.NoError(t, watches.Wait())

@@ -40,7 +40,9 @@ func getBoundedEnd(keyRange txn.Range) []byte {
 func (x *rangeIndex) insert(w *watch) {
 	x.count, x.insertCount, x.last.end = x.count+1, x.insertCount+1, nil
 	end := getBoundedEnd(w.keyRange)
-	w.indexNode = indexNode{start: w.keyRange.Start, end: end, maxEnd: end, priority: rand.Uint64(), serial: x.insertCount}
+	w.indexNode = indexNode{
+		start: w.keyRange.Start, end: end, maxEnd: end, priority: rand.Uint64(), serial: x.insertCount,
+	}
 	lower, higher := splitTree(x.root, w)
 	x.root = joinTrees(joinTrees(lower, w), higher)
 }

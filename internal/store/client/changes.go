@@ -16,8 +16,8 @@ const anyPartition = store.MaxPartitions
 // checkFeedVersion returns an error while a store process may lack the change feed.
 func (c *Client) checkFeedVersion() error {
 	if version := c.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
-		return txn.ErrIncompatible.Withf("the change feed requires cluster version %d, but the cluster has version %d; "+
-			"run 'seqkv upgrade finalize'", wire.ClusterVersion4, version)
+		return txn.ErrIncompatible.Withf("the change feed requires cluster version %d, but the cluster has "+
+			"version %d; run 'seqkv upgrade finalize'", wire.ClusterVersion4, version)
 	}
 	return nil
 }

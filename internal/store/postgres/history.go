@@ -103,7 +103,8 @@ func (c *logCursor) readRecords(ctx context.Context, position int64, maxBytes in
 	batch := &pgx.Batch{}
 	const query = `SELECT * FROM read_log($1, $2) WHERE log_position <= $3`
 	batch.Queue(query, position, maxBytes, confirmed).Query(func(rows pgx.Rows) (err error) {
-		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
+		scan := func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) }
+		records, err = pgx.CollectRows(rows, scan)
 		return err
 	})
 	err = c.session.send(ctx, batch)

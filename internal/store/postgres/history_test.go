@@ -47,7 +47,8 @@ func TestLogIsKeptForTheFeedRetention(t *testing.T) {
 	t.Parallel()
 	config := newConfig(pgtest.StartCluster(t))
 	config.FeedRetention, config.timing = 5*time.Second, timing{
-		segmentDuration: 10 * time.Millisecond, flushDelay: 10 * time.Millisecond, rotationInterval: 20 * time.Millisecond,
+		segmentDuration: 10 * time.Millisecond, flushDelay: 10 * time.Millisecond,
+		rotationInterval: 20 * time.Millisecond,
 	}
 	d := storetest.NewDriver(t, openGateways(t, config, 1))
 	start := time.Now()

@@ -95,4 +95,4 @@ class Client:
         Without `after_version`, the first event is a mark with the current version. It raises `Error` with the
         reason HISTORY_TRUNCATED if the next changes are no longer retained. Each watch has its own connection.
         """
-        return poll_events(self._create_nodes(), ["PREFIX", prefix, "START", start, "END", end], after_version)
+        return poll_events(self._create_nodes(), ["PREFIX", prefix, "RANGE", start, end], after_version)

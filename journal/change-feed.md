@@ -1,0 +1,61 @@
+# The change feed
+
+## Problem
+
+A game server that wanted new mail had to poll an outbox, and a cursor over transaction IDs saw 2,053 of 2,400 events,
+because IDs are not in commit order. The log has every change in version order, but only storage could read it, and it
+was truncated within a minute. The target is 100,000 prefix watches over 400 nodes and one watch of all keys at 60,000
+tx/s, with a stalled consumer delaying nobody.
+
+## Where to match
+
+| Option | Cost at 60,000 tx/s | Result |
+|---|---|---|
+| A joiner per watch | 100,000 readers of the log | Not built |
+| Every node gets the whole feed and filters | 400 copies of about 30 MB/s | Not built |
+| One joiner per store process, an index of ranges, one connection per node | One expansion and one search per change and store | Built |
+| Match where storage applies the batch | No second expansion | Not built: a shard has only its own keys, so transactions would have to be reassembled across stores, and a slow match would delay reads |
+
+The figures of the options that were not built are estimates. In a profile of one store at 10,000 tx/s with 3,753 watches on
+a loaded machine (`seqkv bench --nodes 8 --rate 10000 --players 100000 --watches 10000`), the feed was 6.7% of its CPU:
+2.9% the join and 3.4% the search. That run had a delay after the verdict of 14 ms at p99 for the players and 2 ms for all
+keys. The machine had a load average of 60 on 32 cores, so these only show that nothing waits for a timer. The targets at
+60,000 tx/s were not measured with this change.
+
+The index is a treap with the highest end in each node, because a range delete needs overlap queries and watches come and
+go. A hash table per prefix length would be faster for keys, but would need the tree as well. A search also returns the
+interval in which its result holds, so the other keys of the same player cost two comparisons. By itself that took
+`BenchmarkMatchTrade` (33,000 watches, 10 keys) from 8.4, 8.8 and 10.1 µs to 3.7, 5.0 and 6.9 µs, on the loaded machine and
+not alternating. The old search took 4.4 µs once when the machine was quieter.
+
+## Slow consumers
+
+A ring of recent batches per store would cost memory and still need the log for a consumer beyond it. So there is no ring.
+A watch without credit leaves its cursor and starts again like a new one, and all cursors are alike: two that reach the
+same version merge. A cursor without watches keeps its position for 5 s, so a consumer that is only a little slow needs no
+new search. For that it must leave at the end of a batch, hence the overdraft.
+
+A first draft reassigned a congested watch at once if the socket had drained in the meantime. Within a batch that returns
+it to its cursor just after the transaction that it lacks. Reading the code found it; `blockWatch` prevents it.
+
+A version is found by stepping back from the head and bisecting with ordinary batch reads. An index lookup would be faster,
+but would need a new frame for stores without a replica of the commit log.
+
+## Retention
+
+| Option | Why not |
+|---|---|
+| Holds per consumer | A durable registry, and a consumer that never returns must be timed out anyway |
+| Always 10 minutes | Up to 8 GiB to replay at each restart and to copy to a new replica, in clusters without any feed |
+| 10 minutes while a feed was recently open anywhere, otherwise 64 MiB | Built. It costs one flag in the reports. |
+
+The 64 MiB keep a first `seqkv watch --after-version` working on a small cluster.
+
+On PostgreSQL the log has four tables, which were emptied whole. With a retention, three would stay tiny and the fourth hold
+everything, and emptying it would cut the history to seconds. The cleaner therefore deletes up to a cutoff within a table.
+
+## RESP
+
+Pushed messages would need RESP3 or a dedicated connection, flow control, and new code for resuming in three libraries. A
+long poll that names its version can be repeated on any node, so the libraries' failover covers it unchanged. The node keeps
+the watch open between polls. It costs one round trip per reply, and one per second on a quiet range.
