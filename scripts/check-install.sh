@@ -13,8 +13,7 @@ trap 'rm -rf "$work_directory"' EXIT
 # check_module SEQKV_BINARY checks the binary, and the library that ./go.mod requires.
 check_module() {
   "$1" version | grep -F "seqkv $version "
-  awk '/^```/ { is_go = ($0 == "```go"); next } is_go' "$repository/README.md" |
-    sed 's/"127.0.0.1:7400"/os.Getenv("SEQKV_ENDPOINT")/; s/^\t"log"/&\n\t"os"/' > main.go
+  "$repository/scripts/print-readme-program.sh" "$repository/README.md" > main.go
   cat > main_test.go << 'EOF'
 package main
 

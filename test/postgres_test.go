@@ -22,17 +22,8 @@ import (
 
 // startMixedPostgres starts the previous release, which creates the schema.
 func startMixedPostgres(t *testing.T) (*mixedCluster, *pgcluster.Cluster) {
-	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("the previous release is built from git history, and this is not a git checkout")
-	}
 	database := pgtest.StartCluster(t, "wal_level=logical")
-	oldBinary, err := buildPreviousBinary()
-	require.NoError(t, err)
-	options := devcluster.Options{Binary: oldBinary, PostgresURL: database.GetURL()}
-	return &mixedCluster{
-		Cluster: startCluster(t, harness.Options{Options: options}), t: t, oldBinary: oldBinary, newBinary: getBinary(t),
-		decided: map[string]*history.Transaction{},
-	}, database
+	return startMixedLayout(t, devcluster.Options{PostgresURL: database.GetURL()}), database
 }
 
 func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
