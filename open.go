@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend/convert"
@@ -50,6 +49,7 @@ type Config struct {
 	// MaxProcs, if positive, is the GOMAXPROCS of this process while the node is neither the
 	// sequencer nor its standby; in those roles the previous value applies. With hundreds of node
 	// processes on one machine, 1 or 2 saves the CPU that idle scheduler threads spend spinning.
+	// Close restores the previous value, or the runtime's automatic updates if that was the default.
 	// It is off by default because GOMAXPROCS belongs to the application. Set it in a process that
 	// does little besides seqkv calls. See journal/go-api.md.
 	MaxProcs int
@@ -65,23 +65,15 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	embedded := &embeddedBackend{restoreMaxProcs: func() {}}
-	if config.MaxProcs > 0 {
-		original := runtime.GOMAXPROCS(config.MaxProcs)
-		embedded.restoreMaxProcs = func() { runtime.GOMAXPROCS(original) }
-	}
+	embedded := &embeddedBackend{procsLimit: addProcsLimit(config.MaxProcs)}
 	nodeConfig.OnSequencing = func(active bool) {
-		if active {
-			embedded.restoreMaxProcs()
-		} else if config.MaxProcs > 0 {
-			runtime.GOMAXPROCS(config.MaxProcs)
-		}
+		embedded.procsLimit.setSuspended(active)
 		if config.OnSequencing != nil {
 			config.OnSequencing(active)
 		}
 	}
 	if embedded.Node, err = node.Open(ctx, nodeConfig); err != nil {
-		embedded.restoreMaxProcs()
+		embedded.procsLimit.release()
 		return nil, err
 	}
 	return &DB{backend: embedded, node: embedded.Node}, nil
@@ -122,7 +114,7 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 
 type embeddedBackend struct {
 	*node.Node
-	restoreMaxProcs func()
+	procsLimit *procsLimit
 }
 
 func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error) {
@@ -136,6 +128,6 @@ func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error)
 }
 
 func (b *embeddedBackend) Close() error {
-	defer b.restoreMaxProcs()
+	defer b.procsLimit.release()
 	return b.Node.Close()
 }
