@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/seqkv/seqkv/internal/bench/vnet"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/security"
@@ -19,8 +17,6 @@ import (
 const (
 	logDirectoryName    = "logs"
 	certificateValidity = 30 * 24 * time.Hour
-	// tmpfsMagic is the file system type of tmpfs on Linux.
-	tmpfsMagic = 0x01021994
 )
 
 func (r *runner) getLogDirectory() string { return filepath.Join(r.directory, logDirectoryName) }
@@ -72,8 +68,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if r.options.isExternal() {
 		return nil
 	}
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(r.directory, &fileSystem) == nil && fileSystem.Type == tmpfsMagic {
+	if isInMemory(r.directory) {
 		r.logf("warning: %s is in memory, where fsync does nothing; use --dir on a disk", r.directory)
 	}
 	options := r.options.Cluster

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -134,8 +133,8 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 	case actionKill:
 		inject = func() error { victim.Kill(); return nil }
 	case actionPause:
-		inject = func() error { return victim.GetChild().Signal(syscall.SIGSTOP) }
-		repair = func() error { return victim.GetChild().Signal(syscall.SIGCONT) }
+		inject = func() error { return pauseChild(victim.GetChild()) }
+		repair = func() error { return resumeChild(victim.GetChild()) }
 	case actionPartition:
 		inject = func() error { return t.network.SetPartitioned(name, true) }
 		repair = func() error { return t.network.SetPartitioned(name, false) }

@@ -6,8 +6,6 @@ import (
 	"os"
 	"sync/atomic"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // State is the progress or the result of one transaction.
@@ -124,7 +122,7 @@ func mapLedger(file *os.File) (*ledger, error) {
 	if size < headerBytes+recordBytes {
 		return nil, fmt.Errorf("ledger has %d bytes, expected at least %d", size, headerBytes+recordBytes)
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := mapFile(file, size)
 	if err != nil {
 		return nil, fmt.Errorf("map ledger: %w", err)
 	}
@@ -135,7 +133,7 @@ func mapLedger(file *os.File) (*ledger, error) {
 	}, nil
 }
 
-func (l *ledger) close() { _ = unix.Munmap(l.memory) }
+func (l *ledger) close() { unmapFile(l.memory) }
 
 // allocate returns a pending record for an arrival. If the ledger is full, it counts the arrival as
 // dropped and returns nil. Only one goroutine may call it.

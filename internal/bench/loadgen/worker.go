@@ -102,27 +102,6 @@ func (w *Worker) startProcess() (*workerRun, error) {
 	return &workerRun{child: child, ledger: ledger, control: control, decoder: json.NewDecoder(control)}, nil
 }
 
-func createSocketPair() (net.Conn, *os.File, error) {
-	// ForkLock keeps a concurrent start from inheriting the descriptors.
-	syscall.ForkLock.RLock()
-	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-	if err == nil {
-		syscall.CloseOnExec(descriptors[0])
-		syscall.CloseOnExec(descriptors[1])
-	}
-	syscall.ForkLock.RUnlock()
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	local, remote := os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control")
-	defer local.Close()
-	connection, err := net.FileConn(local)
-	if err != nil {
-		return nil, nil, errors.Join(err, remote.Close())
-	}
-	return connection, remote, nil
-}
-
 func (w *Worker) getLogPath() string {
 	return filepath.Join(w.fleet.options.LogDirectory, w.Name+".log")
 }
