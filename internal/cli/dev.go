@@ -61,7 +61,8 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 	addLayoutFlags(flags, &options)
 	flags.IntVar(&options.NodeCount, "nodes", 3, "number of nodes")
 	flags.IntVar(&options.StoreCount, "stores", 0, "number of store processes (default 3)")
-	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "API port of the first node; 0 selects free ports")
+	flags.IntVar(&options.BasePort, "base-port", defaultBasePort,
+		"first of the cluster's consecutive ports, and the API port of the first node; 0 selects free ports")
 	flags.StringSliceVar(&options.SplitKeys, "split-keys", nil, "first keys of the second and later shards of a new cluster")
 	options.StoreMemoryBytes = devStoreMemoryBytes
 	flags.Var((*mebibytes)(&options.StoreMemoryBytes), "store-memory-mib", "memory budget of each store")
@@ -156,11 +157,15 @@ func startPostgres(ctx context.Context, options *devcluster.Options, isTemporary
 			return nil, err
 		}
 	}
-	database, err := pgcluster.Start(ctx, pgcluster.Options{Directory: directory, SharedBuffersBytes: sharedBuffersBytes})
+	databaseOptions := pgcluster.Options{Directory: directory, SharedBuffersBytes: sharedBuffersBytes}
+	if options.BasePort != 0 {
+		databaseOptions.BasePort = options.BasePort + options.NodeCount
+	}
+	database, err := pgcluster.Start(ctx, databaseOptions)
 	if err != nil {
 		return nil, err
 	}
-	options.PostgresURL = database.GetURL()
+	options.PostgresURL, options.ExcludedPorts = database.GetURL(), database.GetPorts()
 	if isTemporary {
 		return func() { _ = database.Remove() }, nil
 	}

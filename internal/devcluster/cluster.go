@@ -22,7 +22,7 @@ import (
 const startTimeout = 5 * time.Minute
 
 // Cluster is a set of local processes. Its methods are safe for concurrent use, except that
-// AddStore and AddNode must not overlap with other uses of Stores and Nodes.
+// AddStore must not overlap with other uses of Stores.
 type Cluster struct {
 	// Stores are named store-1, store-2 and so on, and Nodes likewise.
 	Stores, Nodes []*Process

@@ -16,9 +16,13 @@ const logDirectoryName = "logs"
 func GetProcessName(role Role, number int) string { return fmt.Sprintf("%s-%d", role, number) }
 
 func (c *Cluster) createProcesses() error {
+	// The API ports come first, so that the first node has the base port.
+	for index := range c.options.NodeCount {
+		c.layout.assignPort(getPortKey(GetProcessName(RoleNode, index+1), mainListener))
+	}
 	// Every store's command names all peers, so all addresses are chosen first.
 	for range c.layout.StoreCount {
-		store, err := c.createProcess(RoleStore, len(c.Stores), 0)
+		store, err := c.createProcess(RoleStore, len(c.Stores))
 		if err != nil {
 			return err
 		}
@@ -32,7 +36,7 @@ func (c *Cluster) createProcesses() error {
 		}
 	}
 	for range c.options.NodeCount {
-		if _, err := c.createNode(); err != nil {
+		if err := c.createNode(); err != nil {
 			return err
 		}
 	}
@@ -45,7 +49,7 @@ func (c *Cluster) createProcesses() error {
 // AddStore appends an empty store that is not started and not a member. It is not saved for the
 // next use of the directory.
 func (c *Cluster) AddStore() (*Process, error) {
-	store, err := c.createProcess(RoleStore, len(c.Stores), 0)
+	store, err := c.createProcess(RoleStore, len(c.Stores))
 	if err != nil {
 		return nil, err
 	}
@@ -54,45 +58,37 @@ func (c *Cluster) AddStore() (*Process, error) {
 	return store, nil
 }
 
-// AddNode appends a node that is not started.
-func (c *Cluster) AddNode() (*Process, error) { return c.createNode() }
-
-func (c *Cluster) createNode() (*Process, error) {
-	apiPort := 0
-	if c.layout.BasePort != 0 {
-		apiPort = c.layout.BasePort + len(c.Nodes)
-	}
-	node, err := c.createProcess(RoleNode, len(c.Nodes), apiPort)
+func (c *Cluster) createNode() error {
+	node, err := c.createProcess(RoleNode, len(c.Nodes))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if node.VerdictAddress, err = c.reserveAddress(node.Name, "verdict", 0); err != nil {
-		return nil, err
+	if node.VerdictAddress, err = c.reserveAddress(node.Name, "verdict"); err != nil {
+		return err
 	}
 	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","), "--verdict-listen", node.VerdictAddress)
 	if advertised := c.getAdvertisedAddress(node.Name, node.VerdictAddress); advertised != node.VerdictAddress {
 		node.Command = append(node.Command, "--verdict-advertise", advertised)
 	}
 	if c.options.ServesRESP {
-		if node.RESPAddress, err = c.reserveAddress(node.Name, "resp", 0); err != nil {
-			return nil, err
+		if node.RESPAddress, err = c.reserveAddress(node.Name, "resp"); err != nil {
+			return err
 		}
 		node.Command = append(node.Command, "--resp-listen", node.RESPAddress)
 	}
 	node.Command = append(node.Command, c.options.NodeFlags...)
 	c.Nodes = append(c.Nodes, node)
-	return node, nil
+	return nil
 }
 
-// createProcess returns a process with the flags that both roles share. A zero port selects the
-// saved port or a free one.
-func (c *Cluster) createProcess(role Role, index, port int) (*Process, error) {
+// createProcess returns a process with the flags that both roles share.
+func (c *Cluster) createProcess(role Role, index int) (*Process, error) {
 	name := GetProcessName(role, index+1)
-	address, err := c.reserveAddress(name, "listen", port)
+	address, err := c.reserveAddress(name, mainListener)
 	if err != nil {
 		return nil, err
 	}
-	adminAddress, err := c.reserveAddress(name, "admin", 0)
+	adminAddress, err := c.reserveAddress(name, "admin")
 	if err != nil {
 		return nil, err
 	}
@@ -143,12 +139,9 @@ func (c *Cluster) getAdvertisedAddress(name, listenAddress string) string {
 	return c.options.Advertise(name, listenAddress)
 }
 
-func (c *Cluster) reserveAddress(name, listener string, number int) (string, error) {
-	key := name + "/" + listener
-	if number == 0 {
-		number = c.layout.Ports[key]
-	}
-	port, err := ReservePort(number)
+func (c *Cluster) reserveAddress(name, listener string) (string, error) {
+	key := getPortKey(name, listener)
+	port, err := ReservePort(c.layout.assignPort(key))
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", name, err)
 	}

@@ -6,13 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 const (
 	layoutFileName   = "layout.json"
 	manifestFileName = "cluster.json"
+	// mainListener names the listener of --listen.
+	mainListener = "listen"
 )
 
 // layout is what a directory keeps between runs.
@@ -25,6 +30,40 @@ type layout struct {
 	// Initialized records that "seqkv init" succeeded. It never runs again, so that stores that
 	// lost their data do not form a new cluster.
 	Initialized bool `json:"initialized"`
+
+	// nextPort is the lowest number that assignPort may return, and usedPorts has those that it skips.
+	nextPort  int
+	usedPorts map[int]bool
+}
+
+func getPortKey(name, listener string) string { return name + "/" + listener }
+
+// assignPort returns the saved port of key, or else the next unused one from the base port. Without
+// a base port it returns zero, which selects a free one.
+func (l *layout) assignPort(key string) int {
+	if l.Ports[key] == 0 && l.BasePort != 0 {
+		for l.usedPorts[l.nextPort] {
+			l.nextPort++
+		}
+		l.Ports[key] = l.nextPort
+		l.nextPort++
+	}
+	return l.Ports[key]
+}
+
+// setBasePort prepares assignPort. A new basePort discards the saved ports, except the addresses of
+// stores, which are permanent.
+func (l *layout) setBasePort(basePort int, excludedPorts []int) {
+	if basePort != 0 && basePort != l.BasePort {
+		l.BasePort = basePort
+		maps.DeleteFunc(l.Ports, func(key string, _ int) bool {
+			return !strings.HasPrefix(key, string(RoleStore)) || !strings.HasSuffix(key, mainListener)
+		})
+	}
+	l.nextPort, l.usedPorts = l.BasePort, map[int]bool{}
+	for _, number := range slices.AppendSeq(slices.Clone(excludedPorts), maps.Values(l.Ports)) {
+		l.usedPorts[number] = true
+	}
 }
 
 // Exists reports whether directory has the layout of an earlier cluster.
@@ -53,7 +92,7 @@ func loadLayout(options *Options) (*layout, error) {
 	case options.StoreCount != 0 && options.StoreCount != result.StoreCount:
 		return nil, fmt.Errorf("directory %s has a cluster of %d stores, not %d", options.Directory, result.StoreCount, options.StoreCount)
 	}
-	result.BasePort = cmp.Or(options.BasePort, result.BasePort)
+	result.setBasePort(options.BasePort, options.ExcludedPorts)
 	return result, nil
 }
 

@@ -15,6 +15,8 @@ const (
 	maxStoreCount     = 64
 	maxNodeCount      = 2000
 	maxPort           = 65535
+	portsPerStore     = 2
+	portsPerNode      = 4
 
 	// storeMemoryPercent is the share of physical memory that GetStoreMemoryShare divides.
 	storeMemoryPercent = 60
@@ -36,8 +38,11 @@ type Options struct {
 	StoreCount int
 	// NodeCount is the number of "seqkv node" processes. It may be zero.
 	NodeCount int
-	// BasePort is the API port of the first node. Zero selects the saved ports, or free ones.
+	// BasePort is the first of consecutive ports: those of the nodes' APIs, and then all others.
+	// Zero selects the saved ports, or free ones.
 	BasePort int
+	// ExcludedPorts are skipped after BasePort, because the database has them.
+	ExcludedPorts []int
 
 	// Replicas, QueuePartitions, HasDedicatedLog and SplitKeys are passed to "seqkv init" if they are set.
 	Replicas        int
@@ -77,6 +82,11 @@ func GetStoreMemoryShare(storeCount int) int64 {
 	return platform.GetMemoryBytes() * storeMemoryPercent / 100 / int64(cmp.Or(storeCount, DefaultStoreCount))
 }
 
+func (o *Options) getMaxBasePort() int {
+	portCount := portsPerStore*cmp.Or(o.StoreCount, DefaultStoreCount) + portsPerNode*o.NodeCount
+	return maxPort + 1 - portCount - len(o.ExcludedPorts)
+}
+
 // Normalize validates o and makes its paths absolute, so that commands work from any directory.
 // Errors name the flags of "seqkv dev".
 func (o *Options) Normalize() error {
@@ -92,8 +102,8 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--stores is %d, expected 1 to %d", o.StoreCount, maxStoreCount)
 	case o.NodeCount < 0 || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("--nodes is %d, expected 0 to %d", o.NodeCount, maxNodeCount)
-	case o.BasePort < 0 || o.BasePort+o.NodeCount-1 > maxPort:
-		return fmt.Errorf("--base-port is %d, expected 1 to %d for %d nodes", o.BasePort, maxPort-o.NodeCount+1, o.NodeCount)
+	case o.BasePort < 0 || o.BasePort != 0 && o.BasePort > o.getMaxBasePort():
+		return fmt.Errorf("--base-port is %d, expected 1 to %d for %d nodes", o.BasePort, o.getMaxBasePort(), o.NodeCount)
 	}
 	for _, path := range []*string{&o.Binary, &o.Directory, &o.TLSDirectory} {
 		if *path == "" {

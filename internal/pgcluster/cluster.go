@@ -36,6 +36,8 @@ const (
 
 // Options describes a cluster.
 type Options struct {
+	// BasePort is the first of three consecutive ports for a new Directory. Zero selects free ones.
+	BasePort int
 	// Directory holds data and logs. An existing one keeps its data, ports and primary.
 	Directory string
 	// SharedBuffersBytes is shared_buffers of each server. The default is 128 MiB.
@@ -117,6 +119,9 @@ func (c *Cluster) prepareDirectory() (err error) {
 		return err
 	}
 	for index := range serverCount {
+		if c.layout.Ports[index] == 0 && c.options.BasePort != 0 {
+			c.layout.Ports[index] = c.options.BasePort + index
+		}
 		port, err := devcluster.ReservePort(c.layout.Ports[index])
 		if err != nil {
 			return err
@@ -238,6 +243,9 @@ func (c *Cluster) PromoteUnchecked(ctx context.Context, promoted *Server) error 
 	c.primary = promoted
 	return nil
 }
+
+// GetPorts returns the port of each server.
+func (c *Cluster) GetPorts() []int { return c.layout.Ports[:] }
 
 // Close stops the servers and releases the ports. It keeps the data.
 func (c *Cluster) Close() { c.stop(fastShutdown) }
