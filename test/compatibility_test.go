@@ -19,20 +19,6 @@ import (
 	"github.com/seqkv/seqkv/test/history"
 )
 
-// startMixedLayout starts a cluster of the previous release.
-func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
-	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("the previous release is built from git history, and this is not a git checkout")
-	}
-	var err error
-	options.Binary, err = buildPreviousBinary()
-	require.NoError(t, err)
-	return &mixedCluster{
-		Cluster: startCluster(t, harness.Options{Options: options}), t: t,
-		oldBinary: options.Binary, newBinary: getBinary(t), decided: map[string]*history.Transaction{},
-	}
-}
-
 // previousLayouts start a cluster of the previous release.
 var previousLayouts = map[string]func(*testing.T) *mixedCluster{
 	"plain": startMixedCluster,
