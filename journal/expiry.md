@@ -51,3 +51,7 @@ A successor's clock can be behind its predecessor's. The first version raised ne
 ## What failed
 
 The filter that reduces entries for a shard copied the idempotency key but not its TTL, so only stores that read entries from a peer lost the deadline. The sharded run of the backend contract found it.
+
+Expiries make long runs of deletes, and a simulated run then stopped advancing: a merge of tombstones reported its own scan as another run to merge. The base's reader counts the rows of later checkpoints, which no merge removes, so the goroutine used a whole core until the base advanced. A merge's scans now report nothing.
+
+The checker learns an expiry's keys from the change feed. Before the log was retained for feeds, 3 of about 40 simulated runs could not be completed.

@@ -34,9 +34,10 @@ type storedReader struct {
 	keyspace keyspace
 	iterator *pebble.Iterator
 	// engine and base are set if the snapshot is a base.
-	engine       *Engine
-	base         *baseSnapshot
-	lower, upper []byte
+	engine            *Engine
+	base              *baseSnapshot
+	lower, upper      []byte
+	ignoresTombstones bool
 }
 
 func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, error) {
@@ -74,7 +75,7 @@ func (r *storedReader) iterate(
 	}
 	r.iterator.ResetStats()
 	for isValid := first(); ; isValid = next() {
-		if r.engine != nil && r.keyspace == rowKeyspace {
+		if r.engine != nil && r.keyspace == rowKeyspace && !r.ignoresTombstones {
 			r.reportTombstones(start, end, reverse)
 		}
 		if !isValid {

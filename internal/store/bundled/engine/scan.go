@@ -20,6 +20,9 @@ type scanner struct {
 	rowcache.Scanner
 	keyspace keyspace
 	window   rowcache.Window
+	// isMerging is set for the scans of a merge of tombstones. If they reported the run again, a merge that
+	// changes nothing would repeat without end.
+	isMerging bool
 }
 
 // configure sets the table and the snapshot that s reads, and the limits of its result.
@@ -77,6 +80,7 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 		if err != nil {
 			return err
 		}
+		reader.ignoresTombstones = s.isMerging
 		maxRows := min(max(s.MaxRows-s.Result.GetRowCount()+1, minWindowRows, s.LeadingTombstoneCount), maxWindowRows)
 		err = reader.readWindow(&s.window, start, end, s.Reverse, maxRows, min(s.MaxBytes, maxWindowBytes))
 		reader.close()

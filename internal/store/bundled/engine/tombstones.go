@@ -134,11 +134,16 @@ func (e *Engine) countStoredTombstones(start, end []byte) (int, error) {
 	return int(pointCount), iterator.Close()
 }
 
+// newMergeScanner returns a scanner for one row of s.
+func (e *Engine) newMergeScanner(s *snapshot) *scanner {
+	return (&scanner{isMerging: true}).configure(e.rows, s.stamp, 1, maxWindowBytes)
+}
+
 // findEmptyRange returns the widest range around key in which s has no row, and the number of
 // tombstones that memory has in it.
 func (e *Engine) findEmptyRange(s *snapshot, key []byte) (start, end []byte, tombstoneCount int, err error) {
 	end = rowcache.MaxKey
-	probe := new(scanner).configure(e.rows, s.stamp, 1, maxWindowBytes)
+	probe := e.newMergeScanner(s)
 	if err = e.scanBounds(probe, key, rowcache.MaxKey); err != nil {
 		return nil, nil, 0, err
 	}
