@@ -88,8 +88,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "early expiry", path: "internal/sequencer/resolver/expiry.go",
-		original: "r.expireIfUnchanged(d)\n\t\t} else {", replacement: "r.expireIfDue(hashKey(d.key), d.key, d.expireTime)\n} else {",
-		rules: []history.Rule{history.RuleEarlyExpiry}, hasDeadlines: true,
+		original:    "r.expireIfUnchanged(d)\n\t\t} else {",
+		replacement: "r.expireIfDue(hashKey(d.key), d.key, d.expireTime)\n} else {",
+		rules:       []history.Rule{history.RuleEarlyExpiry}, hasDeadlines: true,
 	},
 	{
 		name: "commit on an expired key", path: "internal/sequencer/resolver/expiry.go",

@@ -243,7 +243,9 @@ func (c *checker) replayCommits() {
 			c.reportViolation(RuleSerializable, "%v should have the add results %v: %v", commit.outcome, result.addResults, transaction)
 		}
 		if transaction.IdempotencyKey != "" {
-			result.writes[transaction.IdempotencyKey] = cell{value: commit.id, exists: true, ttl: transaction.IdempotencyTTL}
+			result.writes[transaction.IdempotencyKey] = cell{
+				value: commit.id, exists: true, ttl: transaction.IdempotencyTTL,
+			}
 		}
 		c.model.applyWrites(result.writes, previous+1, commit.outcome.CommitTime)
 	}

@@ -60,8 +60,9 @@ func encodeScan(scan history.Scan) seqkv.ScanRequest {
 
 func encodeTransaction(id seqkv.ID, transaction *history.Transaction) *seqkv.Transaction {
 	encoded := &seqkv.Transaction{
-		ID: id, IdempotencyKey: append([]byte(nil), transaction.IdempotencyKey...), IdempotencyTTL: transaction.IdempotencyTTL,
-		ReadKeys: mapSlice(transaction.ReadKeys, encodeKey), ReadRanges: mapSlice(transaction.ReadRanges, encodeRange),
+		ID: id, IdempotencyKey: append([]byte(nil), transaction.IdempotencyKey...),
+		IdempotencyTTL: transaction.IdempotencyTTL,
+		ReadKeys:       mapSlice(transaction.ReadKeys, encodeKey), ReadRanges: mapSlice(transaction.ReadRanges, encodeRange),
 		Conditions: mapSlice(transaction.Conditions, func(c history.Condition) seqkv.Condition {
 			return seqkv.Condition{Kind: conditionKinds[c.Kind], Key: []byte(c.Key), Value: []byte(c.Value), Version: c.Version}
 		}),

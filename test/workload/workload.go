@@ -46,8 +46,10 @@ func Start(clients []*Client, options Options) (stop func()) {
 	var group sync.WaitGroup
 	for index := range len(clients) * options.WorkersPerClient {
 		w := &worker{
-			generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, uint64(index))), hasDeadlines: options.HasDeadlines},
-			home:      clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
+			generator: generator{
+				Rand: rand.New(rand.NewPCG(options.Seed, uint64(index))), hasDeadlines: options.HasDeadlines,
+			},
+			home: clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
 		}
 		group.Go(func() {
 			for !isStopped.Load() {
@@ -125,7 +127,9 @@ func (w *worker) runScenario() {
 	rememberSample(w.generator, &w.snapshots, read.Snapshot)
 	if w.hasDeadlines && w.hasChance(2) {
 		// A replaced store lacks the old changes. Complete repeats a call that fails.
-		w.callAnyNode(func(ctx context.Context, client *Client) { _ = client.collectExpiries(ctx, read.Snapshot.Version) })
+		w.callAnyNode(func(ctx context.Context, client *Client) {
+			_ = client.collectExpiries(ctx, read.Snapshot.Version)
+		})
 	}
 	switch choice := w.IntN(100); {
 	case choice < 35:
