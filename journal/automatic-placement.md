@@ -49,7 +49,16 @@ The busiest store ends at 1.00 to 1.20 times the mean in all three quantities, w
 - If all members of a shard change at once, no new copy can serve the snapshots of running transactions. The old copies
   now stay until those have expired.
 
-## Not measured
+## Latency during moves
 
-The slowdown of imports (`shard/pacer.go`) has a unit test, but its effect on p99 was not measured. Its thresholds are
-guesses.
+Six stores on one 32-core machine, 1 GB in one shard, 15,000 tx/s of `trade`, three runs. With manual placement p99 was
+11 to 14 ms. In the 25 s after placement became automatic it was 270 ms, 981 ms and over 1% failed, and 0, 1,562 and
+5,196 transactions failed. The machine was about two thirds busy over the whole run.
+
+A repetition showed level 0 growing from 1 to 14 sublevels while the shard was split to 74. Every split made each holder
+take a checkpoint and reopen its streams of entries, and so did every dropped copy. Splits and merges now do neither,
+and a drop takes no checkpoint. **The latency was not measured again after that**, and other causes may remain: the
+cold caches of new copies, a checkpoint per imported shard, and the compactions after a drop.
+
+The slowdown of imports (`shard/pacer.go`) reached its floor within 7 s in that repetition. Its effect by itself was
+not measured, and its thresholds are guesses.

@@ -23,7 +23,9 @@ var automaticOptions = devcluster.Options{
 }
 
 // waitForTopology returns the first topology for which check returns nil.
-func waitForTopology(t *testing.T, cluster *harness.Cluster, check func(*clusterpb.Topology) error) *clusterpb.Topology {
+func waitForTopology(
+	t *testing.T, cluster *harness.Cluster, check func(*clusterpb.Topology) error,
+) *clusterpb.Topology {
 	t.Helper()
 	var addresses []string
 	for _, store := range cluster.Stores {

@@ -89,5 +89,7 @@ func describeJSONError(err error) error {
 }
 
 func describeKind(kind byte) string {
-	return map[byte]string{'{': "object", '[': "array", '0': "number", '"': "string", 't': "boolean", 'f': "boolean"}[kind]
+	return map[byte]string{
+		'{': "object", '[': "array", '0': "number", '"': "string", 't': "boolean", 'f': "boolean",
+	}[kind]
 }

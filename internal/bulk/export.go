@@ -122,7 +122,8 @@ func (e *exporter) scanPage(
 func (e *exporter) scanRange(ctx context.Context, keys seqkv.Range) error {
 	defer e.scanCount.Add(-1)
 	for {
-		response, err := e.scanPage(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: seqkv.MaxScanRows}, true)
+		request := seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: seqkv.MaxScanRows}
+		response, err := e.scanPage(ctx, request, true)
 		if err != nil {
 			return err
 		}

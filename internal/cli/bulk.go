@@ -42,7 +42,7 @@ func newImportCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import [FILE]",
 		Short: "Put the keys of a file with one JSON object per line",
-		Long: `Put the keys of FILE or standard input, in many transactions. Each line is an object as 'seqkv export' writes it:
+		Long: `Put the keys of FILE or standard input, in many transactions. Each line is a JSON object with
 "key" or "key_base64", "value" or "value_base64", and optionally "expire_time". Existing keys are overwritten,
 and of lines with the same key the last wins. The import stops before the first invalid line.`,
 		Example: `  echo '{"key":"player/bob/gold","value":"100"}' | seqkv import` + "\n  seqkv import players.jsonl",
@@ -52,7 +52,7 @@ and of lines with the same key the last wins. The import stops before the first 
 	client, flags := app.addClientFlags(command), command.Flags()
 	var options bulk.ImportOptions
 	flags.IntVar(&options.Concurrency, "concurrency", defaultImportConcurrency, "transactions of 0.5 MB in flight")
-	flags.Int64Var(&options.SkippedLineCount, "skip-lines", 0, "resume after this many lines, which an earlier run reported")
+	flags.Int64Var(&options.SkippedLineCount, "skip-lines", 0, "resume after this many lines")
 	isVerifyOnly := flags.Bool("verify-only", false, "check the lines and contact no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.SkippedLineCount < 0 {
@@ -82,7 +82,9 @@ and of lines with the same key the last wins. The import stops before the first 
 }
 
 // importLines only checks the lines if db is nil.
-func (s *session) importLines(ctx context.Context, db bulk.Database, input io.Reader, options bulk.ImportOptions) error {
+func (s *session) importLines(
+	ctx context.Context, db bulk.Database, input io.Reader, options bulk.ImportOptions,
+) error {
 	verb, advance, finish, reportedCount := "imported", func(int) {}, func() {}, int64(0)
 	if db == nil {
 		verb = "verified"
@@ -136,7 +138,7 @@ They are from one snapshot. Where that cannot last, the export continues at a ne
 	flags := command.Flags()
 	client := app.addConnectionFlags(flags)
 	options := bulk.ExportOptions{FormatItem: func(item seqkv.Item) string { return formatJSON(newItemJSON(item)) }}
-	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; with more than 1 the lines are not in key order")
+	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; only 1 keeps the key order")
 	start := flags.String("start", "", "first key")
 	end := flags.String("end", "", "key after the last one")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -150,7 +152,9 @@ They are from one snapshot. Where that cannot last, the export continues at a ne
 			return err
 		}
 		debug.SetGCPercent(importGCPercent)
-		return client.runSession(command, func(ctx context.Context, s *session) error { return s.exportLines(ctx, options) })
+		return client.runSession(command, func(ctx context.Context, s *session) error {
+			return s.exportLines(ctx, options)
+		})
 	}
 	return command
 }

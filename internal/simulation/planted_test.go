@@ -102,8 +102,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "zones-ignored", directory: "internal/store",
-		original: "if process.Zone == \"\" {\n\t\treturn failureDomain{name", replacement: "if true {\nreturn failureDomain{name",
-		layout: "automatic", faults: "lose-zone,replace-store", expected: `progress: expected that \S+ commits`,
+		original:    "if process.Zone == \"\" {\n\t\treturn failureDomain{name",
+		replacement: "if true {\nreturn failureDomain{name",
+		layout:      "automatic", faults: "lose-zone,replace-store", expected: `progress: expected that \S+ commits`,
 	},
 	{
 		name: "merge-of-a-partial-copy", directory: "internal/store",

@@ -148,16 +148,19 @@ func (d *Store) hasSource(extent *clusterpb.Extent) bool {
 // dropCopies makes kept the served extents and deletes the rows of dropped. Outcomes stay until
 // they expire, because a final outcome is never wrong.
 func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
-	served := d.copies.Load().served
-	if !slices.EqualFunc(kept, served, (*clusterpb.Extent).EqualVT) {
-		// The writes continue until a restart would no longer take the old extents for complete.
-		next := newCopySet(served)
-		next.served, next.servesEverything = kept, kept.IsEverything()
+	if before := d.copies.Load(); !slices.EqualFunc(kept, before.served, (*clusterpb.Extent).EqualVT) {
+		// The writes continue until the metadata no longer has the old extents. That needs no checkpoint, because
+		// one that lacks a write has the metadata too.
+		next := newCopySet(kept)
+		next.applied = before.applied
 		d.setCopySet(next)
-		if err := d.storeCopySet(kept, d.loss.Load()); err != nil {
+		if err := d.engine.SetMetadata(encodeMetadata(kept, d.loss.Load(), nil)); err != nil {
 			return err
 		}
-		d.setCopySet(newCopySet(kept))
+		// After a split or a merge alone, the streams of entries stay open.
+		if !containsExtents(kept, before.served) {
+			d.setCopySet(newCopySet(kept))
+		}
 	}
 	for _, extent := range dropped {
 		if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,8 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stride.Load() > 0 {
-		s.windows = append(s.windows[max(len(s.windows)+1-windowCount, 0):], sampleWindow{s.current, now.Sub(s.windowStart)})
+		kept := s.windows[max(len(s.windows)+1-windowCount, 0):]
+		s.windows = slices.Concat(kept, []sampleWindow{{s.current, now.Sub(s.windowStart)}})
 	}
 	var windowLoad, totalLoad, seconds float64
 	for _, window := range s.windows {

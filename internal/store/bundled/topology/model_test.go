@@ -364,7 +364,8 @@ func TestClusterBalancesItself(t *testing.T) {
 		{4, 0, 4, 20e9, 0},
 		{5, 0, 4, 20e9, 0},
 	} {
-		t.Run(fmt.Sprintf("%d stores, %d zones, %d streams", test.processCount, test.zoneCount, test.streamCount), func(t *testing.T) {
+		name := fmt.Sprintf("%d stores, %d zones, %d streams", test.processCount, test.zoneCount, test.streamCount)
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, test.processCount, test.zoneCount)
 			m.loadSequentially(test.totalBytes, test.streamCount, 800)

@@ -62,7 +62,9 @@ type round struct {
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
-func (p *Planner) newRound(topology *clusterpb.Topology, shards []*measuredShard, isAvailable func(string) bool) *round {
+func (p *Planner) newRound(
+	topology *clusterpb.Topology, shards []*measuredShard, isAvailable func(string) bool,
+) *round {
 	r := &round{
 		Planner: p, spreadRules: newSpreadRules(topology), topology: topology, shards: shards,
 		byName: make(map[string]*processState),

@@ -164,7 +164,8 @@ func spreadLeaders(placements []*clusterpb.Placement) {
 func (r *round) selectSplitKeys() (keys [][]byte) {
 	for _, shard := range r.shards {
 		isHeavy := func(dimension int) bool {
-			return shard.weight[dimension] > r.splitWeight[dimension] && (dimension == dimensionBytes || r.isUneven[dimension])
+			return shard.weight[dimension] > r.splitWeight[dimension] &&
+				(dimension == dimensionBytes || r.isUneven[dimension])
 		}
 		var candidates [][]byte
 		if isHeavy(dimensionBytes) {

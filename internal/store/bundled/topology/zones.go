@@ -196,7 +196,9 @@ func (r spreadRules) interleaveGroups(processes []*clusterpb.Process) []*cluster
 		indexes[process] = sizes[group]*len(processes) + firstRanks[group]
 		sizes[group]++
 	}
-	return slices.SortedFunc(slices.Values(processes), func(a, b *clusterpb.Process) int { return indexes[a] - indexes[b] })
+	return slices.SortedFunc(slices.Values(processes), func(a, b *clusterpb.Process) int {
+		return indexes[a] - indexes[b]
+	})
 }
 
 // GetZoneWarnings describes the ways in which the loss of one zone can be worse than the loss of one process.
