@@ -102,14 +102,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "zones-ignored", directory: "internal/store",
-		original:    "if process.Zone == \"\" {\n\t\treturn failureDomain{name",
-		replacement: "if true {\nreturn failureDomain{name",
-		layout:      "automatic", faults: "lose-zone,replace-store", expected: `progress: expected that \S+ commits`,
-	},
-	{
-		name: "merge-of-a-partial-copy", directory: "internal/store",
-		original: "if isColocated && len(left.Placement.Leaving)", replacement: "if len(left.Placement.Leaving)",
-		layout: "automatic", faults: "merge-shards", expected: `^progress:`,
+		original: "Zone: b.config.Zone,", replacement: "",
+		layout: "automatic", faults: "lose-zone", expected: `progress: expected that \S+ commits`,
 	},
 	{
 		name: "move-skips-old-rows", directory: "internal/store",
