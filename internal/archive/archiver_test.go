@@ -24,7 +24,7 @@ import (
 
 var testConfig = Config{Retention: time.Hour, BaseInterval: time.Hour, Parallelism: 4, partBytes: 1}
 
-func openDirectory(t testing.TB) objectstore.Store {
+func openDirectory(t *testing.T) objectstore.Store {
 	objects, err := objectstore.Open(t.TempDir()+"/new/archive", objectstore.BucketOptions{})
 	require.NoError(t, err)
 	return objects

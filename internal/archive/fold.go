@@ -4,94 +4,161 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
+	// foldPartCount goroutines share the keys by hash, because a write costs about three cache misses.
+	foldPartCount = 8
 	// foldedWriteBytes estimates the memory of a write beside its key and value.
-	foldedWriteBytes = 160
+	foldedWriteBytes = 80
 	// maxFlushRows is the number of rows per chunk of a flush.
 	maxFlushRows = 4096
 )
 
-// foldedWrite is the last change of one key.
+// foldedWrite is the last change of one key. It has no pointer, so the garbage collector skips the fold.
 type foldedWrite struct {
-	key, value []byte
+	// The key and then the value are at offset in foldPart.data.
+	offset int
 	// version is zero for a delete.
-	version    uint64
-	expireTime int64
+	version                               uint64
+	expireTime                            int64
+	keyLength, valueLength, valueCapacity int32
 	// rangeCount is the number of range deletes before it.
-	rangeCount int
+	rangeCount int32
 }
 
-// fold is the net effect of consecutive transactions.
-type fold struct {
+// foldPart is the net effect of consecutive transactions on a share of the keys.
+type foldPart struct {
+	data   []byte
 	writes []foldedWrite
-	// indexes maps a key to its element of writes.
-	indexes   map[string]int
-	ranges    []*pb.Deletion
-	byteCount int
+	// indexes maps the hash of a key to its element of writes. A key whose hash is taken uses the next one.
+	indexes map[uint64]int32
+	// ranges has every range delete, whatever its keys.
+	ranges     []*pb.Deletion
+	rangeBytes int
 }
 
-func newFold() *fold { return &fold{indexes: map[string]int{}} }
+// fold is the net effect of consecutive transactions. The zero value is empty.
+type fold [foldPartCount]foldPart
 
-func (f *fold) addEvent(event *txn.Event) {
-	for index := range event.Changes {
-		change := &event.Changes[index]
-		if change.Kind == txn.MutationDeleteRange {
-			f.ranges = append(f.ranges, &pb.Deletion{Key: bytes.Clone(change.Key), End: bytes.Clone(change.End)})
-			f.byteCount += len(change.Key) + len(change.End) + foldedWriteBytes
-			continue
+func (f *fold) getByteCount() (byteCount int) {
+	for index := range f {
+		byteCount += len(f[index].data) + len(f[index].writes)*foldedWriteBytes + f[index].rangeBytes
+	}
+	return byteCount
+}
+
+func (f *fold) runParts(task func(index int, part *foldPart)) {
+	var tasks sync.WaitGroup
+	for index := range f {
+		tasks.Go(func() { task(index, &f[index]) })
+	}
+	tasks.Wait()
+}
+
+// addEvents adds the encoded events, which are valid, through maxVersion.
+func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
+	f.runParts(func(partIndex int, part *foldPart) {
+		var event txn.Event
+		for _, encoded := range events {
+			if _ = event.Decode(encoded); event.Version > maxVersion {
+				return
+			}
+			for index := range event.Changes {
+				change := &event.Changes[index]
+				if change.Kind == txn.MutationDeleteRange {
+					part.ranges = append(part.ranges, &pb.Deletion{Key: bytes.Clone(change.Key), End: bytes.Clone(change.End)})
+					part.rangeBytes += len(change.Key) + len(change.End) + 2*foldedWriteBytes
+				} else if hash := xxh3.Hash(change.Key); hash%foldPartCount == uint64(partIndex) {
+					part.addChange(hash, change, event.Version)
+				}
+			}
 		}
-		writeIndex, isFound := f.indexes[string(change.Key)]
-		if !isFound {
-			writeIndex, f.indexes[string(change.Key)] = len(f.writes), len(f.writes)
-			f.writes = append(f.writes, foldedWrite{key: bytes.Clone(change.Key)})
-			f.byteCount += 2*len(change.Key) + foldedWriteBytes
+	})
+}
+
+func (p *foldPart) getKey(write *foldedWrite) []byte {
+	return p.data[write.offset:][:write.keyLength]
+}
+
+func (p *foldPart) getValue(write *foldedWrite) []byte {
+	return p.data[write.offset+int(write.keyLength):][:write.valueLength]
+}
+
+func (p *foldPart) addChange(hash uint64, change *txn.Change, version uint64) {
+	index, isFound := p.indexes[hash]
+	for isFound && !bytes.Equal(p.getKey(&p.writes[index]), change.Key) {
+		hash++
+		index, isFound = p.indexes[hash]
+	}
+	if !isFound {
+		if p.indexes == nil {
+			p.indexes = map[uint64]int32{}
 		}
-		write := &f.writes[writeIndex]
-		f.byteCount += max(len(change.Value)-cap(write.value), 0)
-		write.value, write.version = append(write.value[:0], change.Value...), event.Version
-		write.expireTime, write.rangeCount = change.ExpireTime, len(f.ranges)
-		if change.Kind == txn.MutationDelete {
-			write.version = 0
-		}
+		index, p.writes = int32(len(p.writes)), append(p.writes, foldedWrite{valueCapacity: -1})
+		p.indexes[hash] = index
+	}
+	write := &p.writes[index]
+	if write.valueLength = int32(len(change.Value)); write.valueLength > write.valueCapacity {
+		write.offset, write.keyLength, write.valueCapacity = len(p.data), int32(len(change.Key)), write.valueLength
+		p.data = append(append(p.data, change.Key...), change.Value...)
+	} else {
+		copy(p.getValue(write), change.Value)
+	}
+	write.version, write.expireTime, write.rangeCount = version, change.ExpireTime, int32(len(p.ranges))
+	if change.Kind == txn.MutationDelete {
+		write.version = 0
 	}
 }
 
-// flush emits the deletions, and then the rows in key order, and empties f.
+// flush emits the deletions, and then the rows of each part in key order, and empties f.
 func (f *fold) flush(emit func(*pb.Dump) error) error {
-	defer func() { *f = *newFold() }()
-	slices.SortFunc(f.writes, func(a, b foldedWrite) int { return bytes.Compare(a.key, b.key) })
-	f.applyRanges()
-	if err := emit(&pb.Dump{Deletions: f.ranges}); err != nil {
+	defer func() { *f = fold{} }()
+	f.runParts(func(_ int, p *foldPart) {
+		slices.SortFunc(p.writes, func(a, b foldedWrite) int { return bytes.Compare(p.getKey(&a), p.getKey(&b)) })
+		p.applyRanges()
+	})
+	if err := emit(&pb.Dump{Deletions: f[0].ranges}); err != nil {
 		return err
 	}
 	for _, isDeletion := range []bool{true, false} {
-		for writes := range slices.Chunk(f.writes, maxFlushRows) {
-			dump := &pb.Dump{}
-			for _, w := range writes {
-				if isDeletion && w.version == 0 {
-					dump.Deletions = append(dump.Deletions, &pb.Deletion{Key: w.key})
-				} else if !isDeletion && w.version != 0 {
-					dump.Rows = append(dump.Rows, &pb.Row{Key: w.key, Value: w.value, Version: w.version, ExpireTime: w.expireTime})
+		for index := range f {
+			for writes := range slices.Chunk(f[index].writes, maxFlushRows) {
+				if err := emit(f[index].newDump(writes, isDeletion)); err != nil {
+					return err
 				}
-			}
-			if err := emit(dump); err != nil {
-				return err
 			}
 		}
 	}
 	return nil
 }
 
+// newDump returns either the deletions or the rows among writes.
+func (p *foldPart) newDump(writes []foldedWrite, isDeletion bool) *pb.Dump {
+	dump := &pb.Dump{}
+	for index := range writes {
+		w := &writes[index]
+		if isDeletion && w.version == 0 {
+			dump.Deletions = append(dump.Deletions, &pb.Deletion{Key: p.getKey(w)})
+		} else if !isDeletion && w.version != 0 {
+			row := &pb.Row{Key: p.getKey(w), Value: p.getValue(w), Version: w.version, ExpireTime: w.expireTime}
+			dump.Rows = append(dump.Rows, row)
+		}
+	}
+	return dump
+}
+
 // applyRanges turns each of the sorted writes into a delete if a later range delete covers it. Only the
 // last range over a write matters, so each write is visited once however many ranges overlap.
-func (f *fold) applyRanges() {
+func (p *foldPart) applyRanges() {
 	// next is a disjoint-set forest that leads from an index to the first unvisited one at or after it.
-	next := make([]int, len(f.writes)+1)
+	next := make([]int, len(p.writes)+1)
 	for index := range next {
 		next[index] = index
 	}
@@ -102,13 +169,13 @@ func (f *fold) applyRanges() {
 		return index
 	}
 	search := func(key []byte) int {
-		return sort.Search(len(f.writes), func(index int) bool { return bytes.Compare(f.writes[index].key, key) >= 0 })
+		return sort.Search(len(p.writes), func(index int) bool { return bytes.Compare(p.getKey(&p.writes[index]), key) >= 0 })
 	}
-	for rangeIndex, deletion := range slices.Backward(f.ranges) {
+	for rangeIndex, deletion := range slices.Backward(p.ranges) {
 		end := search(deletion.End)
 		for index := findUnvisited(search(deletion.Key)); index < end; index = findUnvisited(index) {
-			if next[index] = index + 1; f.writes[index].rangeCount <= rangeIndex {
-				f.writes[index].version = 0
+			if next[index] = index + 1; int(p.writes[index].rangeCount) <= rangeIndex {
+				p.writes[index].version = 0
 			}
 		}
 	}

@@ -42,28 +42,22 @@ func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writ
 		"versions",
 	)
 	defer finish()
-	writes, sequence := newFold(), p.base.Start.Sequence
-	var event txn.Event
+	writes, sequence := &fold{}, p.base.Start.Sequence
+	var events [][]byte
 	err = visitInOrder(ctx, p.segments, p.repository.loadSegment, func(_ segment, batches []*pb.ChangeBatch) error {
 		for _, batch := range batches {
 			if batch.Sequence <= sequence || batch.Sequence > p.Target.Sequence {
 				continue
 			}
-			sequence = batch.Sequence
-			for _, encoded := range batch.Events {
-				if err := event.Decode(encoded); err != nil {
-					return err
-				} else if event.Version <= p.Target.Version {
-					writes.addEvent(&event)
-				}
-			}
+			sequence, events = batch.Sequence, append(events, batch.Events...)
 			advance(int(min(batch.LastVersion, p.Target.Version) + 1 - batch.FirstVersion))
 			isCut := batch.LastVersion > p.Target.Version
 			if err := emit(&pb.Dump{Outcomes: p.selectOutcomes(batch.Outcomes, isCut)}); err != nil {
 				return err
 			}
 		}
-		if writes.byteCount < foldBytes {
+		writes.addEvents(events, p.Target.Version)
+		if events = events[:0]; writes.getByteCount() < foldBytes {
 			return nil
 		}
 		return writes.flush(emit)

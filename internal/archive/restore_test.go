@@ -23,11 +23,11 @@ import (
 
 type testCluster struct {
 	*seqkvtest.Cluster
-	t      testing.TB
+	t      *testing.T
 	client *client.Client
 }
 
-func startCluster(t testing.TB) *testCluster {
+func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{Cluster: seqkvtest.StartCluster(t), t: t}
 	var err error
 	c.client, err = client.Open(
