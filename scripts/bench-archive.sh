@@ -11,8 +11,8 @@ start_cluster() {
   "$binary" dev --dir "$directory/$1" --base-port 0 --nodes 1 --store-memory-mib "$memory" >/dev/null 2>&1 &
   cluster_pid=$!
   until [ -s "$directory/$1/cluster.json" ]; do kill -0 "$cluster_pid" && sleep 0.1; done
-  stores=$(python3 -c 'import json, sys; print(",".join(s["address"] for s in json.load(sys.stdin)["stores"]))' \
-    <"$directory/$1/cluster.json")
+  stores=$(tr -d ' \n' <"$directory/$1/cluster.json" | grep -o '"role":"store","pid":[0-9]*,"address":"[^"]*' |
+    cut -d '"' -f 10 | paste -s -d ,)
 }
 
 start_cluster source

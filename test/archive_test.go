@@ -21,12 +21,12 @@ import (
 )
 
 // startArchiver runs `seqkv archive` until the returned function kills it or the test ends.
-func startArchiver(t *testing.T, source *harness.Cluster, directory string) (kill func()) {
+func startArchiver(t *testing.T, source *harness.Cluster, directory, baseInterval string) (kill func()) {
 	logFile, err := os.CreateTemp(filepath.Join(source.GetDirectory(), "logs"), "archiver-*.log")
 	require.NoError(t, err)
 	defer logFile.Close()
 	command := exec.CommandContext(t.Context(), getBinary(t), "archive", "--to", directory,
-		"--stores", strings.Join(source.StoreAddresses, ","), "--base-interval", "2s")
+		"--stores", strings.Join(source.StoreAddresses, ","), "--base-interval", baseInterval)
 	command.Stderr = logFile
 	require.NoError(t, command.Start())
 	kill = func() {
@@ -75,21 +75,25 @@ func recordRestoredState(t *testing.T, source, target *harness.Cluster, director
 // checker compares a restored state with its model, and the outcomes must end at the restore point.
 func TestArchiveUnderFaults(t *testing.T) {
 	t.Parallel()
-	for _, pair := range [][2]string{{"three", "sharded"}, {"sharded", "three"}, {"postgres", "postgres"}} {
-		t.Run(pair[0]+" to "+pair[1], func(t *testing.T) {
+	// With one base the log spans all faults, and with a short interval the faults hit the bases.
+	for _, scenario := range [][3]string{
+		{"three", "sharded", "24h"}, {"sharded", "three", "2s"}, {"postgres", "postgres", "24h"},
+	} {
+		t.Run(scenario[0]+" to "+scenario[1], func(t *testing.T) {
 			t.Parallel()
-			source, _ := layouts[pair[0]](t)
+			source, _ := layouts[scenario[0]](t)
 			directory := filepath.Join(source.GetDirectory(), "archive")
 			stop := startWorkload(t, source.Clients, 1)
 			require.NoError(t, harness.WaitForCommits(t.Context(), source.Clients))
-			kills := []func(){startArchiver(t, source, directory), startArchiver(t, source, directory)}
+			start := func() func() { return startArchiver(t, source, directory, scenario[2]) }
+			kills := []func(){start(), start()}
 			version := waitForArchivedVersion(t, source, directory, 1)
 			for index, store := range source.Stores[:2] {
 				kills[index]()
 				store.Kill()
 				require.NoError(t, harness.WaitForCommits(t.Context(), source.Clients))
 				require.NoError(t, source.WaitForRecovery(t.Context()))
-				kills[index] = startArchiver(t, source, directory)
+				kills[index] = start()
 				version = waitForArchivedVersion(t, source, directory, read(t, source.Clients[0], "key").Version)
 			}
 			waitForArchivedVersion(t, source, directory, version+100)
@@ -98,7 +102,7 @@ func TestArchiveUnderFaults(t *testing.T) {
 				kill()
 			}
 
-			target, _ := layouts[pair[1]](t)
+			target, _ := layouts[scenario[1]](t)
 			// This version is inside a batch unless it is the last of one.
 			version--
 			recordRestoredState(t, source, target, directory, version)

@@ -1,0 +1,32 @@
+# Long snapshots
+
+## Problem
+
+A version can be read for 5 s after it is superseded, because older snapshots are undo records in memory. Under
+load a scan expired after 1 to 4 million keys, so an audit of one state was impossible.
+
+## Options
+
+None of these was timed; the choice is by what each must hold.
+
+| Option | Holds | Verdict |
+|---|---|---|
+| Keep undo records for longer | Every overwritten value in memory, about 60,000 transactions' worth per second | Minutes at most |
+| One export stream per shard, as a backup has | One connection and one copy per shard | No point reads, no reverse scans, and one failure ends it |
+| Pebble checkpoint directories, recorded in the commit log | Whole tables on disk; survives restarts | A new stored format and a second engine to open per snapshot |
+| **A Pebble snapshot on every copy, named by a random ID** | One old value per changed key on disk | Chosen |
+
+The chosen one reuses `engine.Export` and the read path's fan-out, hedging and failover, and stores nothing. Its
+cost is that a rolling restart ends a snapshot.
+
+## Details that the first sketch missed
+
+- An export needs a checkpoint, which can take longer than a call may. Until it is written the snapshot is pinned in
+  memory anyway, so reads use that.
+- A read touches one copy of one shard, so the idle timeout would drop all other pins. A store that serves a read
+  renews the snapshot on every store, at most every 30 s.
+- After a move, the pin is on a store that the routing table no longer names. Snapshot reads try the other live
+  stores after the current copies. A scan of a merged shard still needs one store that pinned all of it.
+- Each creation forces a checkpoint on every store, and a read-only token may create snapshots. So a released one
+  counts toward the limit of 16 until it is 15 s old, and `seqkv scan` opens none for a single page.
+- An export keeps expired outcomes. A snapshot reads none, and releases them.
