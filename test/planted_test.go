@@ -17,7 +17,6 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
-	"github.com/seqkv/seqkv/test/workload"
 )
 
 var runsPlantedBugs = flag.Bool("planted-bugs", false, "run TestPlantedBugs")
@@ -34,6 +33,10 @@ type plantedBug struct {
 	// rules are the guarantees of which the bug must break at least one.
 	rules                     []history.Rule
 	hasOnlyPuts, hasDeadlines bool
+	// hasContention adds workload.StartContention.
+	hasContention bool
+	// needsNodeSequencer marks a bug whose faults hold the frames between the sequencer and the stores.
+	needsNodeSequencer bool
 }
 
 // lostCommitRules are broken when a reported outcome is lost and its version is used again.
@@ -54,7 +57,7 @@ var plantedBugs = []plantedBug{
 		name: "no fence", path: "internal/store/state.go",
 		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
 		faults: []harness.Fault{harness.DeposeUnnoticed},
-		rules:  lostCommitRules,
+		rules:  lostCommitRules, needsNodeSequencer: true,
 	},
 	{
 		name: "no guard", path: "internal/store/bundled/consensus/log.go",
@@ -62,7 +65,7 @@ var plantedBugs = []plantedBug{
 		faults: []harness.Fault{harness.LoseDrainedEntries},
 		rules:  lostCommitRules,
 		// Every store exits at a batch whose add results do not fit its entries, which leaves no answer to check.
-		hasOnlyPuts: true,
+		hasOnlyPuts: true, needsNodeSequencer: true,
 	},
 	{
 		name: "no fold overlay", path: "internal/sequencer/resolver/prefetch.go",
@@ -74,6 +77,19 @@ var plantedBugs = []plantedBug{
 		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
 		faults: []harness.Fault{harness.Kill.WithTarget(harness.Sequencer)},
 		rules:  lostCommitRules,
+	},
+	{
+		name: "withheld verdict before commit", path: "internal/sequencer/machine/pipeline.go",
+		original:    "m.environment.Commit(write)",
+		replacement: "m.publish(m.resolver.TakeWithheldVerdicts()); m.environment.Commit(write)",
+		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.Sequencer), harness.PowerLossAll},
+		rules:       []history.Rule{history.RuleFinalOutcome}, hasContention: true,
+	},
+	{
+		name: "deferral reported as refusal", path: "internal/node/commits.go",
+		original:    "lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)",
+		replacement: "sent = n.store.Enqueue(entry, w.deliverFailure); return verdict.Result{}, txn.ErrOverloaded",
+		rules:       []history.Rule{history.RuleNoEffect}, hasContention: true,
 	},
 	{
 		name: "verdict before fsync", path: "internal/store/bundled/wal/segments.go",
@@ -154,28 +170,40 @@ func TestPlantedBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug.options.Binary = bug.buildBinary(t)
-			cluster := startCluster(t, harness.Options{Options: withNodeSequencer(bug.options)})
-			injector := harness.NewInjector(cluster, 1)
-			for round := range maxDetectionRounds {
-				stop := startCustomWorkload(t, cluster.Clients, workload.Options{
-					Seed: uint64(round), HasOnlyPuts: bug.hasOnlyPuts, HasDeadlines: bug.hasDeadlines,
-				})
-				time.Sleep(300 * time.Millisecond)
-				var roundError error
-				if len(bug.faults) > 0 {
-					roundError = injector.RunRound(t.Context(), bug.faults[round%len(bug.faults)])
+			for suffix, place := range placements {
+				if suffix == nodeSequencerSuffix || !bug.needsNodeSequencer {
+					t.Run("sequencer"+suffix, func(t *testing.T) {
+						bug.requireDetection(t, startCluster(t, harness.Options{Options: place(bug.options)}))
+					})
 				}
-				stop()
-				report, err := cluster.CheckHistory(newTimeoutContext(t, harness.RecoveryTimeout), withFaults)
-				index := slices.IndexFunc(report.Violations, func(violation history.Violation) bool { return slices.Contains(bug.rules, violation.Rule) })
-				if index >= 0 {
-					t.Logf("found in round %d with violations %v: %.300s", round+1, report.ViolationCounts, report.Violations[index].Message)
-					return
-				}
-				require.NoError(t, roundError)
-				require.NoError(t, err)
 			}
-			t.Fatalf("no violation of %v in %d rounds", bug.rules, maxDetectionRounds)
 		})
 	}
+}
+
+func (b plantedBug) requireDetection(t *testing.T, cluster *harness.Cluster) {
+	injector, run := harness.NewInjector(cluster, 1), newFaultRun(cluster, nil)
+	run.options.HasOnlyPuts, run.options.HasDeadlines = b.hasOnlyPuts, b.hasDeadlines
+	if b.hasContention {
+		variants["contention"](t, run)
+	}
+	for round := range maxDetectionRounds {
+		stop := run.startLoad(t, uint64(round))
+		time.Sleep(300 * time.Millisecond)
+		var roundError error
+		if len(b.faults) > 0 {
+			roundError = injector.RunRound(t.Context(), b.faults[round%len(b.faults)])
+		}
+		stop()
+		report, err := cluster.CheckHistory(newTimeoutContext(t, harness.RecoveryTimeout), withFaults)
+		for _, violation := range report.Violations {
+			if slices.Contains(b.rules, violation.Rule) {
+				t.Logf("found in round %d with violations %v: %.300s", round+1, report.ViolationCounts, violation.Message)
+				return
+			}
+		}
+		require.NoError(t, roundError)
+		require.NoError(t, err)
+	}
+	t.Fatalf("no violation of %v in %d rounds", b.rules, maxDetectionRounds)
 }
