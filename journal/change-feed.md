@@ -38,6 +38,12 @@ new search. For that it must leave at the end of a batch, hence the overdraft.
 A first draft reassigned a congested watch at once if the socket had drained in the meantime. Within a batch that returns
 it to its cursor just after the transaction that it lacks. Reading the code found it; `blockWatch` prevents it.
 
+At first any late watch could start a cursor, up to 8. A benchmark that opened 100,000 watches one after another, all from one
+version, during the load kept all 8 replaying the same log: the feed took 67% of a store's CPU, and commits were refused.
+Now a watch waits while a similar replay is under way, and the waiting ones share the next. A smaller fixed limit would
+have put a watch that resumes after a failover behind replays of minutes. The benchmark also opens its watches before the
+load now, so the gain of this rule was not measured by itself; `TestLateWatchesShareAReplay` covers it.
+
 A version is found by stepping back from the head and bisecting with ordinary batch reads. An index lookup would be faster,
 but would need a new frame for stores without a replica of the commit log.
 

@@ -21,10 +21,8 @@ import (
 const (
 	// maxWatchedVersions limits the memory of a run with watches to about 2 GB.
 	maxWatchedVersions = 50_000_000
-	// watchStartDelay lets the workers open their watches before the warm-up.
-	watchStartDelay = 2 * time.Second
-	// watchEndTimeout limits the wait for the watches to reach the last version.
-	watchEndTimeout = time.Minute
+	// watchTimeout limits the waits for the watches to open, and to reach the last version.
+	watchTimeout = time.Minute
 )
 
 // WatchResult describes the watches of a run. The delays are from a verdict's arrival at its client.
@@ -95,6 +93,8 @@ type watchRun struct {
 	expected watchTally
 	tallies  []watchTally
 	done     chan error
+	// readyVersions has the commit by which each worker says that its watches are open.
+	readyVersions chan uint64
 }
 
 // observeRecord gets the record of each transaction.
@@ -137,9 +137,20 @@ func (r *runner) startWatches(ctx context.Context) error {
 	w.mutex.Lock()
 	w.players, w.startVersion = watchedPlayers{r.options.WatchCount, r.options.Workload.PlayerCount}, version
 	w.mutex.Unlock()
-	w.done = make(chan error, 1)
+	w.done, w.readyVersions = make(chan error, 1), make(chan uint64, r.options.NodeCount)
 	go func() { w.done <- w.receiveEvents(ctx, watcher, r.options.NodeCount) }()
-	return loadgen.SleepUntil(ctx, loadgen.Now().Add(watchStartDelay))
+	timeout := time.After(watchTimeout)
+	for range r.options.NodeCount {
+		select {
+		case version := <-w.readyVersions:
+			r.auditor.observe(&loadgen.Record{State: loadgen.StateCommitted, Version: version})
+		case err := <-w.done:
+			return fmt.Errorf("watch of all keys: %w", err)
+		case <-timeout:
+			return fmt.Errorf("the workers did not open their watches within %s", watchTimeout)
+		}
+	}
+	return nil
 }
 
 // receiveEvents returns once every worker has stored its tally.
@@ -161,6 +172,8 @@ func (w *watchRun) receiveEvents(ctx context.Context, watcher seqkv.Watcher, wor
 		for _, change := range event.Changes {
 			if player, ok := parsePlayer(change.Key); ok && w.players.contains(player) {
 				changeCounts[player]++
+			} else if bytes.HasPrefix(change.Key, []byte(watchReadyPrefix)) {
+				w.readyVersions <- version
 			} else if bytes.HasPrefix(change.Key, []byte(watchResultPrefix)) {
 				w.tallies = append(w.tallies, watchTally{})
 				if err := json.Unmarshal(change.Value, &w.tallies[len(w.tallies)-1]); err != nil {
@@ -194,7 +207,7 @@ func (r *runner) finishWatches(ctx context.Context) error {
 	}
 	w := &r.watches
 	end := seqkv.Mutation{Kind: seqkv.MutationDelete, Key: []byte(watchControlKey)}
-	for timeout := time.After(watchEndTimeout); ; {
+	for timeout := time.After(watchTimeout); ; {
 		if _, err := r.commitWatchControl(ctx, end); err != nil {
 			return err
 		}
@@ -208,7 +221,7 @@ func (r *runner) finishWatches(ctx context.Context) error {
 			}
 			return nil
 		case <-timeout:
-			return fmt.Errorf("the watches did not reach the last version within %s", watchEndTimeout)
+			return fmt.Errorf("the watches did not reach the last version within %s", watchTimeout)
 		case <-time.After(time.Second):
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
@@ -17,7 +19,10 @@ import (
 const (
 	// A put of watchControlKey starts the watches of the workers after its version, and a delete ends them.
 	watchControlKey   = "bench/watches/control"
+	watchReadyPrefix  = "bench/watches/ready/"
 	watchResultPrefix = "bench/watches/result/"
+	// watchStartConcurrency limits the watches that one worker opens at once.
+	watchStartConcurrency = 64
 	// maxWatchSamples keeps a watchTally within one value.
 	maxWatchSamples = 4096
 )
@@ -95,20 +100,31 @@ func startPlayerWatches(db *seqkv.DB, spec workload.Spec, watchCount int) error 
 			case event.Changes[0].Kind == seqkv.MutationDelete:
 				p.endVersion.Store(event.Version)
 			default:
+				var starts errgroup.Group
+				starts.SetLimit(watchStartConcurrency)
 				for index := spec.NodeIndex; index < watchCount; index += spec.NodeCount {
-					p.startWatch(ctx, &watches, p.players.getPlayer(index), event.Version)
+					starts.Go(func() error {
+						p.startWatch(ctx, &watches, p.players.getPlayer(index), event.Version)
+						return nil
+					})
 				}
+				_ = starts.Wait()
+				putReport(ctx, db, watchReadyPrefix, spec.NodeIndex, nil)
 			}
 		}
 		watches.Wait()
-		// The coordinator reports a result that is missing.
 		value, _ := json.Marshal(&p.tally)
-		_, _ = db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
-			tx.Put(fmt.Append(nil, watchResultPrefix, spec.NodeIndex), value)
-			return nil
-		})
+		putReport(ctx, db, watchResultPrefix, spec.NodeIndex, value)
 	}()
 	return nil
+}
+
+// putReport ignores a failure, because the coordinator reports a key that is missing.
+func putReport(ctx context.Context, db *seqkv.DB, prefix string, nodeIndex int, value []byte) {
+	_, _ = db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+		tx.Put(fmt.Append(nil, prefix, nodeIndex), value)
+		return nil
+	})
 }
 
 func (p *playerWatches) startWatch(ctx context.Context, watches *sync.WaitGroup, player int, version uint64) {

@@ -25,6 +25,8 @@ const (
 	maxCursors = 8
 	// maxJoinDistance is the number of versions that a watch waits for to share a cursor.
 	maxJoinDistance = 1 << 16
+	// replayDivisor gives the share of a replay that may remain when a similar one starts.
+	replayDivisor = 8
 	// idleTimeout is how long a cursor without watches keeps its position for one that regains credit.
 	idleTimeout = 5 * time.Second
 )
@@ -47,7 +49,7 @@ type Hub struct {
 	// mutex also guards every cursor, Subscriber and watch.
 	mutex   sync.Mutex
 	cursors []*cursor
-	// waiting has the watches for which no cursor was available.
+	// waiting has the watches that wait for a cursor.
 	waiting map[*watch]struct{}
 	// unsent has the subscribers with buffered events.
 	unsent []*Subscriber
@@ -105,6 +107,10 @@ func (h *Hub) assign(w *watch) {
 		}
 	}
 	if nearest == nil || w.version-nearest.version > maxJoinDistance {
+		if h.isReplayingAfter(w.version) {
+			h.waiting[w] = struct{}{}
+			return
+		}
 		if len(h.cursors) == maxCursors && idle != nil {
 			h.stopCursor(idle)
 		}
@@ -117,6 +123,19 @@ func (h *Hub) assign(w *watch) {
 		return
 	}
 	nearest.attach(w)
+}
+
+// isReplayingAfter reports whether a cursor has most of the way from version to the leading one still
+// ahead of it. The watches that arrive meanwhile wait and then share one replay, instead of each starting its
+// own. That at most doubles their time to catch up.
+func (h *Hub) isReplayingAfter(version uint64) bool {
+	var leading uint64
+	for _, c := range h.cursors {
+		leading = max(leading, c.version)
+	}
+	return slices.ContainsFunc(h.cursors, func(c *cursor) bool {
+		return c.index.count > 0 && c.version > version && leading-c.version > (leading-version)/replayDivisor
+	})
 }
 
 // assignAll starts with the oldest watch, whose cursor can also serve the later ones.

@@ -218,3 +218,36 @@ func TestOnlyWatchesThatAreTooOldFail(t *testing.T) {
 		})
 	}
 }
+
+// Each watch arrives after the replay for the previous one has passed its version.
+func TestLateWatchesShareAReplay(t *testing.T) {
+	const batchCount, watchCount = 1000, 6
+	permits := make(chan struct{})
+	log := &generatedLog{batchSize: 1, onBatch: func() error {
+		<-permits
+		return nil
+	}}
+	ctx, c := connect(t, log, batchCount)
+	releaseAll := sync.OnceFunc(func() { close(permits) })
+	defer releaseAll()
+	_, err := c.Watch(ctx, txn.WatchRequest{})
+	require.NoError(t, err)
+	var watchers []txn.Watcher
+	for index := range watchCount {
+		watcher, err := c.Watch(ctx, txn.WatchRequest{HasAfterVersion: true})
+		require.NoError(t, err)
+		watchers = append(watchers, watcher)
+		for range 10 {
+			permits <- struct{}{}
+		}
+		require.LessOrEqual(t, log.readerCount.Load(), int32(2), "after %d watches", index+1)
+	}
+	releaseAll()
+	for _, watcher := range watchers {
+		for version := range uint64(batchCount + 1) {
+			event, err := watcher.Next(ctx)
+			require.NoError(t, err)
+			require.Equal(t, version, event.Version)
+		}
+	}
+}
