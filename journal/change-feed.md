@@ -22,11 +22,18 @@ a loaded machine (`seqkv bench --nodes 8 --rate 10000 --players 100000 --watches
 keys. The machine had a load average of 60 on 32 cores, so these only show that nothing waits for a timer. The targets at
 60,000 tx/s were not measured with this change.
 
-The index is a treap with the highest end in each node, because a range delete needs overlap queries and watches come and
-go. A hash table per prefix length would be faster for keys, but would need the tree as well. A search also returns the
-interval in which its result holds, so the other keys of the same player cost two comparisons. By itself that took
-`BenchmarkMatchTrade` (33,000 watches, 10 keys) from 8.4, 8.8 and 10.1 µs to 3.7, 5.0 and 6.9 µs, on the loaded machine and
-not alternating. The old search took 4.4 µs once when the machine was quieter.
+The first index was only a treap with the highest end in each node, because a range delete needs overlap queries and watches
+come and go. The guess that this would be fast enough was wrong: with 43,757 watches on a loaded machine, the search took
+14 µs per transaction, mostly in cache misses, which at 60,000 tx/s is most of the one goroutine that a cursor has.
+`BenchmarkMatchTrade` (33,000 watches, 10 keys):
+
+| Change | Before, µs | After, µs |
+|---|---|---|
+| A search also returns the interval in which its result holds, so adjacent keys cost two comparisons. Not alternating. | 8.4, 8.8, 10.1 | 3.7, 5.0, 6.9 |
+| A hash table per prefix length serves keys; the tree remains for other ranges and for range deletes. Alternating, on a quieter machine. | 2.5, 1.9, 2.5 | 0.70, 0.73, 1.00 |
+
+Progress marks go to a twentieth of the connections every 50 ms. Sending all at once would hold the cursors' mutex for a
+pass over all watches and wake 100,000 goroutines together. That gain is not measured.
 
 ## Slow consumers
 

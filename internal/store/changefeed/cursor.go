@@ -24,7 +24,7 @@ type cursor struct {
 
 	// version is the last one that was matched. Only run changes it. No watch is at an earlier one.
 	version uint64
-	index   rangeIndex
+	index   watchIndex
 	// idleSince is when a watch last left.
 	idleSince time.Time
 	// matches, exhausted and encoded are reused memory.
@@ -152,10 +152,8 @@ func (c *cursor) matchEvent(event *txn.Event) {
 	for index := range event.Changes {
 		if change = &event.Changes[index]; change.Kind == txn.MutationDeleteRange {
 			c.index.visitRange(txn.Range{Start: change.Key, End: change.End}, addMatch)
-			continue
-		}
-		for _, w := range c.index.findKey(change.Key) {
-			addMatch(w)
+		} else {
+			c.index.visitKey(change.Key, addMatch)
 		}
 	}
 }

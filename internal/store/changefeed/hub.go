@@ -27,6 +27,9 @@ const (
 	maxJoinDistance = 1 << 16
 	// replayDivisor gives the share of a replay that may remain when a similar one starts.
 	replayDivisor = 8
+	// progressGroups spreads the progress marks over their interval, so that they neither hold the mutex for
+	// long nor wake all consumers at once.
+	progressGroups = 20
 	// idleTimeout is how long a cursor without watches keeps its position for one that regains credit.
 	idleTimeout = 5 * time.Second
 )
@@ -49,6 +52,9 @@ type Hub struct {
 	// mutex also guards every cursor, Subscriber and watch.
 	mutex   sync.Mutex
 	cursors []*cursor
+	// subscribers is by progress group. The next one joins nextGroup.
+	subscribers [progressGroups][]*Subscriber
+	nextGroup   int
 	// waiting has the watches that wait for a cursor.
 	waiting map[*watch]struct{}
 	// unsent has the subscribers with buffered events.
@@ -64,15 +70,19 @@ func NewHub(history store.History) *Hub {
 
 // Run sends progress marks until ctx ends, and then stops the cursors.
 func (h *Hub) Run(ctx context.Context) {
-	for wakeup.Sleep(ctx, txn.ProgressInterval) {
+	for group := 0; wakeup.Sleep(ctx, txn.ProgressInterval/progressGroups); group = (group + 1) % progressGroups {
 		h.mutex.Lock()
-		for _, c := range slices.Clone(h.cursors) {
-			c.index.visitAll(func(w *watch) { w.subscriber.addProgressMark(w, c.version) })
-			if c.index.count == 0 && time.Since(c.idleSince) > idleTimeout {
-				h.stopCursor(c)
-			}
+		for _, subscriber := range h.subscribers[group] {
+			subscriber.addProgressMarks()
 		}
-		h.assignWaiting()
+		if group == 0 {
+			for _, c := range slices.Clone(h.cursors) {
+				if c.index.count == 0 && time.Since(c.idleSince) > idleTimeout {
+					h.stopCursor(c)
+				}
+			}
+			h.assignWaiting()
+		}
 		h.unlockAndSend()
 	}
 	h.mutex.Lock()

@@ -2,166 +2,92 @@ package changefeed
 
 import (
 	"bytes"
-	"cmp"
-	"math/rand/v2"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// unboundedEnd is above every key and every range bound.
-var unboundedEnd = bytes.Repeat([]byte{0xff}, txn.MaxKeyBytes+2)
+// maxPrefixTables limits the hash lookups for one key.
+const maxPrefixTables = 16
 
-// rangeIndex finds the watches whose ranges contain a key or overlap a range. It is a treap ordered by
-// start, in which each node has the highest end below it. The zero value is empty.
-type rangeIndex struct {
-	root  *watch
-	count int
-	// insertCount orders the watches that have the same start.
-	insertCount uint64
-	// last is the result of findKey. Its end is nil after a change.
-	last keySearch
+// watchIndex finds the watches of a key or a range. Most watches have a prefix of one of a few lengths,
+// and a hash lookup costs a key far fewer cache misses than a tree. The zero value is empty.
+type watchIndex struct {
+	count  int
+	tables []prefixTable
+	// hashed has the watches of tables, for range deletes. others has the remaining ones.
+	hashed, others rangeTree
 }
 
-// indexNode is the part of a watch that belongs to a rangeIndex.
-type indexNode struct {
-	left, right *watch
-	// start, end and maxEnd are never unbounded.
-	start, end, maxEnd []byte
-	priority, serial   uint64
+// prefixTable has the watches whose prefix has length bytes.
+type prefixTable struct {
+	length   int
+	byPrefix map[string][]*watch
 }
 
-func getBoundedEnd(keyRange txn.Range) []byte {
-	if len(keyRange.End) == 0 {
-		return unboundedEnd
+func (x *watchIndex) findTable(length int) int {
+	return slices.IndexFunc(x.tables, func(table prefixTable) bool { return table.length == length })
+}
+
+func (x *watchIndex) insert(w *watch) {
+	x.count++
+	prefix := w.keyRange.Start
+	index := x.findTable(len(prefix))
+	if !bytes.Equal(txn.PrefixRange(prefix).End, w.keyRange.End) || (index < 0 && len(x.tables) == maxPrefixTables) {
+		w.prefixIndex = -1
+		x.others.insert(w)
+		return
 	}
-	return keyRange.End
-}
-
-func (x *rangeIndex) insert(w *watch) {
-	x.count, x.insertCount, x.last.end = x.count+1, x.insertCount+1, nil
-	end := getBoundedEnd(w.keyRange)
-	w.indexNode = indexNode{
-		start: w.keyRange.Start, end: end, maxEnd: end, priority: rand.Uint64(), serial: x.insertCount,
+	if index < 0 {
+		index, x.tables = len(x.tables), append(x.tables, prefixTable{len(prefix), map[string][]*watch{}})
 	}
-	lower, higher := splitTree(x.root, w)
-	x.root = joinTrees(joinTrees(lower, w), higher)
+	byPrefix := x.tables[index].byPrefix
+	w.prefixIndex = len(byPrefix[string(prefix)])
+	byPrefix[string(prefix)] = append(byPrefix[string(prefix)], w)
+	x.hashed.insert(w)
 }
 
-func (x *rangeIndex) remove(w *watch) {
-	x.count, x.last = x.count-1, keySearch{}
-	x.root = joinTrees(splitTree(x.root, w))
-	w.indexNode = indexNode{}
-}
-
-// splitTree returns the nodes below pivot and those above it. Neither has pivot itself.
-func splitTree(node, pivot *watch) (lower, higher *watch) {
-	switch {
-	case node == nil:
-		return nil, nil
-	case node == pivot:
-		return node.left, node.right
-	case cmp.Or(bytes.Compare(node.start, pivot.start), cmp.Compare(node.serial, pivot.serial)) < 0:
-		node.right, higher = splitTree(node.right, pivot)
-		return updateMaxEnd(node), higher
-	default:
-		lower, node.left = splitTree(node.left, pivot)
-		return lower, updateMaxEnd(node)
+func (x *watchIndex) remove(w *watch) {
+	x.count--
+	if w.prefixIndex < 0 {
+		x.others.remove(w)
+		return
 	}
-}
-
-func joinTrees(lower, higher *watch) *watch {
-	switch {
-	case lower == nil || higher == nil:
-		return cmp.Or(lower, higher)
-	case lower.priority > higher.priority:
-		lower.right = joinTrees(lower.right, higher)
-		return updateMaxEnd(lower)
-	default:
-		higher.left = joinTrees(lower, higher.left)
-		return updateMaxEnd(higher)
+	x.hashed.remove(w)
+	prefix := string(w.keyRange.Start)
+	index := x.findTable(len(prefix))
+	byPrefix := x.tables[index].byPrefix
+	watches := byPrefix[prefix]
+	last := len(watches) - 1
+	watches[last].prefixIndex = w.prefixIndex
+	watches[w.prefixIndex] = watches[last]
+	watches[last] = nil
+	if byPrefix[prefix] = watches[:last]; last == 0 {
+		delete(byPrefix, prefix)
 	}
-}
-
-func updateMaxEnd(node *watch) *watch {
-	node.maxEnd = node.end
-	for _, child := range [...]*watch{node.left, node.right} {
-		if child != nil && bytes.Compare(child.maxEnd, node.maxEnd) > 0 {
-			node.maxEnd = child.maxEnd
-		}
+	if len(byPrefix) == 0 {
+		x.tables = slices.Delete(x.tables, index, index+1)
 	}
-	return node
 }
 
 // The visit methods call a function that must not change the index.
 
-func (x *rangeIndex) visitAll(visit func(*watch)) { visitTree(x.root, nil, unboundedEnd, visit) }
-
-func (x *rangeIndex) visitRange(keyRange txn.Range, visit func(*watch)) {
-	visitTree(x.root, keyRange.Start, getBoundedEnd(keyRange), visit)
-}
-
-// visitTree visits the nodes that overlap the keys from start up to but excluding end.
-func visitTree(node *watch, start, end []byte, visit func(*watch)) {
-	for node != nil && bytes.Compare(node.maxEnd, start) > 0 {
-		visitTree(node.left, start, end, visit)
-		if bytes.Compare(node.start, end) >= 0 {
-			return
+func (x *watchIndex) visitKey(key []byte, visit func(*watch)) {
+	for _, table := range x.tables {
+		if table.length <= len(key) {
+			for _, w := range table.byPrefix[string(key[:table.length])] {
+				visit(w)
+			}
 		}
-		if bytes.Compare(node.end, start) > 0 {
-			visit(node)
-		}
-		node = node.right
+	}
+	for _, w := range x.others.findKey(key) {
+		visit(w)
 	}
 }
 
-// findKey returns the watches that contain key. The result is valid until the next call of any method.
-func (x *rangeIndex) findKey(key []byte) []*watch {
-	if last := &x.last; bytes.Compare(key, last.start) < 0 || bytes.Compare(key, last.end) >= 0 {
-		clear(last.watches)
-		*last = keySearch{end: unboundedEnd, watches: last.watches[:0]}
-		last.searchTree(x.root, key)
-	}
-	return x.last.watches
+func (x *watchIndex) visitRange(keyRange txn.Range, visit func(*watch)) {
+	x.hashed.visitRange(keyRange, visit)
+	x.others.visitRange(keyRange, visit)
 }
 
-// keySearch has the watches of every key from start up to but excluding end. The keys of a transaction
-// are mostly adjacent, so one search serves several.
-type keySearch struct {
-	start, end []byte
-	watches    []*watch
-}
-
-func (s *keySearch) searchTree(node *watch, key []byte) {
-	for node != nil {
-		if bytes.Compare(node.maxEnd, key) <= 0 {
-			s.raiseStart(node.maxEnd)
-			return
-		}
-		if bytes.Compare(node.start, key) > 0 {
-			s.lowerEnd(node.start)
-			node = node.left
-			continue
-		}
-		s.searchTree(node.left, key)
-		if bytes.Compare(node.end, key) > 0 {
-			s.watches = append(s.watches, node)
-			s.raiseStart(node.start)
-			s.lowerEnd(node.end)
-		} else {
-			s.raiseStart(node.end)
-		}
-		node = node.right
-	}
-}
-
-func (s *keySearch) raiseStart(bound []byte) {
-	if bytes.Compare(bound, s.start) > 0 {
-		s.start = bound
-	}
-}
-
-func (s *keySearch) lowerEnd(bound []byte) {
-	if bytes.Compare(bound, s.end) < 0 {
-		s.end = bound
-	}
-}
+func (x *watchIndex) visitAll(visit func(*watch)) { x.visitRange(txn.Range{}, visit) }

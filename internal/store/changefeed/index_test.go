@@ -15,13 +15,17 @@ func TestIndexMatchesLinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pickKey := func() []byte { return []byte{byte(random.IntN(6)), byte(random.IntN(6))}[:random.IntN(3)] }
 	pickRange := func() txn.Range {
+		if random.IntN(2) == 0 {
+			// The padding gives more lengths than there are tables.
+			return txn.PrefixRange(append(pickKey(), make([]byte, max(0, random.IntN(60)-30))...))
+		}
 		for {
 			if keyRange := (txn.Range{Start: pickKey(), End: pickKey()}); keyRange.Contains(keyRange.Start) {
 				return keyRange
 			}
 		}
 	}
-	var index rangeIndex
+	var index watchIndex
 	var watches []*watch
 	for id := range uint64(3000) {
 		if len(watches) > 0 && random.IntN(100) < 48 {
@@ -44,12 +48,9 @@ func TestIndexMatchesLinearSearch(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 		for range 4 {
-			key := pickKey()
-			check(func(visit func(*watch)) {
-				for _, w := range index.findKey(key) {
-					visit(w)
-				}
-			}, func(r txn.Range) bool { return r.Contains(key) })
+			key := append(pickKey(), make([]byte, random.IntN(2)*random.IntN(30))...)
+			check(func(visit func(*watch)) { index.visitKey(key, visit) },
+				func(r txn.Range) bool { return r.Contains(key) })
 		}
 		keyRange := pickRange()
 		check(func(visit func(*watch)) { index.visitRange(keyRange, visit) }, keyRange.Overlaps)

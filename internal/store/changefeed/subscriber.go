@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -20,7 +21,7 @@ const (
 
 // watch is in at most one of a cursor, Hub.waiting and Subscriber.blocked, and in none without credit.
 type watch struct {
-	indexNode
+	treeNode
 	subscriber *Subscriber
 	id         uint64
 	keyRange   txn.Range
@@ -31,12 +32,16 @@ type watch struct {
 	credit int64
 	// matchIndex is the watch's element of cursor.matches, if it has one.
 	matchIndex int
+	// prefixIndex is its element among the watches of its prefix in a prefixTable, or -1.
+	prefixIndex int
 }
 
 // Subscriber is the watches of one connection.
 type Subscriber struct {
-	hub     *Hub
-	conn    *wire.Conn
+	hub  *Hub
+	conn *wire.Conn
+	// group is an index in Hub.subscribers.
+	group   int
 	watches map[uint64]*watch
 	// blocked has the watches that wait until the connection is no longer congested.
 	blocked      map[*watch]struct{}
@@ -49,7 +54,13 @@ type Subscriber struct {
 
 // NewSubscriber returns the Subscriber of conn. The caller closes it after conn.
 func (h *Hub) NewSubscriber(conn *wire.Conn) *Subscriber {
-	return &Subscriber{hub: h, conn: conn, watches: map[uint64]*watch{}, blocked: map[*watch]struct{}{}}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s := &Subscriber{
+		hub: h, conn: conn, group: h.nextGroup, watches: map[uint64]*watch{}, blocked: map[*watch]struct{}{},
+	}
+	h.subscribers[s.group], h.nextGroup = append(h.subscribers[s.group], s), (s.group+1)%progressGroups
+	return s
 }
 
 // HandleFrame serves store.TypeWatch, store.TypeWatchCredit or store.TypeWatchCancel.
@@ -87,6 +98,8 @@ func (s *Subscriber) Close() {
 	for _, w := range s.watches {
 		s.removeWatch(w)
 	}
+	group := &s.hub.subscribers[s.group]
+	*group = slices.DeleteFunc(*group, func(other *Subscriber) bool { return other == s })
 }
 
 // addWatch requires Hub.mutex, as do the methods below.
@@ -173,11 +186,16 @@ func (s *Subscriber) addEvent(w *watch, version uint64, encoded []byte) {
 	s.markUnsent()
 }
 
-// addProgressMark tells the node that w has reached version, unless it knows that.
-func (s *Subscriber) addProgressMark(w *watch, version uint64) {
-	if version > w.version && !s.isCongested() {
-		var scratch [binary.MaxVarintLen64]byte
-		s.addEvent(w, version, txn.AppendEvent(scratch[:0], &txn.Event{Version: version}))
+// addProgressMarks tells the node the version that each watch has reached, unless it knows that.
+func (s *Subscriber) addProgressMarks() {
+	if s.isCongested() {
+		return
+	}
+	var scratch [binary.MaxVarintLen64]byte
+	for _, w := range s.watches {
+		if c := w.cursor; c != nil && c.version > w.version {
+			s.addEvent(w, c.version, txn.AppendEvent(scratch[:0], &txn.Event{Version: c.version}))
+		}
 	}
 }
 
