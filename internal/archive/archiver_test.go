@@ -350,3 +350,38 @@ func TestRetentionKeepsItsPeriod(t *testing.T) {
 	require.LessOrEqual(t, c.bases[0].End.Time, source.client.Now()-config.Retention.Microseconds())
 	require.True(t, c.reaches(c.bases[0], c.head.Sequence))
 }
+
+// failingStore refuses writes while isFailing is set.
+type failingStore struct {
+	objectstore.Store
+	isFailing atomic.Bool
+}
+
+func (s *failingStore) Put(ctx context.Context, name string, data []byte) error {
+	if s.isFailing.Load() {
+		return io.ErrShortWrite
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+func TestOutageOfDestinationShowsAsLag(t *testing.T) {
+	t.Parallel()
+	source, objects := startCluster(t), &failingStore{Store: openDirectory(t)}
+	archiver := NewArchiver(source.client, objects, testConfig)
+	require.ErrorContains(t, archiver.CheckReady(), "no complete base")
+	var task sync.WaitGroup
+	task.Go(func() { assert.NoError(t, archiver.Run(t.Context())) })
+	t.Cleanup(task.Wait)
+	isReady := func() bool { return archiver.CheckReady() == nil }
+	require.Eventually(t, isReady, time.Minute, 20*time.Millisecond)
+
+	objects.isFailing.Store(true)
+	outcome := source.put("key", "value")
+	require.Eventually(t, func() bool { return archiver.getLag() > MaxLag }, time.Minute, 20*time.Millisecond)
+	require.ErrorContains(t, archiver.CheckReady(), "behind")
+	objects.isFailing.Store(false)
+	require.Eventually(t, isReady, time.Minute, 20*time.Millisecond)
+	ids, err := readHistory(t, objects, "key", 0)
+	require.NoError(t, err)
+	require.Equal(t, []txn.ID{outcome.ID}, ids)
+}
