@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// mergeDelay is somewhat less than the time after which stores with automaticFlags merge shards.
-const mergeDelay = 6 * time.Second
+// Stores with automaticFlags split shards within splitDelay, and merge them soon after mergeDelay.
+const (
+	splitDelay = 2 * time.Second
+	mergeDelay = 6 * time.Second
+)
 
 // automaticFlags make the stores split and move shards under the workload's few keys, and copy them slowly enough for
 // faults to hit the copies.
@@ -26,6 +29,10 @@ var (
 	mergeShards = Fault{Name: "merge-shards", Target: WholeCluster, IsExclusive: true, MayBlock: true,
 		Inject: func(c *Cluster, _ *Machine) func() {
 			flags := c.layout.storeFlags
+			// An earlier round may have left the large size in effect.
+			c.cutPower(c.stores...)
+			c.waitForRecovery()
+			time.Sleep(splitDelay)
 			c.layout.storeFlags = slices.Concat(flags, []string{"--min-shard-size", "1GiB"})
 			c.cutPower(c.stores...)
 			c.waitForRecovery()

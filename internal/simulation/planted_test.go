@@ -106,6 +106,11 @@ var plantedBugs = []plantedBug{
 		layout: "automatic", faults: "lose-zone", expected: `progress: expected that \S+ commits`,
 	},
 	{
+		name: "merge-of-a-partial-copy", directory: "internal/store",
+		original: "if isColocated && len(left.Placement.Leaving)", replacement: "if len(left.Placement.Leaving)",
+		layout: "automatic", faults: "merge-shards", expected: `^progress:`,
+	},
+	{
 		name: "move-skips-old-rows", directory: "internal/store",
 		original: "row.Version > *request.MaxVersion", replacement: "row.Version > *request.MaxVersion-20",
 		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
