@@ -51,6 +51,11 @@ enter_new_module archive
 (cd ../dist && sha256sum --check "seqkv-$version.sha256")
 tar -xzf "../dist/seqkv-$version-source.tar.gz" -C ..
 tar -xzf "../dist/seqkv-$version-${platform/\//-}.tar.gz" -C ..
+binary_directory=../seqkv-$version-${platform/\//-}
+grep -F "github.com/cockroachdb/pebble" "$binary_directory/THIRD_PARTY_NOTICES.txt"
+for directory in examples proto; do
+  diff -r "../seqkv-$version/$directory" "$binary_directory/$directory"
+done
 go mod edit -require "$module@$version" -replace "$module=../seqkv-$version"
 check_module "$work_directory/seqkv-$version-${platform/\//-}/seqkv"
 

@@ -13,7 +13,7 @@ mkdir -p "${2:-$repository/dist}"
 output_directory=$(cd "${2:-$repository/dist}" && pwd)
 platforms=("${@:3}")
 if ((${#platforms[@]} == 0)); then
-  platforms=(linux/amd64 linux/arm64 darwin/arm64)
+  platforms=(linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64)
 fi
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -35,10 +35,13 @@ done
 
 for platform in "${platforms[@]}"; do
   name=seqkv-$version-${platform/\//-}
-  mkdir -p "$work_directory/$name/proto/seqkv"
-  GOOS=${platform%/*} GOARCH=${platform#*/} build_binary "$work_directory/$name/seqkv"
-  cp -R ./*.md completions deploy docs "$work_directory/$name"
-  cp -R proto/seqkv/v1 "$work_directory/$name/proto/seqkv"
+  (
+    export GOOS=${platform%/*} GOARCH=${platform#*/}
+    build_binary "$work_directory/$name/seqkv$(go env GOEXE)"
+    scripts/print-notices.sh > "$work_directory/$name/THIRD_PARTY_NOTICES.txt"
+  )
+  cp -R ./*.md clients completions deploy docs examples journal proto "$work_directory/$name"
+  go run ./scripts/checklinks "$work_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$work_directory" "$name"
 done
 

@@ -71,7 +71,7 @@ func TestDocumentedMetricsExist(t *testing.T) {
 	for description := range descriptions {
 		registered.WriteString(description.String())
 	}
-	for _, path := range []string{"deploy/alerts.yml", "docs/operations.md", "docs/security.md"} {
+	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md", "docs/security.md"} {
 		matches := regexp.MustCompile(`\b(seqkv_[a-z0-9_]+?)(_bucket|_sum|_count)?\b`).FindAllStringSubmatch(readRepositoryFile(t, path), -1)
 		require.NotEmpty(t, matches, path)
 		for _, match := range matches {
