@@ -42,6 +42,10 @@ enter_new_module() {
 
 "$repository/scripts/release.sh" "$version" "$work_directory/dist" "$platform"
 
+echo "The file system of the container image:"
+"$repository/scripts/build-image-root.sh" "$version" "$work_directory/image"
+env -i "$work_directory/image/usr/local/bin/seqkv" version | grep -F "seqkv $version "
+
 # A separate module cache keeps the temporary version out of the user's. It is filled from the user's.
 GOPROXY=file://$(go env GOMODCACHE)/cache/download,$(go env GOPROXY)
 export GOPROXY GOMODCACHE=$work_directory/modules GOFLAGS='-modcacherw -trimpath' GOWORK=off CGO_ENABLED=0
