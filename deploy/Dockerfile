@@ -6,11 +6,10 @@ WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN scripts/build-image-root.sh "$VERSION" /image
+RUN scripts/build-image-root.sh "$VERSION" /image && chown 65532:65532 /image/var/lib/seqkv
 
 FROM scratch
 COPY --from=build /image /
-COPY --from=build --chown=65532:65532 /image/var/lib/seqkv /var/lib/seqkv
 USER 65532:65532
 ENV PATH=/usr/local/bin
 EXPOSE 7400 7402 7500 7501 7600
