@@ -33,7 +33,7 @@ func TestAuditAndRollbackRecipes(t *testing.T) {
 		return string(output)
 	}
 	const key = "player/alice/gold"
-	startArchiver(t, source, directory)
+	startArchiver(t, source, directory, "1h")
 	waitForArchivedVersion(t, source, directory, 0)
 	commit(t, source.Clients[0], newAdd(key, 10))
 	commit(t, source.Clients[0], newAdd("player/bob/gold", 10))
