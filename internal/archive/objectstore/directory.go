@@ -26,24 +26,9 @@ func (d *directory) getPath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(name))
 }
 
-// createDirectory creates path and its parents durably.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(path)
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return dirsync.Sync(vfs.Default, parent)
-}
-
 func (d *directory) Put(_ context.Context, name string, data []byte) error {
 	path := d.getPath(name)
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := dirsync.Create(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix)
