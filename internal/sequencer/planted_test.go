@@ -53,6 +53,7 @@ var plantedBugs = []plantedBug{
 	{"add removes the deadline", "resolver", "resolver/fold.go", "= current.expireTime;", "= 0;"},
 	{"no exclusive reservation", "machine", "reservation/table.go", "if isExclusive {", "if isExclusive && false {"},
 	{"a retry loses its age", "machine", "reservation/table.go", "now-r.createTime > maxAge", "true"},
+	{"ID stays deferred after its outcome", "resolver", "resolver/resolver.go", "delete(r.deferredIDs, id)", ""},
 	{"successor forgets deferred entries", "machine", "resolver/replay.go", "r.rememberSkip(it, now)", ""},
 	{"no fence", "machine", "../store/state.go", "if batch.Epoch != state.Epoch {", "if false {"},
 	{"verdict before commit", "machine", "machine/pipeline.go",

@@ -15,6 +15,7 @@ const (
 	// ones of a transaction are not reserved.
 	maxOperations = 1024
 	filterBits    = 1024
+	counterSlots  = 1 << 15
 	// operationBytes is the memory of an operation in a footprint, apart from its keys.
 	operationBytes = 48
 )
@@ -156,4 +157,27 @@ func (f *footprint) isWrittenBy(attempt *Attempt) bool {
 		}
 	}
 	return false
+}
+
+// readCounter is a counting filter of the reads of several footprints. It spares most attempts a
+// comparison with each of them.
+type readCounter struct {
+	keyCount, rangeCount int
+	countByHash          [counterSlots]int16
+}
+
+// add counts the reads of f if delta is 1, and removes them if it is -1.
+func (c *readCounter) add(f *footprint, delta int) {
+	c.keyCount += delta * len(f.readHashes)
+	c.rangeCount += delta * len(f.readRanges)
+	for _, hash := range f.readHashes {
+		c.countByHash[hash%counterSlots] += int16(delta)
+	}
+}
+
+// mayBeWrittenBy returns false only if attempt writes no key that a counted footprint reads.
+func (c *readCounter) mayBeWrittenBy(attempt *Attempt) bool {
+	return c.rangeCount > 0 || c.keyCount > 0 && slices.ContainsFunc(attempt.MutationHashes, func(hash uint64) bool {
+		return c.countByHash[hash%counterSlots] != 0
+	})
 }

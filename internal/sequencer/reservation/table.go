@@ -84,6 +84,7 @@ type Reservation struct {
 type Table struct {
 	// all is in order of age, and active and exclusive in order of activation.
 	all, active, exclusive []*Reservation
+	exclusiveReads         readCounter
 	bySignature            map[uint64][]*Reservation
 	size                   int
 	lastOrder              uint64
@@ -156,7 +157,7 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 // If it returns true, FinishBatch later returns the verdict that asks for that.
 func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool {
 	wasDeferred := r != nil && r.isDeferred
-	if wasDeferred && now-r.deferTime >= MaxDelay {
+	if wasDeferred && now-r.deferTime >= MaxDelay || !t.exclusiveReads.mayBeWrittenBy(attempt) {
 		return false
 	}
 	index := slices.IndexFunc(t.exclusive, func(other *Reservation) bool {
@@ -214,7 +215,10 @@ func (t *Table) End(r *Reservation) {
 func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 	if r.state == stateActive {
 		t.active = removeReservation(t.active, r)
-		t.exclusive = removeReservation(t.exclusive, r)
+		if slices.Contains(t.exclusive, r) {
+			t.exclusive = removeReservation(t.exclusive, r)
+			t.exclusiveReads.add(&r.footprint, -1)
+		}
 	}
 	r.state, r.deadline = next, deadline
 }
@@ -319,6 +323,7 @@ func (t *Table) activate(r *Reservation, now time.Duration) {
 	if isExclusive {
 		timeout = 2 * max(timeout, r.attemptDuration)
 		t.exclusive = append(t.exclusive, r)
+		t.exclusiveReads.add(&r.footprint, 1)
 	}
 	t.setState(r, stateActive, now+min(timeout, MaxDelay))
 	t.active = append(t.active, r)

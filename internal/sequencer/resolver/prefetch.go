@@ -146,7 +146,11 @@ func (r *Resolver) listMissingIDs(b *Batch) [][]byte {
 	}
 	var ids [][]byte
 	for _, it := range b.items {
-		if id := it.transaction.ID; it.entry != nil && !it.isNew && b.earlierOutcomes[id] == nil && id.Time() >= r.horizon {
+		id := it.transaction.ID
+		if it.entry == nil || it.isNew || b.earlierOutcomes[id] != nil || id.Time() < r.horizon {
+			continue
+		}
+		if _, isDeferred := r.deferredIDs[id]; !isDeferred {
 			ids = append(ids, bytes.Clone(id[:]))
 		}
 	}

@@ -20,6 +20,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	if b.MalformedCount > 0 {
 		return txn.ErrMalformed.Withf("batch %d has %d entries that cannot be decoded", write.Sequence, b.MalformedCount)
 	}
+	clear(r.deferredIDs)
 	r.loadIDBuckets(b)
 	for _, key := range write.ExpiredKeys {
 		r.window.appendExpiry(hashKey(key), key)

@@ -88,6 +88,8 @@ type Resolver struct {
 	now           time.Duration
 	reservations  reservation.Table
 	replayedSkips []replayedSkip
+	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
+	deferredIDs map[txn.ID]struct{}
 	// attempt and reservation belong to the entry that is being decided.
 	attempt     reservation.Attempt
 	reservation *reservation.Reservation
@@ -116,6 +118,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		scratch:       newWriteLog(min(smallBits, 13), min(limits.PageBits, 14), limits.LeafRecords),
 		outcome:       txn.Outcome{Conflict: &txn.Conflict{}},
 		operandByHash: map[uint64]int{},
+		deferredIDs:   map[txn.ID]struct{}{},
 		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
 	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
@@ -206,6 +209,7 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 	var record txn.Record
 	if !it.isNew {
 		record = b.earlierOutcomes[id]
+		delete(r.deferredIDs, id)
 	}
 	if record = store.SelectOutcome(id, record, r.horizon, r.restoreTime); record != nil {
 		b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
@@ -215,6 +219,7 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 	r.execute(b, it, write.Time)
 	status := r.outcome.Status
 	if status == txn.StatusDeferred {
+		r.rememberDeferral(id)
 		return store.StatusSkipped
 	}
 	r.detail = txn.AppendDetail(r.detail, &r.outcome)

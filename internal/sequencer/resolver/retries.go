@@ -12,6 +12,9 @@ import (
 // maxReplayedSkips is the number of skipped entries that a standby remembers.
 const maxReplayedSkips = 1024
 
+// maxDeferredIDs limits Resolver.deferredIDs, in which an entry that is never resent would stay.
+const maxDeferredIDs = 8192
+
 // replayedSkip is an entry that another sequencer skipped, possibly to defer it.
 type replayedSkip struct {
 	id     txn.ID
@@ -30,6 +33,14 @@ func (r *Resolver) findReservation(it *item) {
 // version 3 do not know the verdict that asks for a resend.
 func (r *Resolver) deferAttempt() bool {
 	return r.clusterVersion >= wire.ClusterVersion4 && r.reservations.Defer(r.reservation, &r.attempt, r.now)
+}
+
+// rememberDeferral spares the resend of id an outcome lookup, for which its whole batch would wait.
+func (r *Resolver) rememberDeferral(id txn.ID) {
+	if len(r.deferredIDs) == maxDeferredIDs {
+		clear(r.deferredIDs)
+	}
+	r.deferredIDs[id] = struct{}{}
 }
 
 // updateReservation records r.outcome, the outcome of r.attempt. It reports whether verdict is withheld.
