@@ -353,7 +353,7 @@ type ReadRequest struct {
 	// A version that an earlier read returned. Without it, the read sees every acknowledged commit.
 	ReadVersion *uint64 `protobuf:"varint,2,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	// Read from a snapshot that CreateSnapshot returned.
-	SnapshotId    string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SnapshotId    *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,8 +403,8 @@ func (x *ReadRequest) GetReadVersion() uint64 {
 }
 
 func (x *ReadRequest) GetSnapshotId() string {
-	if x != nil {
-		return x.SnapshotId
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
 	}
 	return ""
 }
@@ -483,7 +483,7 @@ type ScanRequest struct {
 	Reverse     bool    `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	ReadVersion *uint64 `protobuf:"varint,6,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	// Read from a snapshot that CreateSnapshot returned.
-	SnapshotId    string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SnapshotId    *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,8 +561,8 @@ func (x *ScanRequest) GetReadVersion() uint64 {
 }
 
 func (x *ScanRequest) GetSnapshotId() string {
-	if x != nil {
-		return x.SnapshotId
+	if x != nil && x.SnapshotId != nil {
+		return *x.SnapshotId
 	}
 	return ""
 }
@@ -2690,29 +2690,31 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06exists\x18\x04 \x01(\bR\x06exists\x12;\n" +
 	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"{\n" +
+	"expireTime\"\x90\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12&\n" +
-	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1f\n" +
+	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12$\n" +
 	"\vsnapshot_id\x18\n" +
-	" \x01(\tR\n" +
-	"snapshotIdB\x0f\n" +
-	"\r_read_version\"\x83\x01\n" +
+	" \x01(\tH\x01R\n" +
+	"snapshotId\x88\x01\x01B\x0f\n" +
+	"\r_read_versionB\x0e\n" +
+	"\f_snapshot_id\"\x83\x01\n" +
 	"\fReadResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
-	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\"\xd7\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\"\xec\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x05R\x05limit\x12\x18\n" +
 	"\areverse\x18\x05 \x01(\bR\areverse\x12&\n" +
-	"\fread_version\x18\x06 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x1f\n" +
+	"\fread_version\x18\x06 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12$\n" +
 	"\vsnapshot_id\x18\n" +
-	" \x01(\tR\n" +
-	"snapshotIdB\x0f\n" +
-	"\r_read_version\"\x17\n" +
+	" \x01(\tH\x01R\n" +
+	"snapshotId\x88\x01\x01B\x0f\n" +
+	"\r_read_versionB\x0e\n" +
+	"\f_snapshot_id\"\x17\n" +
 	"\x15CreateSnapshotRequest\"\\\n" +
 	"\x16CreateSnapshotResponse\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +

@@ -84,7 +84,6 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		return (*ReadRequest)(nil)
 	}
 	r := new(ReadRequest)
-	r.SnapshotId = m.SnapshotId
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -97,6 +96,10 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	if rhs := m.ReadVersion; rhs != nil {
 		tmpVal := *rhs
 		r.ReadVersion = &tmpVal
+	}
+	if rhs := m.SnapshotId; rhs != nil {
+		tmpVal := *rhs
+		r.SnapshotId = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -141,7 +144,6 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r := new(ScanRequest)
 	r.Limit = m.Limit
 	r.Reverse = m.Reverse
-	r.SnapshotId = m.SnapshotId
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -160,6 +162,10 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	if rhs := m.ReadVersion; rhs != nil {
 		tmpVal := *rhs
 		r.ReadVersion = &tmpVal
+	}
+	if rhs := m.SnapshotId; rhs != nil {
+		tmpVal := *rhs
+		r.SnapshotId = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1076,7 +1082,7 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if p, q := this.ReadVersion, that.ReadVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.SnapshotId != that.SnapshotId {
+	if p, q := this.SnapshotId, that.SnapshotId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1152,7 +1158,7 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if p, q := this.ReadVersion, that.ReadVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.SnapshotId != that.SnapshotId {
+	if p, q := this.SnapshotId, that.SnapshotId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2441,10 +2447,10 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SnapshotId) > 0 {
-		i -= len(m.SnapshotId)
-		copy(dAtA[i:], m.SnapshotId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotId)))
+	if m.SnapshotId != nil {
+		i -= len(*m.SnapshotId)
+		copy(dAtA[i:], *m.SnapshotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.SnapshotId)))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -2552,10 +2558,10 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SnapshotId) > 0 {
-		i -= len(m.SnapshotId)
-		copy(dAtA[i:], m.SnapshotId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotId)))
+	if m.SnapshotId != nil {
+		i -= len(*m.SnapshotId)
+		copy(dAtA[i:], *m.SnapshotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.SnapshotId)))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -4575,8 +4581,8 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.ReadVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
 	}
-	l = len(m.SnapshotId)
-	if l > 0 {
+	if m.SnapshotId != nil {
+		l = len(*m.SnapshotId)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4633,8 +4639,8 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.ReadVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
 	}
-	l = len(m.SnapshotId)
-	if l > 0 {
+	if m.SnapshotId != nil {
+		l = len(*m.SnapshotId)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5844,7 +5850,8 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SnapshotId = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.SnapshotId = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6224,7 +6231,8 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SnapshotId = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.SnapshotId = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11315,7 +11323,8 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.SnapshotId = stringValue
+			s := stringValue
+			m.SnapshotId = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11694,7 +11703,8 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.SnapshotId = stringValue
+			s := stringValue
+			m.SnapshotId = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

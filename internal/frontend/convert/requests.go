@@ -47,7 +47,7 @@ func DecodeID(text string) (txn.ID, error) {
 // EncodeReadRequest is the inverse of DecodeReadRequest.
 func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
 	return &seqkvv1.ReadRequest{
-		SnapshotId:  request.SnapshotID,
+		SnapshotId:  encodeOptional(request.SnapshotID, request.SnapshotID != ""),
 		Keys:        request.Keys,
 		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
 	}
@@ -56,7 +56,7 @@ func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
 // DecodeReadRequest converts message without validating it.
 func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
 	return txn.ReadRequest{
-		SnapshotID:     message.SnapshotId,
+		SnapshotID:     message.GetSnapshotId(),
 		Keys:           message.Keys,
 		ReadVersion:    message.GetReadVersion(),
 		HasReadVersion: message.ReadVersion != nil,
@@ -66,7 +66,7 @@ func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
 // EncodeScanRequest is the inverse of DecodeScanRequest. request must be valid.
 func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 	return &seqkvv1.ScanRequest{
-		SnapshotId:  request.SnapshotID,
+		SnapshotId:  encodeOptional(request.SnapshotID, request.SnapshotID != ""),
 		Prefix:      request.Prefix,
 		Start:       request.Start,
 		End:         request.End,
@@ -79,7 +79,7 @@ func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 // DecodeScanRequest converts message without validating it.
 func DecodeScanRequest(message *seqkvv1.ScanRequest) txn.ScanRequest {
 	return txn.ScanRequest{
-		SnapshotID:     message.SnapshotId,
+		SnapshotID:     message.GetSnapshotId(),
 		Prefix:         message.Prefix,
 		Start:          message.Start,
 		End:            message.End,
