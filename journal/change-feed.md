@@ -32,8 +32,13 @@ come and go. The guess that this would be fast enough was wrong: with 43,757 wat
 | A search also returns the interval in which its result holds, so adjacent keys cost two comparisons. Not alternating. | 8.4, 8.8, 10.1 | 3.7, 5.0, 6.9 |
 | A hash table per prefix length serves keys; the tree remains for other ranges and for range deletes. Alternating, on a quieter machine. | 2.5, 1.9, 2.5 | 0.70, 0.73, 1.00 |
 
-Progress marks go to a twentieth of the connections every 50 ms. Sending all at once would hold the cursors' mutex for a
-pass over all watches and wake 100,000 goroutines together. That gain is not measured.
+Progress marks go to a twentieth of the watches every 50 ms, in runs of 64 per connection. Sending all at once would hold the
+cursors' mutex for a pass over all watches and wake 100,000 goroutines together. Spreading them only by connection still
+woke 6,250 at once in each of 16 single-threaded nodes. Those runs, at a load average of 60 to 90, had a delay of over 1 s
+at p99 and refused commits, while a run without watches had a commit p99 of 164 ms. One run with the present spreading
+had 396 ms and a commit p99 of 744 ms, at a load average of 110. The load hides how much of that is the watches, so the gain
+is not established. The nodes used 200 to 225 µs per transaction with the watches and 132 µs without, at 10,000 tx/s; the
+100,000 marks per second are the likely cause, and do not grow with the rate.
 
 ## Slow consumers
 

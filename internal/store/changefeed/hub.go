@@ -12,6 +12,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/metrics"
@@ -30,6 +31,8 @@ const (
 	// progressGroups spreads the progress marks over their interval, so that they neither hold the mutex for
 	// long nor wake all consumers at once.
 	progressGroups = 20
+	// watchesPerGroup consecutive watches of a connection share a group, and so a frame.
+	watchesPerGroup = 64
 	// idleTimeout is how long a cursor without watches keeps its position for one that regains credit.
 	idleTimeout = 5 * time.Second
 )
@@ -52,9 +55,9 @@ type Hub struct {
 	// mutex also guards every cursor, Subscriber and watch.
 	mutex   sync.Mutex
 	cursors []*cursor
-	// subscribers is by progress group. The next one joins nextGroup.
-	subscribers [progressGroups][]*Subscriber
-	nextGroup   int
+	// groups has the watches by progress group. subscriberCount gives each subscriber another first group.
+	groups          [progressGroups]map[*watch]struct{}
+	subscriberCount atomic.Uint64
 	// waiting has the watches that wait for a cursor.
 	waiting map[*watch]struct{}
 	// unsent has the subscribers with buffered events.
@@ -64,6 +67,9 @@ type Hub struct {
 // NewHub returns a Hub on history. The caller runs Run.
 func NewHub(history store.History) *Hub {
 	h := &Hub{history: history, waiting: map[*watch]struct{}{}}
+	for index := range h.groups {
+		h.groups[index] = map[*watch]struct{}{}
+	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h
 }
@@ -72,8 +78,8 @@ func NewHub(history store.History) *Hub {
 func (h *Hub) Run(ctx context.Context) {
 	for group := 0; wakeup.Sleep(ctx, txn.ProgressInterval/progressGroups); group = (group + 1) % progressGroups {
 		h.mutex.Lock()
-		for _, subscriber := range h.subscribers[group] {
-			subscriber.addProgressMarks()
+		for w := range h.groups[group] {
+			w.subscriber.addProgressMark(w)
 		}
 		if group == 0 {
 			for _, c := range slices.Clone(h.cursors) {

@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -38,11 +37,10 @@ type watch struct {
 
 // Subscriber is the watches of one connection.
 type Subscriber struct {
-	hub  *Hub
-	conn *wire.Conn
-	// group is an index in Hub.subscribers.
-	group   int
-	watches map[uint64]*watch
+	hub        *Hub
+	conn       *wire.Conn
+	firstGroup uint64
+	watches    map[uint64]*watch
 	// blocked has the watches that wait until the connection is no longer congested.
 	blocked      map[*watch]struct{}
 	isUnblocking bool
@@ -54,13 +52,15 @@ type Subscriber struct {
 
 // NewSubscriber returns the Subscriber of conn. The caller closes it after conn.
 func (h *Hub) NewSubscriber(conn *wire.Conn) *Subscriber {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	s := &Subscriber{
-		hub: h, conn: conn, group: h.nextGroup, watches: map[uint64]*watch{}, blocked: map[*watch]struct{}{},
+	return &Subscriber{
+		hub: h, conn: conn, firstGroup: h.subscriberCount.Add(1),
+		watches: map[uint64]*watch{}, blocked: map[*watch]struct{}{},
 	}
-	h.subscribers[s.group], h.nextGroup = append(h.subscribers[s.group], s), (s.group+1)%progressGroups
-	return s
+}
+
+// getGroup returns the element of Hub.groups that has w.
+func (s *Subscriber) getGroup(w *watch) map[*watch]struct{} {
+	return s.hub.groups[(s.firstGroup+w.id/watchesPerGroup)%progressGroups]
 }
 
 // HandleFrame serves store.TypeWatch, store.TypeWatchCredit or store.TypeWatchCancel.
@@ -98,8 +98,6 @@ func (s *Subscriber) Close() {
 	for _, w := range s.watches {
 		s.removeWatch(w)
 	}
-	group := &s.hub.subscribers[s.group]
-	*group = slices.DeleteFunc(*group, func(other *Subscriber) bool { return other == s })
 }
 
 // addWatch requires Hub.mutex, as do the methods below.
@@ -118,7 +116,7 @@ func (s *Subscriber) addWatch(frame wire.Frame) error {
 	if len(s.watches) >= txn.MaxWatches {
 		return txn.ErrOverloaded.Withf("connection has its limit of %d watches", txn.MaxWatches)
 	}
-	s.watches[w.id] = w
+	s.watches[w.id], s.getGroup(w)[w] = w, struct{}{}
 	watchCount.Inc()
 	s.resumeWatch(w)
 	return nil
@@ -131,6 +129,7 @@ func (s *Subscriber) removeWatch(w *watch) {
 	delete(s.hub.waiting, w)
 	delete(s.blocked, w)
 	delete(s.watches, w.id)
+	delete(s.getGroup(w), w)
 	watchCount.Dec()
 }
 
@@ -186,16 +185,11 @@ func (s *Subscriber) addEvent(w *watch, version uint64, encoded []byte) {
 	s.markUnsent()
 }
 
-// addProgressMarks tells the node the version that each watch has reached, unless it knows that.
-func (s *Subscriber) addProgressMarks() {
-	if s.isCongested() {
-		return
-	}
-	var scratch [binary.MaxVarintLen64]byte
-	for _, w := range s.watches {
-		if c := w.cursor; c != nil && c.version > w.version {
-			s.addEvent(w, c.version, txn.AppendEvent(scratch[:0], &txn.Event{Version: c.version}))
-		}
+// addProgressMark tells the node the version that w has reached, unless it knows that.
+func (s *Subscriber) addProgressMark(w *watch) {
+	if c := w.cursor; c != nil && c.version > w.version && !s.isCongested() {
+		var scratch [binary.MaxVarintLen64]byte
+		s.addEvent(w, c.version, txn.AppendEvent(scratch[:0], &txn.Event{Version: c.version}))
 	}
 }
 
