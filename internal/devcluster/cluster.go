@@ -31,7 +31,7 @@ type Cluster struct {
 
 	options     Options
 	layout      *layout
-	ports       []*Port
+	ports       map[string]*Port
 	adminScheme string
 	adminClient *http.Client
 
@@ -71,6 +71,7 @@ func New(options Options) (*Cluster, error) {
 	cluster := &Cluster{
 		options:     options,
 		layout:      saved,
+		ports:       map[string]*Port{},
 		adminScheme: "http://",
 		adminClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
 	}

@@ -18,7 +18,9 @@ func GetProcessName(role Role, number int) string { return fmt.Sprintf("%s-%d", 
 func (c *Cluster) createProcesses() error {
 	// The API ports come first, so that the first node has the base port.
 	for index := range c.options.NodeCount {
-		c.layout.assignPort(getPortKey(GetProcessName(RoleNode, index+1), mainListener))
+		if _, err := c.reserveAddress(GetProcessName(RoleNode, index+1), mainListener); err != nil {
+			return err
+		}
 	}
 	// Every store's command names all peers, so all addresses are chosen first.
 	for range c.layout.StoreCount {
@@ -139,16 +141,18 @@ func (c *Cluster) getAdvertisedAddress(name, listenAddress string) string {
 	return c.options.Advertise(name, listenAddress)
 }
 
+// reserveAddress returns the address of a listener, whose port it reserves at the first call.
 func (c *Cluster) reserveAddress(name, listener string) (string, error) {
-	key := getPortKey(name, listener)
-	port, err := ReservePort(c.layout.assignPort(key))
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", name, err)
+	key := name + "/" + listener
+	if c.ports[key] == nil {
+		port, err := ReservePort(c.layout.assignPort(key))
+		if err != nil {
+			return "", fmt.Errorf("%s: %w", name, err)
+		}
+		c.ports[key], c.layout.Ports[key] = port, port.Number
 	}
-	c.ports = append(c.ports, port)
-	c.layout.Ports[key] = port.Number
 	host, _ := c.getHost(name)
-	return net.JoinHostPort(host, strconv.Itoa(port.Number)), nil
+	return net.JoinHostPort(host, strconv.Itoa(c.ports[key].Number)), nil
 }
 
 func (c *Cluster) getHost(name string) (host string, launcher []string) {

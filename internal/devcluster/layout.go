@@ -36,8 +36,6 @@ type layout struct {
 	usedPorts map[int]bool
 }
 
-func getPortKey(name, listener string) string { return name + "/" + listener }
-
 // assignPort returns the saved port of key, or else the next unused one from the base port. Without
 // a base port it returns zero, which selects a free one.
 func (l *layout) assignPort(key string) int {
