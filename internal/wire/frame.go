@@ -53,8 +53,6 @@ const (
 	idBytes     = len(txn.ID{})
 	// MaxFrameBytes limits the IDs and the body of one frame.
 	MaxFrameBytes = 64 << 20
-	// MaxFrameIDs limits the transaction IDs of one frame.
-	MaxFrameIDs = 1<<16 - 1
 	// allocationStep is the most memory that a length prefix reserves before its bytes arrive.
 	allocationStep = 1 << 20
 )
