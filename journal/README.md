@@ -3,3 +3,88 @@
 One file per design decision: the problem, the options with their numbers, the choice, and what
 failed. Figures here describe the commit and machine that they were measured on; the current ones
 are in [docs/performance.md](../docs/performance.md).
+
+## Commit path
+
+- [The baseline](baseline.md)
+- [The commit path of protocol 4](commit-path.md)
+- [Draining entries before they are synced](early-drain.md)
+- [A batch refers to the queue instead of repeating it](batch-refers-to-queue.md)
+- [Protocol version 2](protocol-version-2.md)
+- [One home link per node, verified instead of hedged](home-link.md)
+- [A paced poll loop for the connections of nodes](poll-loop.md)
+- [Wake-ups and run queues with 400 node processes](wake-ups.md)
+- [Congestion collapse, and admission control](congestion.md)
+- [Lanes for large messages](lanes.md)
+- [Compression of entries](compression.md)
+- [Large outcomes in one read](large-outcomes.md)
+
+## Sequencer
+
+- [When to cut a batch, and what stays in the serial stage](batch-pipeline.md)
+- [Batches keep arrival order](batch-reordering.md)
+- [The conflict window is a log of writes with hash chains](conflict-window.md)
+- [Fair retries](fair-retries.md)
+- [The lease is two slots that any store process may time](lease-slots.md)
+- [Idempotency keys that hold ordinary data](idempotency-keys.md)
+- [Expiry](expiry.md)
+- [Cluster time in the bundled store](cluster-time.md)
+
+## Replication and failures
+
+- [The write and read path of the replicated log](log-write-path.md)
+- [Bounds of the log, and the waits outside the engine](log-bounds.md)
+- [Recovery of a replica that cannot trust its disk](replica-recovery.md)
+- [Catch-up of a returning store](catch-up.md)
+- [Restarts while a store is gone](demotion.md)
+- [Restarts and failovers](restarts.md)
+- [Moving work off slow stores](slow-machines.md)
+- [Moving roles off slow machines](slow-roles.md)
+- [Stores on a machine that is shared with nodes](shared-machine.md)
+
+## Shards
+
+- [Partitions, barriers and the commit log on networked machines](scale-out.md)
+- [Hops and packets of a sharded transaction](sharded-reads.md)
+- [Copying a shard while the log runs](shard-copies.md)
+- [Zones, and shards that split, merge and move by themselves](automatic-placement.md)
+
+## Storage
+
+- [An ordered row cache with write-back](storage-row-cache.md)
+- [Checkpoints and the page cache against the tail](checkpoint-pacing.md)
+- [A wait for a compaction that nothing started](compaction-progress.md)
+- [Deletes: trims that leaked, and queues that scanned their tombstones](deletes.md)
+- [Outcomes that expire by dropping tables](outcome-tables.md)
+- [Pebble's settings at 500 GB](storage-at-scale.md)
+- [Repair of damaged storage](storage-repair.md)
+
+## History and backup
+
+- [The change feed](change-feed.md)
+- [The archive](archive.md)
+- [Long snapshots](long-snapshots.md)
+- [Backup and restore](backup.md)
+
+## PostgreSQL
+
+- [PostgreSQL: the write path, and the missed target](postgres-write-path.md)
+- [PostgreSQL: trust only what a later synchronous commit covers](postgres-confirmation.md)
+- [PostgreSQL: confirm by what the standbys have flushed](postgres-flush-positions.md)
+- [PostgreSQL: remember a loss of commits](postgres-lost-commits.md)
+- [PostgreSQL: reclaim the log without exclusive locks, and bound every wait](postgres-log-cleanup.md)
+
+## APIs and security
+
+- [The Go transaction API](go-api.md)
+- [The network API and Dial](network-api.md)
+- [The RESP front end and the client libraries](resp.md)
+- [TLS identities and tokens](security.md)
+
+## Tests, benchmarks and structure
+
+- [The history checker and the fault tests](history-checker.md)
+- [Simulation of the whole cluster](simulation.md)
+- [The load generator](load-generator.md)
+- [Comparison with PostgreSQL and Valkey](peers.md)
+- [Splitting the bundled store into packages](layout.md)

@@ -55,3 +55,16 @@ sharing rounds, one replica answered 430,000 read indexes per second.
 With `trade` at 60,000 tx/s on 16 nodes, the leader's profile had 12% in stepping Raft and sending,
 and 5% in writing and syncing. The library's copy of each proposal (`appendEntry`) was 1.3%, so it
 was left alone.
+
+## Timings of the first release
+
+Three replicas in one process on a 32-core AMD EPYC VM, with loopback sockets and one shared virtual disk, from `go test ./internal/store/bundled/consensus -run '^$' -bench .`.
+
+| Operation | p50 | p99 |
+|---|---|---|
+| Commit of one 1 KiB entry at a time | 0.57 ms | 1.1 ms |
+| Commit of 40 KiB entries, 16 in flight (310 MB/s) | 2.1 ms | 4.1 ms |
+| Leadership transfer, until the next commit | 3.5 ms | 4.3 ms |
+| Leader stops, until the next commit | 2.7 ms | 27 ms |
+| Restart until the replica votes, 1 MiB of log | 7 ms | 16 ms |
+| The same with 512 MiB of log in the page cache, all of which is verified | 73 ms | 180 ms |

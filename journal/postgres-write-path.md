@@ -75,3 +75,24 @@ behind the flush's WAL, 45 to 70 MB/s, written three times to one disk.
 - A disk per server, PostgreSQL 18, and huge pages for `shared_buffers`.
 - Draining entries before they are confirmed. The batch's confirmation covers them, so it would save one of the three
   confirmations, but the fence would have to name the entries' tokens, and `Drain` promises durable entries.
+
+## Figures of the first release
+
+One 32-core VM runs everything: 100 node processes, three gateways, and PostgreSQL 15.18 as a primary and two
+standbys (`ANY 1`) on one disk, with 4 GiB of `shared_buffers` each. The servers were started once and passed as
+`--postgres-url`, so their caches were warm. One run per row, otherwise like:
+
+```sh
+seqkv bench --backend postgres --workload trade --nodes 100 --rate 13000 --warmup 5s --duration 60s
+```
+
+| Offered tx/s | Duration | p50 | p99 | Failed | Note |
+|---|---|---|---|---|---|
+| 10,000 | 10 s | 17 ms | 33 ms | 0 | Just after the start of a checkpoint |
+| 13,000 | 60 s | 26 ms | 65 ms | 0 | The host took 0.4 to 2.9 cores from the VM |
+| 15,000 | 10 s | 23 ms | 49 ms | 0 | |
+| 20,000 | 10 s | 37 ms | 174 ms | 0 | The standbys were creating WAL files |
+
+No rate has been shown to hold p99 under 50 ms for 60 s. At 30,000 tx/s offered, it committed 24,000 to 30,000 tx/s
+with a p99 of 282 ms or more. The limit is the time of a synchronous commit, 2 to 5 ms with three servers on one
+disk. Separate machines have not been measured.

@@ -84,3 +84,20 @@ A fuzzy checkpoint, which writes the latest rows and relies on replay, would not
 ## Planted bugs
 
 `TestEngineMatchesModel` with its default seeds caught ten of eleven: a range-deleted segment that old snapshots do not read, or that is merged too early, no undo record, eviction of dirty rows, an evicted gap left empty, a range delete missing from the checkpoint, a checkpoint of the latest state, a blind write that forgets the stored row, a scan that ignores a change of base, and a base that advances too early. It missed a slow load that caches a row from an old base, which needs a write, a checkpoint and an eviction during one read. `TestSlowLoadDoesNotCacheOverwrittenRow` now forces that order and catches it.
+
+## Figures of the first release
+
+One engine with the load of one of three replicas under `trade` (all writes and a third of the reads, at 60,000 tx/s by default), on a 32-core AMD EPYC VM. CPU includes the load generator and its timers. These are single runs, and the files were in the page cache.
+
+```sh
+go test ./internal/store/bundled/engine -run '^$' -bench Replica -benchtime 1x FLAGS
+```
+
+| Flags | Rows | CPU per transaction | Batch apply p50, p99 | Read p50, p99 | Hit rate | Disk writes | Peak resident |
+|---|---|---|---|---|---|---|---|
+| `-duration 31s` | 10 M | 19 µs | 0.28 ms, 0.46 ms | 8 µs, 34 µs | 100% | 14 MB/s | 2,174 MiB of 4,096 |
+| `-inventory -duration 38s` (scans, inserts and deletes), on a loaded machine | 10 M at the start | 16 µs | 0.31 ms, 0.59 ms | 5 µs, 29 µs | 100% | 6 MB/s | 3,026 MiB of 4,096 |
+| `-rate 180000 -duration 38s`, on a loaded machine | 10 M | 20 µs | 0.49 ms, 0.93 ms | 8 µs, 33 µs | 100% | 83 MB/s | 2,780 MiB of 4,096 |
+| `-players 3000000 -online 100000 -memory 1024 -duration 65s`, on a loaded machine | 30 M | 23 µs | 0.35 ms, 1.2 ms | 10 µs, 232 µs | 96.8% | 15 MB/s | 1,049 MiB of 1,024, test binary included |
+
+After the first run the engine reopens in 5 ms, and has its 10 M rows in memory again after 7 s.
