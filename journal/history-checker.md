@@ -140,3 +140,42 @@ the machine time: it spent 3.5 minutes compressing a history of 3.5 GB.
 `TestBacklogOutlastsLease` and its 20 ms retries are as in their first version, except that race builds skip
 it. Two benchmark tests now expect a stall of over 300 ms instead of 1,000 ms from a paused or cut-off
 sequencer. That bound only shows that the fault had an effect, and 300 ms is the shortest takeover.
+
+## The check of protocol 4
+
+A tester who wrote none of the product compared the tests with those of 6c00ec4 and looked for paths that
+the recorded load did not reach.
+
+| Gap | Evidence | Change |
+|---|---|---|
+| The planted missing fence was no longer found. | 40 rounds of `depose-unnoticed` without a violation. The deposed sequencer's own node used to get its verdicts directly. Now they pass through a connection that the fault has reset, and all other nodes hear the successor first. | Every other time, the fault holds the successor's batches too, so that the late ones arrive first. Found in round 1. |
+| Tests that kept their default options changed their meaning with the default placement. | A sequencer in the store leader sends no drain, lease or commit frame to a follower, so three of the four cases of `TestNodesLeaveFollowerThatCannotReceive` held nothing. The same applies to the slow lease update and to the renewal during a backlog. | They run with a node as sequencer again. |
+| Tests that were pinned to a node left the default placement untested. | By reading | They and the planted bugs run with both. The fence and the guard are planted under a node only; the simulation has both too. |
+| Only 0.2% of values were large, and none above 32 KiB. No transaction read 64 keys. | By reading: fragments and exclusive reservations ran under random faults only by chance. | The variants `blobs` and `contention`, and two planted bugs: a withheld verdict before its commit, and a deferral reported as a refusal |
+| No fault of real processes outlasted the 3 s of a demotion by design. | A round holds for at most 3 s. | The variant `demotion` |
+| No history went through gRPC, RESP or a client with several endpoints. The benchmark's RESP client had no conditions. | By reading | The variant `transports`. `TestRedisCommandsUnderFaults` checks the Redis subset, and fails on a verdict before the commit. |
+| Mixed releases met random faults only on three stores, and never during the finalization. | By reading | The layouts `mixed`, `mixed-sharded` and `mixed-postgres` |
+| The resolver's property test let any verdict be 250 ms late, and the admission test no longer bounded the latency during an overload. | By reading | Only a conflict may be withheld. The bound of 500 ms is back. |
+
+Two checks are weaker by design. With deadlines, a transaction that read a range may be aborted without a query.
+The simulation repeats a failed operator command for 30 s; the tests of real processes do not.
+
+The first `blobs` variant kept the layouts' `--copy-rate 256KiB`, and `short-log+blobs+demotion` with seed 304 missed
+the 45 s for a move. The copy advanced at about 47 KB/s under load and completed its 6.7 MB in 59 s. A move may slow
+to an eighth of its rate, so the test asked for more than the product promises. The variant now uses 4 MiB/s with
+the same timeout. That history had no violation.
+
+### The excise of expired outcomes
+
+Pebble [drops the rest of a table](storage-repair.md) if a read fails while it cuts that table. The expiry cannot
+lose rows that way. It excises only if every table in the span lies wholly inside it, and Pebble reads no such
+table. Only the same goroutine ingests tables, and every compaction ends its outputs at the end of a keyspace.
+
+One interval was open: Pebble reports the end of a compaction before it lists the outputs. The first expiry after
+a start could then miss an output that crossed the end of the span, and a failed read in that instant would have
+lost unexpired outcomes. The expiry now takes Pebble's mutex in between. This was found by reading and has no
+test, because nothing can stop Pebble between those two statements.
+
+### Runs
+
+All ran on a 32-core VM with a load average of 60 to 110 from other work.

@@ -32,12 +32,20 @@ var (
 // shortRoundCount is the number of random rounds per layout in TestFaults.
 const shortRoundCount = 8
 
-// layout starts a cluster and returns the faults that apply to it.
-type layout func(t *testing.T) (*harness.Cluster, []harness.Fault)
+// layout starts a cluster and returns the faults that apply to it. copyFlags replace the copy rate of
+// slowCopyFlags in a layout that has them.
+type layout func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault)
 
 // slowCopyFlags make a store that falls behind copy its shards, and make copies last long enough
 // for faults to hit them.
 var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", "256KiB"}
+
+func withCopyFlags(options devcluster.Options, copyFlags []string) devcluster.Options {
+	if slices.Contains(options.StoreFlags, "--copy-rate") {
+		options.StoreFlags = slices.Concat(options.StoreFlags, copyFlags)
+	}
+	return options
+}
 
 var shardedOptions = devcluster.Options{
 	StoreCount: 6, QueuePartitions: 2, StoreFlags: slowCopyFlags,
@@ -46,8 +54,9 @@ var shardedOptions = devcluster.Options{
 
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
 	options.ServesRESP = true
-	return func(t *testing.T) (*harness.Cluster, []harness.Fault) {
-		return startCluster(t, harness.Options{Options: options}), slices.Concat(harness.BundledFaults, extraFaults)
+	return func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
+		cluster := startCluster(t, harness.Options{Options: withCopyFlags(options, copyFlags)})
+		return cluster, slices.Concat(harness.BundledFaults, extraFaults)
 	}
 }
 
@@ -82,7 +91,8 @@ func runOnPlacements(t *testing.T, options harness.Options, test func(*testing.T
 var layouts = func() map[string]layout {
 	all := map[string]layout{
 		"large": startLargeLayout, "tls": startTLSLayout, "mixed": newMixedLayout(devcluster.Options{}, false),
-		"mixed-sharded": newMixedLayout(shardedOptions, false), "mixed-postgres": newMixedLayout(devcluster.Options{}, true),
+		"mixed-sharded":  newMixedLayout(shardedOptions, false),
+		"mixed-postgres": newMixedLayout(devcluster.Options{}, true),
 	}
 	shardedFaults := append(slices.Repeat([]harness.Fault{harness.SplitAndMove}, 4), harness.ShardingFaults...)
 	for suffix, place := range placements {
@@ -91,7 +101,7 @@ var layouts = func() map[string]layout {
 		all["short-log"+suffix] = newBundledLayout(place(devcluster.Options{StoreFlags: slowCopyFlags}))
 		all["sharded"+suffix] = newBundledLayout(place(shardedOptions), shardedFaults...)
 		all["automatic"+suffix] = newBundledLayout(place(automaticOptions))
-		all["postgres"+suffix] = func(t *testing.T) (*harness.Cluster, []harness.Fault) {
+		all["postgres"+suffix] = func(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fault) {
 			database := pgtest.StartCluster(t)
 			options := place(devcluster.Options{PostgresURL: database.GetURL(), ServesRESP: true})
 			cluster := startCluster(t, harness.Options{Options: options})

@@ -35,7 +35,7 @@ func getMetric(t *testing.T, process *devcluster.Process, name string) float64 {
 
 // startLargeLayout starts three stores whose data exceeds their row caches. The log is shorter than
 // the data, so that a store which lost its disk copies its shard.
-func startLargeLayout(t *testing.T) (*harness.Cluster, []harness.Fault) {
+func startLargeLayout(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fault) {
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreFlags: []string{"--log-retention", "64MiB", "--copy-rate", "128MiB"}}})
 	cacheBytes := getMetric(t, cluster.Stores[0], "seqkv_storage_memory_limit_bytes")
 	require.NoError(t, cluster.LoadTenants(t.Context(), int(largeDataRatio*cacheBytes/workload.TenantBytes)))
@@ -56,11 +56,11 @@ func startLargeLayout(t *testing.T) (*harness.Cluster, []harness.Fault) {
 }
 
 // startTLSLayout starts three stores with mutual TLS on the internal links and TLS on the API.
-func startTLSLayout(t *testing.T) (*harness.Cluster, []harness.Fault) {
+func startTLSLayout(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
 	directory := createDirectory(t)
 	_, err := security.GenerateCertificates(directory, nil, security.DefaultValidity)
 	require.NoError(t, err)
-	return newBundledLayout(devcluster.Options{TLSDirectory: directory, StoreFlags: slowCopyFlags}, slices.Repeat([]harness.Fault{harness.RenewCertificate}, 2)...)(t)
+	return newBundledLayout(devcluster.Options{TLSDirectory: directory, StoreFlags: slowCopyFlags}, slices.Repeat([]harness.Fault{harness.RenewCertificate}, 2)...)(t, copyFlags...)
 }
 
 // TestStoreWithMoreDataThanMemoryIsRebuilt is not parallel, because it copies over 500 MiB.

@@ -48,10 +48,18 @@ var variants = map[string]func(*testing.T, *faultRun){
 	"ttl": func(_ *testing.T, run *faultRun) { run.options.HasDeadlines = true },
 }
 
+// blobCopyFlags make a copy of the 6 MiB of the variant "blobs" take 1.5 s, or 12 s at the eighth of the rate to
+// which a move may slow down. With slowCopyFlags it may take over 3 minutes.
+var blobCopyFlags = []string{"--copy-rate", "4MiB"}
+
 func startFaultRun(t *testing.T, name string) *faultRun {
 	names := strings.Split(name, "+")
 	require.Contains(t, slices.Collect(maps.Keys(layouts)), names[0], "layout of %q", name)
-	cluster, catalog := layouts[names[0]](t)
+	var copyFlags []string
+	if slices.Contains(names, "blobs") {
+		copyFlags = blobCopyFlags
+	}
+	cluster, catalog := layouts[names[0]](t, copyFlags...)
 	run := newFaultRun(cluster, catalog)
 	for _, variant := range names[1:] {
 		require.Contains(t, slices.Collect(maps.Keys(variants)), variant, "variant of %q", name)
@@ -95,8 +103,9 @@ func dialEveryTransport(t *testing.T, run *faultRun) {
 // newMixedLayout starts the previous release. Its faults upgrade and roll back single processes, and at some
 // point upgrade all of them and finalize.
 func newMixedLayout(options devcluster.Options, usesPostgres bool) layout {
-	return func(t *testing.T) (*harness.Cluster, []harness.Fault) {
-		options, catalog := options, slices.Concat(harness.CommonFaults, harness.DiskFaults, harness.LogFaults)
+	return func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
+		options := withCopyFlags(options, copyFlags)
+		catalog := slices.Concat(harness.CommonFaults, harness.DiskFaults, harness.LogFaults)
 		if usesPostgres {
 			database := pgtest.StartCluster(t)
 			options.PostgresURL = database.GetURL()
@@ -131,7 +140,7 @@ func newMixedLayout(options devcluster.Options, usesPostgres bool) layout {
 					return nil
 				})
 			}}
-		return c.Cluster, slices.Concat(catalog, slices.Repeat([]harness.Fault{changeRelease}, 8), []harness.Fault{finalize})
+		return c.Cluster, append(slices.Concat(catalog, slices.Repeat([]harness.Fault{changeRelease}, 8)), finalize)
 	}
 }
 

@@ -83,7 +83,8 @@ var (
 			time.Sleep(takeoverDelay / 4)
 			if i.Counts["depose-unnoticed"]%2 == 0 {
 				defer i.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
-					return link.From != target.Name && link.Service == store.Service && link.FrameType == store.TypeCommit
+					isCommit := link.Service == store.Service && link.FrameType == store.TypeCommit
+					return isCommit && link.From != target.Name
 				}})()
 			}
 			leaseRule := newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister, store.TypeAnnounce)

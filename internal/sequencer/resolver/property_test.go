@@ -189,7 +189,8 @@ func (r *propertyRun) acknowledge() error {
 		if !r.addressees[key] {
 			return fmt.Errorf("origin %d got a verdict for transaction %s, which it did not send", key.origin, key.id)
 		}
-		if status := verdict.Record.Status(); !isInBatch[key] && status != txn.StatusConflict && status != txn.StatusDeferred {
+		status := verdict.Record.Status()
+		if !isInBatch[key] && status != txn.StatusConflict && status != txn.StatusDeferred {
 			return fmt.Errorf("verdict %s for transaction %s was withheld, which only a conflict may be", status, key.id)
 		}
 		if err := r.store.CheckVerdict(verdict.Record); err != nil {
