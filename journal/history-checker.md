@@ -179,3 +179,15 @@ test, because nothing can stop Pebble between those two statements.
 ### Runs
 
 All ran on a 32-core VM with a load average of 60 to 110 from other work.
+
+| Commit | Faults | Calls | Result |
+|---|---|---|---|
+| Before 6f2db78, five layouts | 173 | 115,186 | Passed |
+| 6f2db78, six layouts | 312 | 300,415 | Passed |
+| 6f2db78, simulation, 120 seeds | 1,645 | 2,021,500 | Passed |
+| f56a58f, seven layouts | 666 | 495,821 | The slow move above, and one panic |
+
+The panic: after `power-loss-all` in `automatic-node+blobs` with seed 303, a store got a node's drain of a queue
+partition before it had built its first view, and read the replica count of a nil topology. It needs a node as
+sequencer, several partitions and a slow start. `TestRequestsWithoutTopologyFail` now sends each kind of request
+in that state. That cluster's history could not be completed, so its calls are not counted.

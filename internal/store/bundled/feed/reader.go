@@ -165,7 +165,7 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	// Commits wait for summaries, so these come from the replica that learns of a commit first: a
 	// follower with consensus.Config.HasPairCommit, and otherwise the leader.
 	leader := view.GetLeader(r.request.Partition).Peer
-	hasPairCommit := r.request.Partition != 0 && view.Topology.ReplicaCount == 3 &&
+	hasPairCommit := r.request.Partition != 0 && view.Topology.GetReplicaCount() == 3 &&
 		r.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion4
 	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
 		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
