@@ -357,12 +357,16 @@ func TestClusterBalancesItself(t *testing.T) {
 	for _, test := range []struct {
 		processCount, zoneCount, streamCount int
 		totalBytes, minCompleteGroupShare    float64
+		// maxMovedShare limits the bytes moved, over those of all copies.
+		maxMovedShare float64
 	}{
-		{32, 0, 25, 300e9, 0.95},
-		{12, 4, 1, 15e9, 0.9},
-		{6, 3, 1, 30e9, 0.99},
-		{4, 0, 4, 20e9, 0},
-		{5, 0, 4, 20e9, 0},
+		{32, 0, 25, 300e9, 0.95, 0.75},
+		// This writer is too fast to be moved, so 29 of 32 bytes must move after they are written.
+		{32, 4, 1, 30e9, 0.9, 1.1},
+		{12, 4, 1, 15e9, 0.9, 0.75},
+		{6, 3, 1, 30e9, 0.99, 0.75},
+		{4, 0, 4, 20e9, 0, 0.75},
+		{5, 0, 4, 20e9, 0, 0.75},
 	} {
 		name := fmt.Sprintf("%d stores, %d zones, %d streams", test.processCount, test.zoneCount, test.streamCount)
 		t.Run(name, func(t *testing.T) {
@@ -372,7 +376,7 @@ func TestClusterBalancesItself(t *testing.T) {
 			m.t.Logf("%.1f GB moved during the load", m.movedBytes/1e9)
 			m.runTrades(200, 0)
 			m.checkBalance()
-			require.Less(t, m.movedBytes, test.totalBytes*3*0.75)
+			require.Less(t, m.movedBytes, test.totalBytes*3*test.maxMovedShare)
 			require.GreaterOrEqual(t, m.getCompleteGroupShare(), test.minCompleteGroupShare)
 			m.checkStable(func() { m.runTrades(100, 0) })
 			m.runTrades(200, 0.3)
