@@ -30,7 +30,7 @@ for it. The IDs come from the envelope, and one goroutine looks up all that have
 
 The target was a p99 within 1.2 times the steady one and no stall over 100 ms. Three runs had stalls of
 0.4 to 3.3 s, and the run on the quietest host was among the worst
-([figures](../docs/performance.md#rolling-upgrade)). The cause is not established. The previous release
+([figures](figures.md#rolling-upgrade)). The cause is not established. The previous release
 (`6b0aee4`) predates `424dcf1`, so its stores become ready with a cold cache and its nodes return to
 such a store at once. In a restart without a version change, that gave a stall of 937 ms, and the fix 147 ms.
 With 40 nodes at 2,000 tx/s, an upgrade and rollback stalled for 35 ms.
