@@ -40,6 +40,12 @@ where it would be without slowing, and may return there at 10%, but never pass i
 test an error of one hour is gone after ten. Time that is behind is corrected by the restart of all
 stores, which existed. Both backends had their own clock; `clustertime` replaces both.
 
+The fault tests then found a key that expired 0.6 s early. Cluster time was 3 s ahead of all wall clocks but
+one. That store was cut off for 8 s, the others slowed down meanwhile, and at its return they stepped forward by a
+tenth of the partition. A clock is now corrected only while every store is live, and by at most 100 ms per
+comparison. Two cases can still step: a gateway that returns after more than 10 minutes without a restart, and a
+store that makes up for lost time while it receives but cannot send.
+
 ## A horizon that never caught up
 
 The horizon moved by at most the elapsed time, and its target moves at the same speed. So every lag was

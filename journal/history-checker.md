@@ -187,6 +187,7 @@ All ran on a 32-core VM with a load average of 60 to 110 from other work.
 | 6f2db78, six layouts | 312 | 300,415 | Passed |
 | 6f2db78, simulation, 120 seeds | 1,645 | 2,021,500 | Passed |
 | f56a58f, seven layouts | 666 | 495,821 | The slow move above, and one panic |
+| df02541, six layouts | 728 | 574,713 | One early expiry in `five+demotion+ttl` with seed 307, from a [step of cluster time](cluster-time.md) |
 
 The panic: after `power-loss-all` in `automatic-node+blobs` with seed 303, a store got a node's drain of a queue
 partition before it had built its first view, and read the replica count of a nil topology. It needs a node as

@@ -92,3 +92,18 @@ func TestWrongClusterTimeIsReportedAndCorrected(t *testing.T) {
 		})
 	}
 }
+
+// TestReturnOfCutOffStoreDoesNotStepClusterTime cuts off the only store whose wall clock is not behind.
+func TestReturnOfCutOffStoreDoesNotStepClusterTime(t *testing.T) {
+	t.Parallel()
+	const partitionDuration, maxLoss = 10 * time.Second, 500 * time.Millisecond
+	cluster := startCluster(t, harness.Options{})
+	for _, store := range cluster.Stores[1:] {
+		require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.ClockOffset = -time.Hour }))
+	}
+	defer cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[0].Name))()
+	time.Sleep(partitionDuration)
+	// What the others lose is the step at the end of the partition.
+	offset := getMetric(t, cluster.Stores[1], "seqkv_store_clock_offset_seconds")
+	require.InDelta(t, time.Hour.Seconds(), offset, maxLoss.Seconds())
+}

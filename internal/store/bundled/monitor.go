@@ -27,7 +27,7 @@ func (b *Backend) runMonitor() {
 		now, layout := time.Now(), b.cluster.GetTopology()
 		b.cluster.ConnectPeers(b.ctx, layout)
 		leaderSince = b.startClock(now, leaderSince)
-		b.clock.Adjust(b.config.WallClock())
+		b.clock.Adjust(b.config.WallClock(), b.cluster.GetView().AreAllLive())
 		report := b.buildReport(now, layout)
 		view := b.cluster.BuildView(layout, report, b.replicas.GetKnownLeader)
 		// In this order, a process whose view says that it is ready also routes by that view.

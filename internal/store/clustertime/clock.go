@@ -15,6 +15,9 @@ import (
 const (
 	// slewDivisor limits a correction to this fraction of the elapsed time.
 	slewDivisor = 10
+	// maxCorrection limits what one call of Adjust corrects, so that a process which is paused or cannot
+	// reach its database runs at the rate of elapsed time.
+	maxCorrection = 100 * time.Millisecond
 	// maxLead is how far cluster time may be ahead of the wall clock before it is slowed.
 	maxLead = time.Second
 	// maxOffset is the distance from the wall clock above which the status has a warning.
@@ -100,8 +103,9 @@ func (c *Clock) Observe(clusterTime int64) {
 }
 
 // Adjust compares the clock with wallTime, and slows it while it is ahead. The caller calls it
-// periodically.
-func (c *Clock) Adjust(wallTime time.Time) {
+// at least once per second. It corrects nothing unless hasAllPeers says that every process is live: an absent
+// one may not slow down, and cluster time would step forward to its time when it returns.
+func (c *Clock) Adjust(wallTime time.Time, hasAllPeers bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.line = c.getLine()
@@ -111,7 +115,11 @@ func (c *Clock) Adjust(wallTime time.Time) {
 	offset := c.line.startTime - wallTime.UnixMicro()
 	c.wallOffset.Store(offset)
 	offsetGauge.Set(float64(offset) / 1e6)
-	c.line.correction = min(maxLead.Microseconds()-offset, c.line.maxStartTime-c.line.startTime)
+	c.line.correction = 0
+	if hasAllPeers {
+		correction := min(maxLead.Microseconds()-offset, c.line.maxStartTime-c.line.startTime)
+		c.line.correction = max(min(correction, maxCorrection.Microseconds()), -maxCorrection.Microseconds())
+	}
 }
 
 // GetWarnings returns a warning for the status of storeName if the clock was far from its wall clock

@@ -35,7 +35,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 			for peer := range c.clocks {
 				c.clocks[index].Observe(c.clocks[peer].Now())
 			}
-			c.clocks[index].Adjust(c.now.Add(c.wallOffsets[index]))
+			c.clocks[index].Adjust(c.now.Add(c.wallOffsets[index]), true)
 		}
 		require.InDelta(c.t, step.Microseconds(), c.clocks[0].Now()-before, float64(step.Microseconds()/slewDivisor))
 	}
@@ -78,10 +78,26 @@ func TestTimeLostToWrongWallClocksIsRecovered(t *testing.T) {
 	require.Zero(t, c.getOffset())
 }
 
+// A step would shorten the TTL of every key that was written before it.
+func TestReturnOfAbsentStoreDoesNotStepTheClock(t *testing.T) {
+	for name, absentOffset := range map[string]time.Duration{"right wall clock": 0, "wrong wall clock": -time.Hour} {
+		c := newTestCluster(t, 0)
+		c.wallOffsets = [3]time.Duration{-time.Hour, -time.Hour, absentOffset}
+		c.runFor(time.Minute)
+		for range 600 {
+			c.now = c.now.Add(time.Second)
+			for index := range 2 {
+				c.clocks[index].Adjust(c.now.Add(c.wallOffsets[index]), false)
+			}
+		}
+		require.InDelta(t, c.clocks[0].Now(), c.clocks[2].Now(), float64(maxCorrection.Microseconds()), name)
+	}
+}
+
 func TestZeroDoesNotStartTheClock(t *testing.T) {
 	var clock Clock
 	clock.Observe(0)
-	clock.Adjust(time.Now())
+	clock.Adjust(time.Now(), true)
 	require.False(t, clock.IsRunning())
 	require.Zero(t, clock.Now())
 }

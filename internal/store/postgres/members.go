@@ -111,7 +111,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 		return err
 	}
 	g.clock.Observe(slices.Max(times))
-	g.clock.Adjust(g.config.WallClock())
+	g.clock.Adjust(g.config.WallClock(), slices.Max(times)-slices.Min(times) <= memberTimeout.Microseconds())
 	for index, member := range next.members {
 		// Ages are relative to the newest heartbeat, so that a slow commit does not age all of them.
 		if age := time.Duration(slices.Max(times)-times[index]) * time.Microsecond; age > memberTimeout {

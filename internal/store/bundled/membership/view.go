@@ -95,6 +95,12 @@ func (t *Tracker) BuildView(
 // IsLive reports whether name is this process or a peer that was live when v was built.
 func (v *View) IsLive(name string) bool { return v.Reports[name] != nil }
 
+// AreAllLive reports whether v has a topology and each of its processes is live.
+func (v *View) AreAllLive() bool {
+	isAbsent := func(process *clusterpb.Process) bool { return !v.IsLive(process.Name) }
+	return v.Topology != nil && !slices.ContainsFunc(v.Topology.Processes, isAbsent)
+}
+
 // GetLeader returns a leader without a name if none is known.
 func (v *View) GetLeader(partition uint32) Leader {
 	if int(partition) < len(v.Leaders) {
