@@ -22,9 +22,14 @@ import (
 )
 
 const (
-	// MaxDelay limits the time for which a verdict is withheld, the time for which a reservation is
-	// active, and the time after its first deferral in which an entry can be deferred again.
+	// MaxDelay limits the time for which a reservation is active, and the time after its first deferral
+	// in which an entry can be deferred again.
 	MaxDelay = 250 * time.Millisecond
+	// maxWait limits the time for which a conflict verdict is withheld, and maxExclusiveAge the age at
+	// which losses make a reservation exclusive. Longer times mean that a key has more demand than turns.
+	// Its retries then race, which commits more of them, because a race waits for no verdict.
+	maxWait         = 100 * time.Millisecond
+	maxExclusiveAge = 2 * maxWait
 	// minTimeout is the shortest time for which a reservation is active.
 	minTimeout = 10 * time.Millisecond
 	// maxAge is the time after which a transaction that still loses counts as a new one. On a key with
@@ -192,7 +197,7 @@ func (t *Table) withhold(
 		r = &Reservation{order: t.lastOrder, createTime: now}
 		t.all = append(t.all, r)
 	}
-	t.setState(r, stateWaiting, now+MaxDelay)
+	t.setState(r, stateWaiting, now+maxWait)
 	t.setSignatures(r, signatures)
 	t.size -= r.size
 	r.copyFrom(attempt)
@@ -318,7 +323,8 @@ func (t *Table) findBlocker(r *Reservation) *Reservation {
 func (t *Table) activate(r *Reservation, now time.Duration) {
 	timeout := max(minTimeout, t.attemptDurations.getUpperBound())
 	// A retry that is known to outlast the reservation would delay other entries for nothing.
-	isExclusive := (r.lossCount > 1 || r.readCount >= largeReadCount) && r.attemptDuration < MaxDelay &&
+	hasLostRepeatedly := r.lossCount > 1 && now-r.createTime < maxExclusiveAge
+	isExclusive := (hasLostRepeatedly || r.readCount >= largeReadCount) && r.attemptDuration < MaxDelay &&
 		len(t.exclusive) < maxExclusiveCount
 	if isExclusive {
 		timeout = 2 * max(timeout, r.attemptDuration)

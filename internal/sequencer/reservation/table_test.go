@@ -3,6 +3,7 @@ package reservation
 import (
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,7 +93,8 @@ func TestDeferralEndsAfterMaxDelay(t *testing.T) {
 	var table Table
 	writer := newAttempt(2, "a")
 	for now := time.Duration(0); now <= 2*MaxDelay; now += time.Millisecond {
-		addLoss(&table, newAttempt(1, "a"), now)
+		// A reservation with this many reads is exclusive at any age.
+		addLoss(&table, newAttempt(1, slices.Repeat([]string{"a"}, largeReadCount)...), now)
 		finishBatch(&table, now)
 		if now > 0 && !table.Defer(table.Find(writer, now), writer, now) {
 			require.Equal(t, time.Millisecond+MaxDelay, now)
@@ -100,6 +102,21 @@ func TestDeferralEndsAfterMaxDelay(t *testing.T) {
 		}
 	}
 	t.Fatal("the writer is still deferred")
+}
+
+func TestRetriesRaceOnAKeyWithMoreDemandThanTurns(t *testing.T) {
+	table := Table{attemptDurations: durationEstimator{mean: MaxDelay}}
+	addLoss(&table, newAttempt(1, "a"), 0)
+	addLoss(&table, newAttempt(2, "a"), 0)
+	require.Equal(t, []uint64{1}, finishBatch(&table, 0))
+	require.Empty(t, finishBatch(&table, maxWait-1))
+	require.Equal(t, []uint64{2}, finishBatch(&table, maxWait))
+
+	for _, now := range []time.Duration{maxExclusiveAge - 1, maxExclusiveAge} {
+		addLoss(&table, newAttempt(1, "a"), now)
+		finishBatch(&table, now)
+		require.Equal(t, now < maxExclusiveAge, table.Defer(nil, newAttempt(3, "a"), now))
+	}
 }
 
 func TestTableIsBoundedAndEmptiesItself(t *testing.T) {
