@@ -44,8 +44,8 @@ type runner struct {
 	db        *seqkv.DB
 	auditor   auditor
 	watches   watchRun
-	// sequencers has the names of the workers that were seen as sequencer or standby.
-	sequencers map[string]bool
+	// sequencers has, as its keys, the names of the workers that were seen as sequencer or standby.
+	sequencers sync.Map
 	// injection is held while an event may have stopped processes.
 	injection sync.Mutex
 	cleanups  []func()
@@ -55,7 +55,7 @@ type runner struct {
 // Run runs the benchmark. options must be normalized. A failed answer check is not an error: see
 // Recording.GetReport.
 func Run(ctx context.Context, options Options) (recording *Recording, err error) {
-	r := &runner{options: options, dataset: workload.GetDataset(options.Workload.Name), sequencers: map[string]bool{}}
+	r := &runner{options: options, dataset: workload.GetDataset(options.Workload.Name)}
 	r.recording = Recording{Format: recordingFormat, Part: options.Part, Settings: Settings{
 		Transport: options.Connection.Transport,
 		Workload:  options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
@@ -219,7 +219,8 @@ func (r *runner) gatherEvidence(ctx context.Context) error {
 // getStatus also notes which workers are sequencing.
 func (r *runner) getStatus(ctx context.Context) (*seqkv.ClusterStatus, error) {
 	status, err := retryTransient(ctx, func() (*seqkv.ClusterStatus, error) { return r.db.GetStatus(ctx) })
-	r.sequencers[status.GetSequencer()], r.sequencers[status.GetStandby()] = true, true
+	r.sequencers.Store(status.GetSequencer(), nil)
+	r.sequencers.Store(status.GetStandby(), nil)
 	return status, err
 }
 

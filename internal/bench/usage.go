@@ -214,7 +214,8 @@ func (r *runner) getResidentMegabytes(processes []process, field func(*procfs.Pr
 	result := map[string]float64{}
 	for _, process := range processes {
 		handle, err := procfs.NewProc(process.pid)
-		if err != nil || process.role == roleNodes && r.sequencers[process.name] {
+		_, isSequencer := r.sequencers.Load(process.name)
+		if err != nil || process.role == roleNodes && isSequencer {
 			continue
 		}
 		status, _ := handle.NewStatus()

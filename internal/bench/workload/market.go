@@ -141,7 +141,10 @@ func (t *Transaction) runMarket(ctx context.Context, tx Txn) error {
 		return err
 	}
 	if len(page.Entries) == 0 {
-		t.putValue(tx, account, own[0])
+		// Both counters change, so that the totals expose the loss of either write.
+		amount := t.random.Uint64()
+		t.putValue(tx, account, own[0]-amount)
+		t.putValue(tx, joinKey(profilePrefix, player), own[1]+amount)
 		return nil
 	}
 	row := page.Entries[0]
