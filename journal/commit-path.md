@@ -97,6 +97,27 @@ and 6.0 ms against 14.4, 9.1 and 7.9; p99 19, 11 and 12 against 50, 19 and 16; 5
 against 6.3. The expected 4 packets did not come: a node's enqueue still draws a bare acknowledgement, and
 at lower latency fewer messages share a packet.
 
+## The result on separate machines
+
+The same 12 stores, 60,000 tx/s for 60 s. `f0dbd30` and `6c00ec4` ran in turn, and `7fff007` 40 minutes later:
+
+| Commit | p50 / p99 ms | Failed |
+|---|---|---|
+| `6c00ec4` | 54.7 / 218, 53.9 / 172, 57.2 / 179 | 2,826, 2,794, 3,197 |
+| `f0dbd30` | 58.1 / 335, 54.4 / 199, 64.4 / 790 | 6,483, 5,827, 12,467 |
+| `7fff007` | 52.2 / 255, 46.6 / 179, 51.2 / 360 | 2,966, 2,250, 2,722 |
+
+In the first run of `6c00ec4` the answer check failed, because the parts reported different last versions; that
+was not investigated. The probe had 52.5 / 111 with 9 hops, 35.5 / 84.5 with 7 and 31.5 / 78 with 5. So the
+target of half the latency is missed: the median gained about a tenth, and the p99 nothing. The regression of
+`f0dbd30` came from [fair retries](fair-retries.md#on-separate-machines).
+
+A mean read still takes 23 to 29 ms and a mean commit 29 to 32 ms, while the stores use 2 of their 8 cores. By the
+kernel's TCP counter a store without a penalty receives about 60,000 segments per second, as it did at `6c00ec4`.
+That is not reconciled with the 22,000 packets above, and is the first thing to look at. Two to five of the
+twelve stores had a slowness penalty at the end of a run, and nodes changed their store 350 to 750
+times per minute, against 20 to 43 at `6c00ec4`. Whether those moves help was not measured by itself.
+
 ## Not tried
 
 - One connection per pair of stores. A store has about 30 busy ones to its peers, and a quarter of the

@@ -66,6 +66,34 @@ without. From 12 ms the top player has more demand than commits. The longest was
 order made more transactions slow: 773 and 1,630 took over 100 ms, against 223 to 338. A race needs no verdict
 between two commits, so a saturated key probably commits somewhat more often without order.
 
+## On separate machines
+
+12 networked stores, 60,000 tx/s, where an attempt takes 50 ms and the top players have more demand than commits.
+Reservations were switched off and on between runs of 20 s:
+
+| Code | Off: p50 ms | Failed | On: p50 ms | Failed |
+|---|---|---|---|---|
+| As first built | 47, 51, 60 | 594, 711, 893 | 67, 106, 71 | 2,619, 8,735, 3,490 |
+| Resends need no lookup | 63, 49, 53 | 1,102, 647, 824 | 72, 47, 48 | 6,839, 1,555, 1,820 |
+
+Two thirds of the batches had a resend of a deferred entry. Its ID was known, so the batch waited 11 ms for an
+outcome lookup in another store, and with it every later batch. On one machine that lookup is local and deferrals
+are rare. The resolver now remembers the IDs that it deferred. The same commit put a counting filter in front of
+the comparisons with exclusive reservations. The sequencer was then busy for 7.7 to 8.7 s of 20 instead of 11.5
+to 11.9, against 4.8 without reservations; the filter's share of that was not measured by itself.
+
+Order still gave up twice as many transactions as a race. Single runs of 16 s:
+
+| Variant | p50 / p99 ms | Failed |
+|---|---|---|
+| Off | 56 / 262 | 714 |
+| On | 55 / 270 | 1,619 |
+| Exclusive only below an age of 200 ms | 56 / 431, 67 / 656 | 860, 1,339 |
+| That, and a verdict waits 100 ms instead of 250 | 50 / 217 | 638 |
+
+The last variant is kept. It also had the fewest failures in a series with about 90% of the load: 417, against
+761 with the age limit alone and 734 with no exclusive reservations for small transactions.
+
 ## The bound that remains
 
 One turn is a verdict, a read, an enqueue and a batch. Neither of these was built:

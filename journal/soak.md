@@ -1,0 +1,23 @@
+# Soaks on separate machines
+
+Three stores of 8 cores with default settings, 9 load machines of 4 cores, 400 nodes, `trade` at 30,000 tx/s with
+1,000,000 players. The goal is an hour with no failure, and level latency, memory and compaction debt.
+
+## One hour, commit `0cb59ed`
+
+The cluster never stopped, and the answer check passed with its scan: 106,313,973 commits. A store's resident
+memory stayed at 4.1 to 4.3 GB, level 0 had 3 to 5 sublevels in the samples, and no checkpoint stalled. **The goal
+is missed:** 1,559,577 transactions were refused and 131,923 given up, 1.6% in all.
+
+| Minutes | Median second's p50 | Its p99 | Failed |
+|---|---|---|---|
+| 0 to 6 | 24 to 28 ms | 43 to 53 ms | 0 |
+| 6 to 28 | 28 ms to 1.9 s | 66 ms to failed | 1,639,831 |
+| 28 to 50 | 47 to 81 ms | 94 to 203 ms | 51,556 |
+| 50 to 60 | 30 to 34 ms | 59 to 72 ms | 113 |
+
+The median went from 25 ms to 1.3 s within four seconds, in minute 7. From then until minute 22 one follower
+reported 49 times that its storage was more than 1 s behind; the other two never did. The cause is not
+established. A second cluster of 35 VMs ran other loads during most of that hour, and the VMs' own stolen time was
+not recorded. If that follower's machine was slow, the product still has a fault here: nodes leave a store for its
+round trip, and not for a storage that lags by less than a second.
