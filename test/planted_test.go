@@ -93,9 +93,11 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "verdict before fsync", path: "internal/store/bundled/wal/segments.go",
-		original: "err := f.handle.SyncData(); err != nil {", replacement: "err := error(nil); len(data) > 1<<19 && f.handle.SyncData() != nil {",
-		faults: []harness.Fault{harness.PowerLossAll},
-		rules:  lostCommitRules,
+		original: "err := f.handle.SyncData(); err != nil {",
+		// Stores that lost the start of their logs too would rightly refuse to serve, which leaves no answer to check.
+		replacement: "err := error(nil); (offset < 1<<14 || len(data) > 1<<19) && f.handle.SyncData() != nil {",
+		faults:      []harness.Fault{harness.PowerLossAll},
+		rules:       lostCommitRules,
 	},
 	{
 		name: "skipped duplicate check", path: "internal/sequencer/resolver/resolver.go",
