@@ -7,7 +7,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -36,6 +38,8 @@ type readPart struct {
 	// triedCopies is a bit set over table.copies[shard].
 	triedCopies  uint64
 	pendingCount int
+	// damagedCount is the number of copies that answered engine.ErrCorrupt.
+	damagedCount int
 }
 
 // partCall is the parts that were sent to one process together.
@@ -93,8 +97,17 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 	for _, part := range parts {
 		if part.result == nil {
 			part.result = store.NewFailedResult(errNoCopyAnswered)
+		} else if isDamaged(part.result) &&
+			part.damagedCount < len(topology.GetHolders(table.Topology.Shards[part.shard].Placement)) {
+			// Nodes do not retry engine.ErrCorrupt, and a copy that gave no answer may be intact.
+			part.result = store.NewFailedResult(txn.ErrUnavailable.Withf(
+				"no intact copy of a shard answered: %s", part.result.Error.Message))
 		}
 	}
+}
+
+func isDamaged(result *pb.ReadResult) bool {
+	return result.Error.GetReason() == engine.ErrCorrupt.Reason
 }
 
 // selectCopy marks and returns the next copy for part. It avoids suspects while it can.
@@ -177,6 +190,8 @@ func (e *partExecution) completeCall(call *partCall) {
 		result := call.results[index]
 		if isDefinite(result) {
 			e.finishPart(part)
+		} else if isDamaged(result) {
+			part.damagedCount++
 		}
 		if part.isDone || part.result == nil || result.Error.Code != uint32(txn.CodeUnavailable) {
 			part.result = result

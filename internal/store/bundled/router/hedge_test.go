@@ -1,0 +1,36 @@
+package router
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+type damagedShards struct{ LocalShards }
+
+func (damagedShards) ReadParts(context.Context, []*pb.ReadRequest) []*pb.ReadResult {
+	return []*pb.ReadResult{store.NewFailedResult(engine.ErrCorrupt)}
+}
+
+func TestDamageIsFinalOnlyIfEveryCopyReportsIt(t *testing.T) {
+	for expected, members := range map[*txn.Error][]string{
+		engine.ErrCorrupt: {"local"}, txn.ErrUnavailable: {"local", "unreachable"},
+	} {
+		layout := &clusterpb.Topology{Shards: []*clusterpb.Shard{{Placement: &clusterpb.Placement{Members: members}}}}
+		table := &routingTable{
+			View: &membership.View{Topology: layout}, copies: [][]*membership.Peer{{nil}}, firstCopyShares: []float64{1},
+		}
+		part := &readPart{request: &pb.ReadRequest{}}
+		(&Router{config: Config{Shards: damagedShards{}}}).executeParts(t.Context(), table, []*readPart{part})
+		require.ErrorIs(t, wire.DecodeError(part.result.Error), expected, "members %q", members)
+	}
+}
