@@ -193,3 +193,30 @@ The panic: after `power-loss-all` in `automatic-node+blobs` with seed 303, a sto
 partition before it had built its first view, and read the replica count of a nil topology. It needs a node as
 sequencer, several partitions and a slow start. `TestRequestsWithoutTopologyFail` now sends each kind of request
 in that state. That cluster's history could not be completed, so its calls are not counted.
+
+| Commit | Layout | Faults | Calls |
+|---|---|---|---|
+| 7fff007 | `postgres+ttl+contention` | 150 | 120,080 |
+| 7fff007 | `mixed+contention` | 232 | 190,186 |
+| 7fff007 | `tls` | 194 | 156,533 |
+| 7fff007 | `five+demotion+ttl` | 112 | 209,882 |
+| 7fff007 | `three+contention+transports` | 182 | 250,387 |
+| 7fff007 | `automatic-node+blobs` | 128 | 94,753 |
+| 7fff007 | `sharded+contention+blobs` | 147 | 197,794 |
+| 7fff007 | `three-node+ttl+contention` | 193 | 135,229 |
+| 7fff007 | `postgres-node+blobs+transports` | 118 | 92,833 |
+| 7fff007 | `automatic+demotion+contention` | 105 | 178,250 |
+| 7fff007 | `short-log+demotion` | 107 | 153,380 |
+| 7fff007 | `mixed-postgres` | 165 | 119,907 |
+| 7fff007 | `sharded-node+transports` | 177 | 97,047 |
+| 7fff007 | `mixed-sharded` | 210 | 98,395 |
+| 7fff007 | Simulation, 80 seeds | 1,130 | 1,137,257 |
+| ff9dafa | Six layouts, `mixed-sharded` with seed 505 among them | 607 | 529,983 |
+
+One call broke a rule, in `mixed-sharded` with seed 505 at 7fff007. A scan failed at once with `STORAGE_CORRUPT` while
+one copy was damaged and a partition hid the intact ones. Nodes do not retry that error. Since ff9dafa a read gets it
+only if every copy reports it. No history had a wrong value, a wrong outcome or a lost commit.
+
+The planted missing fsync was once not found: two stores lost their whole logs and rightly refused to serve. That bug
+now syncs the first 16 KiB of a segment, and was found in 8 of 8 runs. The layouts `large` and `five-node` did not
+run on the last commits.
