@@ -1,5 +1,72 @@
 # Published figures
 
+The README quoted 161,000 tx/s from steps of 15 s, although the same commit missed the goal at 120,000 tx/s for
+60 s. It now quotes only runs of 60 s on default settings, and
+[docs/performance.md](../docs/performance.md) lists every run, including the misses.
+
+| Figures of that page | Commit |
+|---|---|
+| `trade`, embedded | `df02541`, in turn with `6c00ec4` |
+| `dial` and `resp` at 60,000 tx/s, `grpc` | `9f67177` |
+| `dial` at 40,000 tx/s, stalls | `7fff007` |
+| `--node-cores 0`, `market` | `2d37490` |
+| `ranking`, large values | Earlier commits after `6c00ec4`; not repeated |
+
+The comparisons with the baseline and with the peers were not repeated.
+
+## The network path
+
+Runs of 5 s had suggested that `dial` carries 60,000 tx/s. None of three runs of 60 s sustained it, and one of three
+at 40,000 tx/s refused 266,703 transactions. In that run a transaction cost 639 µs of CPU, against 505 and 522 µs in
+the other two, and the host withheld 2.5%. The cause was not investigated.
+
+## Event runs that did not finish
+
+Of three runs of `--event rolling-restart,kill-store-leader,pause-store-leader` at 60,000 tx/s, the second finished,
+with 82 s of load. The first was stopped by a timeout of 125 s, just after a store had restarted. The third exited
+with code 1 after about two minutes. Its last messages were `no store process can serve`, with
+`handshake with ...: context deadline exceeded`, and `transaction was aborted`. Neither printed the result of its
+answer check, and their logs were not kept. It is not known whether the fault is in the stores or in the benchmark.
+To investigate, repeat the command with `--dir`.
+
+## Stalls on earlier commits
+
+```sh
+seqkv bench --nodes 400 --rate 60000 --event E --trials 10
+```
+
+A stall is the longest time that a transaction of a surviving node took, in the worst trial, including the return of the failed process. The first figure counts transactions that needed one attempt. The second includes conflict retries: a popular player allows one commit per round trip, so at 60,000 tx/s that figure exceeds 100 ms with no fault at all.
+
+The figures are from two runs on a separate VM of the same kind, with fewer than ten trials. No transaction failed unless the row says so.
+
+| Event | Goal | One attempt | With retries | Trials | Host |
+|---|---|---|---|---|---|
+| None: the 8 s before the events, with `--sequencer-nodes 1` | | | 1.8 s | 1 | |
+| SIGKILL of the sequencer, with `--sequencer-nodes 1` | 200 ms | 90 ms | 1.7 s in the first trial, otherwise 152 ms | 5 | |
+| Pause of that sequencer | 1 s | 472 ms | 833 ms | 2 | |
+| SIGKILL of the store leader with its sequencer | 500 ms | 473 ms | 1.1 s, and 2.8 s with 257 failures while it returns | 2 | Busy |
+| Pause of the store leader with its sequencer | 1 s | 2.8 s | 5.2 s, with failures | 3 | Busy |
+
+In the run marked "busy", the host withheld 22% of the CPU, and two stores could not carry the load. A new sequencer was in place within 330 ms of each of its faults. A killed store was ready 22 to 33 s after its start, which misses the goal of 10 s.
+
+Rolling restarts, partitions and a fault of both roles in separate processes have not been timed at this load on those commits. The [journal](restarts.md#timeouts-that-added-up) has smaller runs, and the figures of the first release.
+
+## Contention on earlier commits
+
+```sh
+seqkv bench --workload W --nodes 400 --rate 60000 --duration 8s --warmup 2s --skip-scan
+```
+
+Three short runs each, in which no transaction failed.
+
+| Workload | p50 | p99 | Longest | Most attempts | CPU per transaction |
+|---|---|---|---|---|---|
+| `ranking` | 5.9 to 7.1 ms | 12 to 17 ms | 44 to 51 ms | 3 | 319 to 340 µs |
+| `ranking`, with [fair retries](../docs/sequencer.md#fair-retries) compiled out | 7.0 to 9.7 ms | 16 to 66 ms | 89 to 720 ms | 14 to 32 | 343 to 353 µs |
+| `market`, with fair retries compiled out | 14 to 26 ms | 33 to 72 ms | 164 to 606 ms | 10 to 22 | 406 to 424 µs |
+
+The 100-key transactions of `ranking` took at most 32 ms. One player can commit about one transaction per median latency, and the most popular one gets 60 per second here. With a median above about 15 ms, that player's transactions queue for seconds.
+
 ## Figures of 6c00ec4
 
 These were measured on the release `6c00ec4` and its predecessors, on the VM of [docs/performance.md](../docs/performance.md). Each row is one run unless it says otherwise.
