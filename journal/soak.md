@@ -21,3 +21,11 @@ reported 49 times that its storage was more than 1 s behind; the other two never
 established. A second cluster of 35 VMs ran other loads during most of that hour, and the VMs' own stolen time was
 not recorded. If that follower's machine was slow, the product still has a fault here: nodes leave a store for its
 round trip, and not for a storage that lags by less than a second.
+
+## Half an hour, commit `7fff007`
+
+The same VMs with new data directories; the second cluster ran only during the first six minutes. The step did not
+recur. 53,997,551 transactions committed, none was refused, 53 were given up on conflicts, and the answer check
+passed with its scan. p50 was 31 ms and p99 75 ms. Per three minutes, the median second's p50 was 28 to 33 ms, and
+38 ms in the last three, which had 43 of the failures. Resident memory was 4.0 to 4.6 GB. Both the code and the
+neighbours differ from the first run, so this does not show which of them mattered.
