@@ -19,11 +19,17 @@ const (
 	// ItemsPerPlayer is the number of keys that a player starts with.
 	ItemsPerPlayer = 10
 	// MaxPlayerCount is what the eight digits in a key allow.
-	MaxPlayerCount = 100_000_000
+	MaxPlayerCount = len(leadingDigits) * leadingDigitValue
 	// ValueBytes is the length of a value, except in the mixed workload.
 	ValueBytes = 100
 	// CounterCount is the number of counters of the hotkey workload.
 	CounterCount = 1000
+)
+
+// The first digit of a player's number continues with letters, which keeps the keys' order and length.
+const (
+	leadingDigits     = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	leadingDigitValue = 10_000_000
 )
 
 // A value is a counter, a checksum, and random bytes up to the constant bytes that form the second
@@ -96,7 +102,8 @@ func appendDigits(buffer []byte, number, width int) []byte {
 
 // AppendPlayerPrefix appends "player/%08d/". player must be below MaxPlayerCount.
 func AppendPlayerPrefix(buffer []byte, player int) []byte {
-	return append(appendDigits(append(buffer, "player/"...), player, 8), '/')
+	buffer = append(append(buffer, "player/"...), leadingDigits[player/leadingDigitValue])
+	return append(appendDigits(buffer, player%leadingDigitValue, 7), '/')
 }
 
 // GetKeyRange returns the keys of the players from first up to end.
