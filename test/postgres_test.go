@@ -41,6 +41,10 @@ func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
 func TestPostgresRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	c, database := startMixedPostgres(t)
+	// The default keeps the log for 10 minutes or store.IdleFeedBytes. The previous release ignores the variable.
+	for _, gateway := range c.Stores {
+		gateway.Environment = append(gateway.Environment, "SEQKV_FEED_RETENTION=2s")
+	}
 	primary := database.GetPrimary()
 	waitForCleanup := func() {
 		var position int64
