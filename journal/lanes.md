@@ -61,6 +61,13 @@ None of these was built.
   the whole wait, so the node now asks again.
 - Each window adds its 3 ms. With 16 scans of 400 kB per store, `trade` had p50 64 and p99 190 ms. Dividing 6 ms among
   the sending connections of a process gave 36 and 64 ms at the same 105 MB/s.
+- Lanes seemed to make the client's care for a large reply unnecessary: a heartbeat passes the fragments. But it is
+  still late when either process loses its core for 20 ms. The client then left the link and started the reply again,
+  until the call timed out. On a simulated link of 4 MiB/s, a reply of 6 MiB failed after 10 starts when heartbeats
+  took 200 ms, and after 6 when the link stalled for 100 ms twice a second. Now a link whose fragments arrive is kept
+  (1 start), a move that loses a transfer lengthens the timeout, and a retired link finishes its transfer (2 starts).
+- The window was suspected of that failure, and was not the cause. With a receiver that ran 17 to 69% of the time, in
+  random stalls of 1 to 50 ms on average, it used at least that share of paths of 4, 37 and 1,250 MB/s.
 
 ## Not solved
 
@@ -71,6 +78,3 @@ Same command and machine.
 | Commits, `--stores 6` | p50 438 ms, 24% refused, 23 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, and the wait for storage to 24%. The fix is to stream the fragments as they commit. |
 | Commits, `--flood-bytes 30000` | p50 502 ms, 9% failed, 4 epoch changes | These are small, and their blocks have a fixed window of 2 MiB per store. A lower threshold would put the tail of `documents` behind a reservation. |
 | Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 476 ms and 1 failure, from 52% failed | The gateway's own queue and its flushes are in order. |
-
-The client's backoff after a late heartbeat, and its test for a large frame in progress, remain for stores of protocol
-version 3 only.

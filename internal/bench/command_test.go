@@ -260,6 +260,9 @@ func TestFloodIsCheckedAndReported(t *testing.T) {
 // Without lanes, the flood's bytes precede the renewals of the lease, and the workload is refused.
 func TestFloodOnLimitedLinksKeepsTheEpochAndProgress(t *testing.T) {
 	requireNamespaces(t)
+	if _, err := exec.LookPath("tc"); err != nil {
+		t.Skip(err)
+	}
 	for name, flags := range map[string][]string{
 		"commits":                  {"--flood=commits"},
 		"commits, node sequencing": {"--flood=commits", "--store-flag=--sequencer-priority=0"},

@@ -110,6 +110,7 @@ func (c *Conn) unwrapFrame(outer Frame) (frame Frame, isComplete bool, err error
 		frame, err = decompressFrame(outer.Body)
 		return frame, true, err
 	case TypeFragment:
+		c.reader.largeProgress.Store(new(time.Now()))
 		c.Send(Frame{Type: TypeAcknowledgement}, nil)
 		return c.large.receiveFragment(outer.Body)
 	case TypeAcknowledgement:
@@ -128,8 +129,8 @@ func (c *Conn) HasBufferedInput() bool {
 	return len(header) == headerBytes && Type(header[4]) >= FirstServiceType
 }
 
-// HasLargeInputSince reports whether a part of a large frame has arrived after instant. Other frames
-// then wait behind it, although the peer is alive.
+// HasLargeInputSince reports whether a part of a large frame has arrived after instant. The peer is
+// then alive, although other frames may be late.
 func (c *Conn) HasLargeInputSince(instant time.Time) bool {
 	progress := c.reader.largeProgress.Load()
 	return progress != nil && progress.After(instant)

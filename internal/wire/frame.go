@@ -110,7 +110,7 @@ type frameReader struct {
 	isPartial       bool
 	frame           Frame
 	length, idCount int
-	// largeProgress is when a part of a frame of more than allocationStep last arrived, or nil.
+	// largeProgress is when a fragment, or a part of a frame of more than allocationStep, last arrived, or nil.
 	largeProgress atomic.Pointer[time.Time]
 	// onPartialRead, if not nil, is called when bytes of a frame have arrived and more are awaited.
 	onPartialRead func()

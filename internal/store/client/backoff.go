@@ -12,10 +12,9 @@ const (
 	backoffDuration  = 2 * time.Second
 )
 
-// timeoutBackoff lengthens the link timeout after the client has left a link without lanes that was open
-// but late. A heartbeat waits behind the large frames of such a link. Without the backoff they would be sent
-// again on the next link, with the same effect, forever. Only maintainHome calls its methods. It is needed
-// only while wire.MinVersion is 3.
+// timeoutBackoff lengthens the link timeout after the client has left a link that was open but late, and
+// may have had a large frame in progress. Without the backoff that frame would be sent again on the next
+// link, with the same effect, forever. Only maintainHome calls its methods.
 type timeoutBackoff struct {
 	doublingCount atomic.Int32
 	lastMove      time.Time

@@ -27,6 +27,8 @@ type Config struct {
 	// offer of the standby slot. They may be nil, must not block, and are first called after Start.
 	OnView  func(*pb.View)
 	OnOffer func()
+	// dial, if not nil, replaces Endpoint.Dial for the home link, so that tests can run on a simulated clock.
+	dial func(ctx context.Context, address, service string) (*wire.Conn, error)
 }
 
 // Client keeps one connection, the home link, to a store process that can serve.
@@ -52,6 +54,8 @@ type Client struct {
 	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after
 	// two attempts.
 	commitFailures *failureTimes
+	// pendingCalls has values of *pendingCall.
+	pendingCalls sync.Pool
 	// lastSend is the time since start of the last request.
 	lastSend atomic.Int64
 	// preference selects this client's store process, which spreads the clients evenly.
@@ -83,8 +87,12 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 
 // New returns a client that is not connected yet.
 func New(config Config) *Client {
+	if config.dial == nil {
+		config.dial = config.Endpoint.Dial
+	}
 	c := &Client{commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.pendingCalls.New = newPendingCall
 	c.verified.Store(new(make(chan struct{})))
 	c.view.Store(&viewState{View: &pb.View{}, changed: make(chan struct{})})
 	return c

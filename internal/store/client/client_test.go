@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -80,61 +79,6 @@ func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, congested, client.home.Load().address)
-}
-
-// slowConn sends about 4 MiB/s.
-type slowConn struct{ net.Conn }
-
-func (c slowConn) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, 16<<10) {
-		time.Sleep(3 * time.Millisecond)
-		if _, err := c.Conn.Write(part); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-// startSlowStore returns the address of a store of the given protocol version that answers each read
-// with replyBytes.
-func startSlowStore(t *testing.T, version uint8, replyBytes int) string {
-	serve := func(conn *wire.Conn) {
-		defer conn.Close()
-		conn.Version = version
-		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
-			switch {
-			case frame.Type == wire.TypeHello:
-				conn.Send(wire.Frame{Type: wire.TypeHello}, &pb.Hello{ClusterId: "cluster", MaxVersion: uint32(version)})
-			case frame.Type == store.TypeRead:
-				reply := wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}
-				go conn.SendLarge(reply, &pb.ReadResult{Values: make([]byte, replyBytes)})
-			case frame.RequestID != 0:
-				conn.Reply(frame, &pb.View{State: &pb.State{}}, nil)
-			}
-		}
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go serve(wire.Adopt(slowConn{conn}, store.Service, "node"))
-		}
-	}()
-	return listener.Addr().String()
-}
-
-func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
-	const replyBytes = 6 << 20
-	for version := uint8(wire.MinVersion); version <= wire.MaxVersion; version++ {
-		addresses := []string{startSlowStore(t, version, replyBytes), startSlowStore(t, version, replyBytes)}
-		client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
-		require.NoError(t, err)
-		defer client.Close()
-		result, err := client.Read(t.Context(), &pb.ReadRequest{})
-		require.NoError(t, err, "protocol version %d", version)
-		require.Len(t, result.Values, replyBytes)
-	}
 }
 
 func TestCommitRouteTriesEveryAddress(t *testing.T) {

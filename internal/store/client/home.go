@@ -60,10 +60,21 @@ type link struct {
 // hasLanes is false for a store process of protocol version 3, where heartbeats wait behind large frames.
 func (l *link) hasLanes() bool { return l.Version >= wire.ClusterVersion4 }
 
+// retire closes l after retireDelay, or later if a large reply is still arriving and its call may still wait.
+func (l *link) retire() {
+	defer l.Close()
+	for range CallTimeout / retireDelay {
+		start := time.Now()
+		if !wakeup.Sleep(l.Context(), retireDelay) || !l.HasLargeInputSince(start) {
+			return
+		}
+	}
+}
+
 // dialMember connects to a store process that belongs to a cluster. Only the handshake compares
 // cluster IDs, so a connection to an empty store could later lead into any cluster.
 func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, error) {
-	conn, err := c.config.Endpoint.Dial(ctx, address, store.Service)
+	conn, err := c.config.dial(ctx, address, store.Service)
 	if err == nil && conn.Peer.ClusterId == "" {
 		conn.Close()
 		return nil, store.NewNotJoinedError(conn.Peer.Name)
@@ -133,7 +144,9 @@ func (c *Client) maintainHome() {
 				current = c.home.Load()
 			}
 		}
-		c.backoff.expire()
+		if !current.HasLargeInputSince(time.Now().Add(-probeTimeout)) {
+			c.backoff.expire()
+		}
 		start := time.Now()
 		home, view, err := c.findHome(c.ctx, current)
 		if err != nil {
@@ -141,8 +154,7 @@ func (c *Client) maintainHome() {
 		}
 		// After an election every process passes at about the same time. Staying avoids resends.
 		// So does staying on a link whose heartbeat waits behind a large reply.
-		isBusy := !current.hasLanes() && current.HasLargeInputSince(start) &&
-			current.Context().Err() == nil && !current.isLeaving.Load()
+		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
 		if home != current && (isBusy || (current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil)) {
 			home.Close()
 			home = current
@@ -152,9 +164,10 @@ func (c *Client) maintainHome() {
 			// This bounds the rate of verifications while many requests fail.
 			wakeup.Sleep(current.Context(), CheckInterval-time.Since(start))
 		} else if current.isLeaving.Load() {
-			time.AfterFunc(retireDelay, current.Close)
+			go current.retire()
 		} else {
-			if current.Context().Err() == nil && !current.hasLanes() {
+			mayLoseTransfer := !current.hasLanes() || current.HasLargeInputSince(start.Add(-probeTimeout))
+			if current.Context().Err() == nil && mayLoseTransfer {
 				c.backoff.recordMove()
 			}
 			// Closing makes every pending request start again on the new link.
@@ -183,7 +196,7 @@ func (c *Client) returnToPreferred(current *link) {
 		return
 	}
 	c.adoptHome(home, view)
-	time.AfterFunc(retireDelay, current.Close)
+	go current.retire()
 }
 
 // verifyLink sends one heartbeat and returns its view, or nil if it failed or was late.

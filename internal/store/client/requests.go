@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
@@ -115,11 +114,11 @@ type pendingCall struct {
 	deliver func(wire.Frame, error)
 }
 
-var pendingCalls = sync.Pool{New: func() any {
+func newPendingCall() any {
 	call := &pendingCall{replies: make(chan reply, 1), timer: time.NewTimer(CallTimeout)}
 	call.deliver = func(frame wire.Frame, err error) { call.replies <- reply{frame, err} }
 	return call
-}}
+}
 
 func isRetryable(err error) bool {
 	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) || errors.Is(err, txn.ErrCanceled)
@@ -127,7 +126,7 @@ func isRetryable(err error) bool {
 
 // Read sends request on the home link, and again after failures, for at most CallTimeout.
 func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
-	call := pendingCalls.Get().(*pendingCall)
+	call := c.pendingCalls.Get().(*pendingCall)
 	call.timer.Reset(c.GetLinkTimeout())
 	start := time.Now()
 	frame, isLarge := wire.Frame{Type: store.TypeRead}, request.SizeVT() > lane.MaxSmallBytes
@@ -141,7 +140,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 			if !isRetryable(err) {
 				// Only here is it certain that no callback is pending, so other exits drop the call.
 				call.timer.Stop()
-				pendingCalls.Put(call)
+				c.pendingCalls.Put(call)
 				// The wait in the large lane says nothing about the link.
 				if lastErr == nil && !isLarge && request.MaxBytes <= lane.MaxSmallBytes {
 					c.readLatency.Observe(time.Since(start))
