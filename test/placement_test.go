@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -49,13 +50,17 @@ func waitForTopology(
 func TestAutomaticPlacement(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: automaticOptions})
+	for _, key := range topologytest.MergeSplitKeys {
+		_, err := runClusterCommand(t.Context(), cluster, "split", key, "--no-wait")
+		require.NoError(t, err)
+	}
 	stop := startWorkload(t, cluster.Clients, 1)
-	layout := waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
+	split := waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
 		for _, process := range layout.Processes {
-			if !slices.ContainsFunc(layout.Shards, func(shard *clusterpb.Shard) bool {
+			if !slices.ContainsFunc(topologytest.GetMergeableShards(layout), func(shard *clusterpb.Shard) bool {
 				return slices.Contains(shard.Placement.Members, process.Name) && len(shard.Placement.Leaving) == 0
 			}) {
-				return fmt.Errorf("%s has none of the %d shards", process.Name, len(layout.Shards))
+				return fmt.Errorf("%s has none of the workload's shards", process.Name)
 			}
 		}
 		return nil
@@ -64,6 +69,8 @@ func TestAutomaticPlacement(t *testing.T) {
 		killAll(zone)
 		require.NoError(t, harness.WaitForCommits(newTimeoutContext(t, harness.RecoveryTimeout), cluster.Clients))
 		for _, store := range zone {
+			// Beside this size all shards are small, whatever the workload has written.
+			store.Command = append(store.Command, "--min-shard-size", "1GiB")
 			require.NoError(t, store.Start())
 		}
 		for _, store := range cluster.Stores {
@@ -73,17 +80,7 @@ func TestAutomaticPlacement(t *testing.T) {
 			}))
 		}
 	}
+	waitForTopology(t, cluster, func(layout *clusterpb.Topology) error { return topologytest.CheckMerged(split, layout) })
 	stop()
-	starts := make(map[string]bool)
-	waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
-		for _, shard := range layout.Shards {
-			starts[string(shard.Extent.Start)] = true
-		}
-		if len(layout.Shards) == len(starts) {
-			return fmt.Errorf("none of the %d shards was merged", len(starts))
-		}
-		return nil
-	})
-	t.Logf("%d shards before the loss of zones, %d at most", len(layout.Shards), len(starts))
 	checkHistory(t, cluster, withFaults)
 }

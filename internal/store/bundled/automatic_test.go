@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
 
@@ -28,10 +29,17 @@ func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, withConfig(clusterShape{processCount: 6, partitionCount: 2, isAutomatic: true}, useSmallShards))
 	w := c.startWorkload()
+	for _, key := range topologytest.MergeSplitKeys {
+		_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte(key)}})
+		require.NoError(t, err)
+	}
+	var split *clusterpb.Topology
 	w.applyUntil(func() error {
-		layout := c.getTopology()
-		if counts := countCopies(topology.GetShardPlacements(layout)); len(counts) < 6 || len(layout.Shards) < 12 {
-			return fmt.Errorf("%d shards have the copies %v", len(layout.Shards), counts)
+		split = c.getTopology()
+		loaded := &clusterpb.Topology{Shards: topologytest.GetMergeableShards(split)}
+		minShardCount := 12 + len(topologytest.MergeSplitKeys)
+		if counts := countCopies(topology.GetShardPlacements(loaded)); len(counts) < 6 || len(split.Shards) < minShardCount {
+			return fmt.Errorf("%d of %d shards have load, and the copies %v", len(loaded.Shards), len(split.Shards), counts)
 		}
 		return nil
 	})
@@ -39,25 +47,22 @@ func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
 	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{AddAddresses: []string{spare.config.Address}})
 	require.NoError(t, err)
 	w.applyUntil(func() error {
-		if len(spare.shards.GetStore().GetExtents()) == 0 {
+		if data := spare.shards.GetStore(); data == nil || len(data.GetExtents()) == 0 {
 			return errors.New("the new process has no shard")
 		}
 		return nil
 	})
 
-	// Without load, and with one row left, only the outcomes keep shards apart.
-	starts := make(map[string]bool)
-	w.Apply(w.NewWinner(storetest.DeleteRange("a", "~"), storetest.Put("m", "kept")))
-	c.waitUntil(func() error {
-		shards := c.getTopology().Shards
-		for _, shard := range shards {
-			starts[string(shard.Extent.Start)] = true
-		}
-		if len(shards) == len(starts) {
-			return errors.New("no shard was merged")
-		}
-		return nil
-	})
+	// Deleted rows count until a compaction, so a larger minimum makes the shards small.
+	for _, process := range c.processes {
+		c.stop(process)
+		process.config.MinShardBytes = 1 << 30
+	}
+	for _, process := range c.processes {
+		c.start(process)
+	}
+	c.waitUntilSettled(1)
+	w.applyUntil(func() error { return topologytest.CheckMerged(split, c.getTopology()) })
 	w.change(&clusterpb.ChangeRequest{IsManual: new(true)})
 	w.checkAll()
 }
