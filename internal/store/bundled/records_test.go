@@ -3,7 +3,6 @@ package bundled
 import (
 	"crypto/rand"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +27,12 @@ func (c *testCluster) setClusterVersion(version uint32) {
 // readLog returns the records of partition 0 on its leader.
 func (c *testCluster) readLog() []consensus.Entry {
 	log := c.findLeader(0).replicas.GetReplica(0).Log
-	entries, err := log.ReadEntries(log.GetStatus().SnapshotIndex+1, math.MaxUint64, math.MaxInt)
+	var indexes []uint64
+	status := log.GetStatus()
+	for index := status.SnapshotIndex + 1; index <= status.CommitIndex; index++ {
+		indexes = append(indexes, index)
+	}
+	entries, err := log.ReadEntries(indexes)
 	require.NoError(c.t, err)
 	return entries
 }

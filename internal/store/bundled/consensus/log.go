@@ -140,17 +140,20 @@ func (l *Log) RequestReadIndex(done func(index uint64, err error)) {
 	}
 }
 
-// ReadEntries returns committed entries in [from, to): at least one, and more while their data is
-// within maxBytes. It returns txn.ErrTruncated if from is not above the snapshot index.
-func (l *Log) ReadEntries(from, to uint64, maxBytes int) (entries []Entry, err error) {
-	err = l.call(func(r *replica) error {
-		if from <= r.log.snapshot.Index {
-			return txn.ErrTruncated.Withf("entry %d is not above snapshot index %d", from, r.log.snapshot.Index)
+// ReadEntries returns the committed entries with indexes. It returns txn.ErrTruncated if one is not above the
+// snapshot index.
+func (l *Log) ReadEntries(indexes []uint64) ([]Entry, error) {
+	entries := make([]Entry, 0, len(indexes))
+	err := l.call(func(r *replica) error {
+		for _, index := range indexes {
+			if index <= r.log.snapshot.Index {
+				return txn.ErrTruncated.Withf("entry %d is not above snapshot index %d", index, r.log.snapshot.Index)
+			}
+			if index > r.commit {
+				return txn.ErrInvalidArgument.Withf("entry %d is above commit index %d", index, r.commit)
+			}
+			entries = r.log.collectEntries(entries, index, index+1, 0)
 		}
-		if from >= to || from > r.commit {
-			return txn.ErrInvalidArgument.Withf("range [%d, %d) has no committed entry; commit index is %d", from, to, r.commit)
-		}
-		entries = r.log.collectEntries(nil, from, min(to, r.commit+1), maxBytes)
 		return nil
 	})
 	if err == nil {

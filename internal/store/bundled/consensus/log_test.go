@@ -107,18 +107,24 @@ func TestReadEntriesUsesCacheAndDisk(t *testing.T) {
 	c.compactLog(first, c.replicas...)
 	c.requireEntry(last, c.replicas...)
 	replica := c.replicas[0]
-	_, err := replica.ReadEntries(first.index, last.index, 1<<20)
+	var indexes []uint64
+	for index := first.index; index <= last.index; index++ {
+		indexes = append(indexes, index)
+	}
+	_, err := replica.ReadEntries(indexes)
 	require.ErrorIs(t, err, txn.ErrTruncated)
-	entries, err := replica.ReadEntries(first.index+1, last.index+1, 1<<20)
+	_, err = replica.ReadEntries([]uint64{last.index, last.index + 1000})
+	require.ErrorIs(t, err, txn.ErrInvalidArgument)
+	entries, err := replica.ReadEntries(indexes[1:])
 	require.NoError(t, err)
 	require.Len(t, entries, int(last.index-first.index))
 	machine := newChecksumMachine()
 	machine.applied, machine.checksums[first.index] = first.index, first.checksum
 	require.NoError(t, machine.Apply(entries))
 	require.Equal(t, last.checksum, machine.checksums[last.index])
-	entries, err = replica.ReadEntries(first.index+1, last.index+1, 1)
+	selected, err := replica.ReadEntries([]uint64{first.index + 1, last.index})
 	require.NoError(t, err)
-	require.Len(t, entries, 1)
+	require.Equal(t, []Entry{entries[0], entries[len(entries)-1]}, selected)
 }
 
 func corruptFiles(t *testing.T, fs *vfs.MemFS, directory string, corrupt func([]byte) []byte) {

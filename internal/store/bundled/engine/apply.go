@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -16,37 +17,61 @@ const maxExpiriesPerWrite = 16
 // becomes Position.Metadata and is retained. Apply blocks while memory is full of unwritten rows,
 // for example on a full disk; after an error the batch is not applied.
 func (e *Engine) Apply(ctx context.Context, changes *store.Changes, metadata []byte) error {
-	if err := validateChanges(changes); err != nil {
+	return e.applyBatches(ctx, []*store.Changes{changes}, metadata)
+}
+
+// ApplyGroup is Apply for one or more consecutive batches, each of which gets its own
+// snapshot. The writes of a group are spread over more goroutines than those of one batch.
+func (e *Engine) ApplyGroup(ctx context.Context, batches []*store.Changes) error {
+	return e.applyBatches(ctx, batches, nil)
+}
+
+func (e *Engine) applyBatches(ctx context.Context, batches []*store.Changes, metadata []byte) error {
+	for _, changes := range batches {
+		if err := validateChanges(changes); err != nil {
+			return err
+		}
+	}
+	if err := e.waitForMemory(ctx); err != nil {
 		return err
 	}
-	return e.writeWithinBudget(
-		ctx,
-		writeOptions{isAccessed: true, batchTime: changes.Batch.Time, expiredThrough: changes.Batch.ExpiredThrough},
-		func(position *Position) error {
-			batch := changes.Batch
-			if batch.Sequence != position.Sequence+1 || batch.LastVersion < position.Version {
-				return txn.ErrBatchGap.Withf(
-					"batch %d with last version %d does not follow applied batch %d at version %d",
-					batch.Sequence,
-					batch.LastVersion,
-					position.Sequence,
-					position.Version,
-				)
-			}
-			position.Sequence, position.Version, position.Horizon = batch.Sequence, batch.LastVersion, max(
-				position.Horizon,
-				batch.Horizon,
-			)
-			if batch.Restore != nil {
-				position.RestoreTime = batch.Restore.RestoreTime
+	return e.writeSnapshots(writeOptions{isAccessed: true}, func(latest *snapshot) ([]*snapshot, error) {
+		snapshots := make([]*snapshot, len(batches))
+		for index, changes := range batches {
+			latest = latest.newSuccessor()
+			if err := latest.addBatch(changes.Batch); err != nil {
+				return nil, err
 			}
 			if metadata != nil {
-				position.Metadata = metadata
+				latest.Metadata = metadata
 			}
-			e.cache.ApplyChanges(changes)
-			return nil
-		},
-	)
+			snapshots[index] = latest
+		}
+		e.cache.ApplyChanges(batches...)
+		return snapshots, nil
+	})
+}
+
+// newSuccessor returns the snapshot after s, with the same position.
+func (s *snapshot) newSuccessor() *snapshot {
+	return &snapshot{
+		Position: s.Position, stamp: s.stamp + 1,
+		batchTime: s.batchTime, expiredThrough: s.expiredThrough, dirtiedBytes: s.dirtiedBytes,
+	}
+}
+
+// addBatch moves s, which is not published, past batch.
+func (s *snapshot) addBatch(batch *pb.Batch) error {
+	if batch.Sequence != s.Sequence+1 || batch.LastVersion < s.Version {
+		return txn.ErrBatchGap.Withf("batch %d with last version %d does not follow applied batch %d at version %d",
+			batch.Sequence, batch.LastVersion, s.Sequence, s.Version)
+	}
+	s.Sequence, s.Version, s.Horizon = batch.Sequence, batch.LastVersion, max(s.Horizon, batch.Horizon)
+	s.batchTime, s.expiredThrough = max(s.batchTime, batch.Time), max(s.expiredThrough, batch.ExpiredThrough)
+	if batch.Restore != nil {
+		s.RestoreTime = batch.Restore.RestoreTime
+	}
+	return nil
 }
 
 // SetCaughtUp tells the engine whether the next batch is the last one that is waiting.
@@ -138,8 +163,7 @@ func validateChanges(changes *store.Changes) error {
 
 type writeOptions struct {
 	// isAccessed treats the written rows as recently used.
-	isAccessed                bool
-	batchTime, expiredThrough int64
+	isAccessed bool
 	// discardsHistory makes all earlier snapshots expire.
 	discardsHistory bool
 }
@@ -154,6 +178,14 @@ func (e *Engine) writeWithinBudget(ctx context.Context, options writeOptions, ch
 // write publishes the snapshot that change makes in e.cache. change must not fail after it has
 // written a row.
 func (e *Engine) write(options writeOptions, change func(*Position) error) error {
+	return e.writeSnapshots(options, func(latest *snapshot) ([]*snapshot, error) {
+		next := latest.newSuccessor()
+		return []*snapshot{next}, change(&next.Position)
+	})
+}
+
+// writeSnapshots is write for a change that returns one or more successors of latest.
+func (e *Engine) writeSnapshots(options writeOptions, change func(latest *snapshot) ([]*snapshot, error)) error {
 	e.writeMutex.Lock()
 	defer e.writeMutex.Unlock()
 	h := &e.history
@@ -163,27 +195,24 @@ func (e *Engine) write(options writeOptions, change func(*Position) error) error
 	if isClosed {
 		return ErrClosed
 	}
-	next := &snapshot{
-		Position:       latest.Position,
-		stamp:          latest.stamp + 1,
-		batchTime:      max(latest.batchTime, options.batchTime),
-		expiredThrough: max(latest.expiredThrough, options.expiredThrough),
-	}
 	e.cache.BeginWrite(rowcache.WriteContext{
-		Stamp:           next.stamp,
+		Stamp:           latest.stamp + 1,
 		BaseStamp:       e.base.Load().stamp,
 		CheckpointStamp: checkpointStamp,
 		IsAccessed:      options.isAccessed,
 	})
-	if err := change(&next.Position); err != nil {
+	snapshots, err := change(latest)
+	if err != nil {
 		return err
 	}
-	result := e.cache.FinishWrite()
-	next.garbage, next.dirtiedBytes = result.Garbage, result.DirtiedBytes
+	result, last := e.cache.FinishWrite(), snapshots[len(snapshots)-1]
+	last.garbage, last.dirtiedBytes = result.Garbage, result.DirtiedBytes
 	now := time.Now()
-	h.publish(next, now, options.discardsHistory)
-	e.expireSnapshots(now, maxExpiriesPerWrite)
-	e.scheduleMaintenance(next)
+	for _, next := range snapshots {
+		h.publish(next, now, options.discardsHistory)
+	}
+	e.expireSnapshots(now, maxExpiriesPerWrite*len(snapshots))
+	e.scheduleMaintenance(last)
 	e.reportDeleteSamples(result.DeleteSamples)
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 	firstUnfilteredLevel = 4
 	// maxManifestBytes bounds the history that Open replays.
 	maxManifestBytes = 4 << 20
+	// warmingBlockCacheBytes is the block cache while the row cache is loaded. That reads each block once, so a
+	// larger one would only cost page faults.
+	warmingBlockCacheBytes = 32 << 20
 	// Tables leave reservedFileCount or a quarter of the process's descriptors to sockets and logs.
 	reservedFileCount = 4096
 	minOpenTables     = 1000
@@ -98,6 +101,8 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		override(options)
 	}
 	options.EnsureDefaults()
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref()
 	// A slow pebble.Open can start a compaction and wait for it, so compactions are not paced until
 	// watchDatabase takes its first sample.
 	e.sublevelCount.Store(urgentSublevels)
@@ -119,6 +124,11 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		return errors.Join(err, e.db.Close())
 	}
 	return nil
+}
+
+// shrinkBlockCache limits the block cache to warmingBlockCacheBytes until restore is called.
+func (e *Engine) shrinkBlockCache() (restore func()) {
+	return e.pebbleOptions.Cache.Reserve(int(max(e.pebbleOptions.CacheSize-warmingBlockCacheBytes, 0)))
 }
 
 // readPosition returns the position of the last checkpoint, and false if there is none.

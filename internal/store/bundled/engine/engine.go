@@ -173,7 +173,10 @@ func (e *Engine) open() error {
 	if hasCheckpoint {
 		warmingGauge.Inc()
 		e.isWarming.Store(true)
-		e.users.Go(e.warmCache)
+		e.users.Go(func() {
+			defer e.shrinkBlockCache()()
+			e.warmCache()
+		})
 	}
 	return nil
 }

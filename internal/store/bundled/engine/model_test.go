@@ -125,6 +125,10 @@ func generateValue(random *rand.Rand) []byte {
 
 // appendRandomBatch generates the next batch and applies it to the model.
 func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
+	return m.appendBatch(random, true)
+}
+
+func (m *model) appendBatch(random *rand.Rand, allowsRangeDeletes bool) *store.Changes {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.batches[len(m.batches)-1].Batch
@@ -147,7 +151,7 @@ func (m *model) appendRandomBatch(random *rand.Rand) *store.Changes {
 			changes.Writes = m.appendRandomWrites(changes.Writes, random, batch.LastVersion)
 		}
 	}
-	if isParallel {
+	if isParallel || !allowsRangeDeletes {
 		// A range delete would make the engine apply the batch with one writer.
 		changes.Writes = slices.DeleteFunc(
 			changes.Writes,

@@ -22,11 +22,13 @@ func (f *Feed) FollowChanges(ctx context.Context, afterSequence uint64, emit fun
 	everything := topology.ExtentSet{{SlotEnd: math.MaxUint64}}
 	for {
 		batches, err := reader.ReadBatches(ctx)
-		for index := 0; index < len(batches) && err == nil; index++ {
-			var changes *store.Changes
-			if changes, err = joiner.JoinBatch(ctx, &batches[index], everything); err == nil {
-				err = emit(changes)
+		for len(batches) > 0 && err == nil {
+			var group []*store.Changes
+			group, err = joiner.JoinBatches(ctx, batches, everything)
+			for index := 0; index < len(group) && err == nil; index++ {
+				err = emit(group[index])
 			}
+			batches = batches[len(group):]
 		}
 		if err != nil {
 			return err

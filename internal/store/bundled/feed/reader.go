@@ -140,6 +140,10 @@ func (r *Reader) selectSource() *partition.Replica {
 	if isCurrent || (local != nil && local.GetEnd(request.Kind) > request.Start) {
 		return local
 	}
+	// Commits wait for summaries.
+	if local != nil && local.IsReplaying() && request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
+		return local
+	}
 	candidates := r.listCandidates()
 	if len(candidates) == 0 {
 		return local

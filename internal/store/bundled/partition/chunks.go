@@ -12,12 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// maxLogReadBytes limits one read of the log, in which entries and batches are interleaved.
-	maxLogReadBytes = 2 * store.MaxChunkBytes
-	// chunkWaitTimeout limits one wait for a chunk. It is the heartbeat interval of an idle stream.
-	chunkWaitTimeout = 50 * time.Millisecond
-)
+// chunkWaitTimeout limits one wait for a chunk. It is the heartbeat interval of an idle stream.
+const chunkWaitTimeout = 50 * time.Millisecond
 
 func (r *Replica) getIndex(kind clusterpb.StreamRequest_Kind) *recordIndex {
 	if kind == clusterpb.StreamRequest_KIND_BATCHES {
@@ -71,17 +67,16 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 	if len(refs) == 0 {
 		return nil, nil
 	}
-	last := refs[len(refs)-1]
-	entries, err := r.Log.ReadEntries(refs[0].logIndex, last.logIndex+1, maxLogReadBytes)
+	logIndexes := make([]uint64, 0, 8)
+	for _, ref := range refs {
+		logIndexes = append(logIndexes, ref.logIndex)
+	}
+	entries, err := r.Log.ReadEntries(logIndexes)
 	if err != nil {
 		return nil, err
 	}
-	builder := r.newChunkBuilder(position, last.end)
-	for _, ref := range refs {
-		offset := ref.logIndex - refs[0].logIndex
-		if offset >= uint64(len(entries)) {
-			break
-		}
+	builder := r.newChunkBuilder(position, refs[len(refs)-1].end)
+	for offset, ref := range refs {
 		data, err := r.expandRecord(ref.logIndex, entries[offset].Data)
 		if err != nil {
 			return nil, err

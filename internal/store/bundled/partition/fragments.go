@@ -71,15 +71,15 @@ func (r record) parseAssembly() (expandedBytes int, logIndexes []uint64) {
 // readAssembly returns the expanded form of the record that the committed assembly stands for.
 func (r *Replica) readAssembly(assembly record) (record, error) {
 	_, logIndexes := assembly.parseAssembly()
-	parts := make([][]byte, len(logIndexes))
-	for index, logIndex := range logIndexes {
-		entries, err := r.Log.ReadEntries(logIndex, logIndex+1, 0)
-		if err != nil {
-			return nil, err
-		}
-		fragment := record(entries[0].Data)
+	entries, err := r.Log.ReadEntries(logIndexes)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][]byte, len(entries))
+	for index, entry := range entries {
+		fragment := record(entry.Data)
 		if len(fragment) < recordHeaderBytes || fragment.getKind() != recordFragment {
-			return nil, txn.ErrMalformed.Withf("record %d of partition %d is not a fragment", logIndex, r.partition)
+			return nil, txn.ErrMalformed.Withf("record %d of partition %d is not a fragment", entry.Index, r.partition)
 		}
 		_, parts[index] = fragment.parseSeries()
 	}

@@ -24,6 +24,8 @@ const (
 	// electionGrace is how long a replica that is no longer current stays preferred over its peers.
 	// It covers an election, during which no replica is current.
 	electionGrace = time.Second
+	// replayTimeout is the time without an applied record after which a restarted replica counts as stuck.
+	replayTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -60,6 +62,9 @@ type Replica struct {
 	appliedTerm atomic.Uint64
 	// lastCurrent is when Set.Report last saw the replica ready, or nil.
 	lastCurrent atomic.Pointer[time.Time]
+	// lastReplay is when the replica last applied records. It is nil if the replica started without a log, and is
+	// not updated once it has been current.
+	lastReplay atomic.Pointer[time.Time]
 
 	expansions expansionCache
 	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
@@ -94,6 +99,13 @@ func (r *Replica) WasCurrentWithin(duration time.Duration) bool {
 
 // IsCurrent is WasCurrentWithin for the duration of an election.
 func (r *Replica) IsCurrent() bool { return r.WasCurrentWithin(electionGrace) }
+
+// IsReplaying reports whether the replica has restarted with a log and is working toward its head. A reader that
+// waits for it spares a peer the work of sending the same records.
+func (r *Replica) IsReplaying() bool {
+	last := r.lastReplay.Load()
+	return last != nil && r.lastCurrent.Load() == nil && time.Since(*last) < replayTimeout
+}
 
 // Restore implements consensus.StateMachine.
 func (r *Replica) Restore(logIndex uint64, data []byte) error {
@@ -158,6 +170,9 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 	// This goroutine is the only writer of time, state and topology.
 	if r.config.Clock.IsRunning() {
 		r.config.Clock.Observe(r.time)
+	}
+	if r.lastCurrent.Load() == nil && r.lastReplay.Load() != nil {
+		r.lastReplay.Store(new(time.Now()))
 	}
 	r.appliedTerm.Store(entries[len(entries)-1].Term)
 	r.publish(logIndex)

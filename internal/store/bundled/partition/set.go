@@ -179,6 +179,9 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 	if err != nil {
 		return err
 	}
+	if local.Log.GetStatus().LastIndex > consensus.BootstrapIndex {
+		local.lastReplay.Store(new(time.Now()))
+	}
 	ctx, stop := context.WithCancel(ctx)
 	local.stop = stop
 	s.replicas[partition].Store(local)

@@ -78,8 +78,9 @@ func (c *Cache) BeginWrite(context WriteContext) {
 	}
 }
 
-// ApplyChanges writes the rows and outcomes of changes, which are valid. It does not retain them.
-func (c *Cache) ApplyChanges(changes *store.Changes) { c.writers.applyChanges(changes) }
+// ApplyChanges writes the rows and outcomes of batches, which are valid, with consecutive stamps from that of
+// the WriteContext. It does not retain them. The result of FinishWrite belongs to the last stamp.
+func (c *Cache) ApplyChanges(batches ...*store.Changes) { c.writers.applyChanges(batches) }
 
 // DeleteRangeStep deletes a bounded part of the rows in [start, end), and returns the key at which to continue.
 func (c *Cache) DeleteRangeStep(start, end []byte) []byte {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxWriters is the number of goroutines that may apply one batch.
+	// maxWriters is the number of goroutines that may apply batches at once.
 	maxWriters = 6
 	// minWritesPerWriter makes the work of a goroutine several times the cost of waking it.
 	// Without a backlog nothing needs the throughput, and waking threads only delays other work.
@@ -20,53 +20,78 @@ const (
 	minPartitionBlocks = 16
 )
 
-// writerGroup applies one batch with several writers.
+// writerGroup applies consecutive batches with several writers.
 type writerGroup struct {
-	writers [maxWriters]writer
-	// parts has the writes of each writer.
-	parts      [maxWriters][]*store.Write
+	writers    [maxWriters]writer
+	parts      [maxWriters]part
 	isCaughtUp atomic.Bool
 }
 
-// partition divides writes by key range, so that writes to one key stay in order and writers rarely
-// share a segment. It returns the number of parts.
-func (g *writerGroup) partition(writes []store.Write) int {
-	partSize := minWritesPerWriter
+// part is the writes of one writer.
+type part struct {
+	writes []*store.Write
+	// batchEnds has, for each batch, the index in writes after its last write.
+	batchEnds []int
+}
+
+// countParts returns the number of writers that batches are worth.
+func (g *writerGroup) countParts(batches []*store.Changes) int {
+	partSize, writeCount := minWritesPerWriter, 0
 	if g.isCaughtUp.Load() {
 		partSize = minWritesPerWriterWithoutBacklog
 	}
-	partCount := min(max(len(writes)/partSize, 1), maxWriters)
-	for index := 0; index < len(writes) && partCount > 1; index++ {
-		if writes[index].Kind == txn.MutationDeleteRange {
-			partCount = 1
+	for _, changes := range batches {
+		writeCount += len(changes.Writes)
+	}
+	partCount := min(max(writeCount/partSize, 1), maxWriters)
+	for _, changes := range batches {
+		for index := 0; index < len(changes.Writes) && partCount > 1; index++ {
+			if changes.Writes[index].Kind == txn.MutationDeleteRange {
+				return 1
+			}
 		}
 	}
-	root := g.writers[0].rows.table.root.Load()
-	for index := range writes {
-		write, part := &writes[index], 0
-		if partCount > 1 {
-			if part = root.search(write.Key, false); len(root.items) < minPartitionBlocks {
-				part += root.items[part].search(write.Key, false)
+	return partCount
+}
+
+// partition divides the writes of batches by key range, so that writes to one key stay in order and writers
+// rarely share a segment. It returns the number of parts.
+func (g *writerGroup) partition(batches []*store.Changes) int {
+	partCount, root := g.countParts(batches), g.writers[0].rows.table.root.Load()
+	parts := g.parts[:partCount]
+	for index := range parts {
+		parts[index].batchEnds = parts[index].batchEnds[:0]
+	}
+	for _, changes := range batches {
+		for index := range changes.Writes {
+			write, partIndex := &changes.Writes[index], 0
+			if partCount > 1 {
+				if partIndex = root.search(write.Key, false); len(root.items) < minPartitionBlocks {
+					partIndex += root.items[partIndex].search(write.Key, false)
+				}
+				partIndex %= partCount
 			}
-			part %= partCount
+			parts[partIndex].writes = append(parts[partIndex].writes, write)
 		}
-		g.parts[part] = append(g.parts[part], write)
+		for index := range parts {
+			parts[index].batchEnds = append(parts[index].batchEnds, len(parts[index].writes))
+		}
 	}
 	// Empty parts move to the end.
 	usedCount := 0
-	for index := range partCount {
-		if len(g.parts[index]) > 0 {
-			g.parts[usedCount], g.parts[index] = g.parts[index], g.parts[usedCount]
+	for index := range parts {
+		if len(parts[index].writes) > 0 {
+			parts[usedCount], parts[index] = parts[index], parts[usedCount]
 			usedCount++
 		}
 	}
 	return max(usedCount, 1)
 }
 
-func (g *writerGroup) applyChanges(changes *store.Changes) {
-	partCount := g.partition(changes.Writes)
+func (g *writerGroup) applyChanges(batches []*store.Changes) {
+	partCount := g.partition(batches)
 	if partCount == 1 {
-		g.applyPart(0, changes)
+		g.applyPart(0, batches)
 		return
 	}
 	// The caller takes parts too, so it never waits for a goroutine that has not started.
@@ -74,8 +99,8 @@ func (g *writerGroup) applyChanges(changes *store.Changes) {
 	var done sync.WaitGroup
 	done.Add(partCount)
 	work := func() {
-		for part := int(nextPart.Add(1)) - 1; part < partCount; part = int(nextPart.Add(1)) - 1 {
-			g.applyPart(part, changes)
+		for partIndex := int(nextPart.Add(1)) - 1; partIndex < partCount; partIndex = int(nextPart.Add(1)) - 1 {
+			g.applyPart(partIndex, batches)
 			done.Done()
 		}
 	}
@@ -86,13 +111,20 @@ func (g *writerGroup) applyChanges(changes *store.Changes) {
 	done.Wait()
 }
 
-// applyPart applies one part. The first part, which starts earliest, includes the outcomes and deadlines.
-func (g *writerGroup) applyPart(part int, changes *store.Changes) {
-	g.writers[part].applyWrites(g.parts[part])
-	clear(g.parts[part])
-	g.parts[part] = g.parts[part][:0]
-	if part == 0 {
-		g.writers[part].applyOutcomes(changes.Outcomes)
-		g.writers[part].applyDeadlines(changes.Writes)
+// applyPart applies one part, each batch with its own stamp. A writer does not wait for the others between
+// two batches. The first part, which starts earliest, includes the outcomes and deadlines.
+func (g *writerGroup) applyPart(partIndex int, batches []*store.Changes) {
+	w, p := &g.writers[partIndex], &g.parts[partIndex]
+	firstStamp, start := w.Stamp, 0
+	for index, changes := range batches {
+		w.Stamp = firstStamp + Stamp(index)
+		w.applyWrites(p.writes[start:p.batchEnds[index]])
+		start = p.batchEnds[index]
+		if partIndex == 0 {
+			w.applyOutcomes(changes.Outcomes)
+			w.applyDeadlines(changes.Writes)
+		}
 	}
+	clear(p.writes)
+	p.writes = p.writes[:0]
 }

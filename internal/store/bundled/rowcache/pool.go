@@ -12,6 +12,10 @@ import (
 const (
 	PageBytes  = 4096
 	chunkPages = 4096
+	// A pool that grows faster than one goroutine faults pages in maps further chunks ahead: one per
+	// chunksPerSpare that it has, up to maxSpareChunks.
+	chunksPerSpare = 8
+	maxSpareChunks = 4
 	// chainHeaderBytes is the length of the ID of the next page at the start of an overflow page.
 	chainHeaderBytes = 4
 )
@@ -33,6 +37,8 @@ type pagePool struct {
 	freePages  []pageID
 	nextID     pageID
 	prefaulter sync.WaitGroup
+	// prefaultCount is the number of chunks that are being made resident.
+	prefaultCount atomic.Int32
 }
 
 func newPagePool() *pagePool {
@@ -66,12 +72,29 @@ func (p *pagePool) allocate() pageID {
 		p.freePages = p.freePages[:last]
 		return id
 	}
-	// The next chunk is mapped half a chunk early, so that its page faults happen in the background.
 	if p.nextID%chunkPages == chunkPages/2 {
-		p.prefaulter.Go(p.addChunk().Prefault)
+		p.mapAhead()
 	}
 	p.nextID++
 	return p.nextID - 1
+}
+
+// mapAhead makes sure that the chunk after the current one is mapped, so that its page faults happen in the
+// background. It requires p.mutex.
+func (p *pagePool) mapAhead() {
+	usedCount := int(p.nextID/chunkPages) + 1
+	spareCount := 1
+	if p.prefaultCount.Load() > 0 {
+		spareCount = min(1+usedCount/chunksPerSpare, maxSpareChunks)
+	}
+	for len(p.blocks) < usedCount+spareCount {
+		block := p.addChunk()
+		p.prefaultCount.Add(1)
+		p.prefaulter.Go(func() {
+			block.Prefault()
+			p.prefaultCount.Add(-1)
+		})
+	}
 }
 
 func (p *pagePool) free(ids ...pageID) {

@@ -97,7 +97,7 @@ func (w *writer) setRow(c *cursor, isExact bool, key []byte, version uint64, val
 		if header.version == VersionAbsent {
 			return
 		}
-		c.segment.lastDelete = w.Stamp
+		c.segment.lastDelete = max(c.segment.lastDelete, w.Stamp)
 	}
 	if header.getStamp() <= w.CheckpointStamp {
 		w.dirtiedBytes += int64(rowHeaderBytes + len(key) + len(value))

@@ -73,33 +73,38 @@ func (c *consumer) consumeWithFilters(reader *feed.Reader) error {
 
 func (c *consumer) applyBatches(batches []pb.Batch) error {
 	c.engine.SetCaughtUp(len(batches) == 1)
-	for index := range batches {
-		if err := c.applyBatch(&batches[index]); err != nil {
+	for len(batches) > 0 {
+		count, err := c.applyGroup(batches)
+		if err != nil {
 			return err
 		}
+		batches = batches[count:]
 	}
 	return nil
 }
 
-func (c *consumer) applyBatch(batch *pb.Batch) error {
+// applyGroup applies one or more leading elements of batches, and returns their number.
+func (c *consumer) applyGroup(batches []pb.Batch) (int, error) {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
-	changes, err := c.joiner.JoinBatch(c.ctx, batch, c.copies.Load().applied)
+	group, err := c.joiner.JoinBatches(c.ctx, batches, c.copies.Load().applied)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	c.sampler.addWrites(changes.Writes)
-	if c.recentWrites != nil {
-		c.recentWrites.add(changes.Writes)
+	for _, changes := range group {
+		c.sampler.addWrites(changes.Writes)
+		if c.recentWrites != nil {
+			c.recentWrites.add(changes.Writes)
+		}
+		if batch := changes.Batch; batch.Restore != nil && !batch.Restore.Last {
+			c.completeSequence.Store(math.MaxUint64)
+		} else if c.completeSequence.Load() == math.MaxUint64 {
+			c.completeSequence.Store(batch.Sequence)
+		}
 	}
-	if batch.Restore != nil && !batch.Restore.Last {
-		c.completeSequence.Store(math.MaxUint64)
-	} else if c.completeSequence.Load() == math.MaxUint64 {
-		c.completeSequence.Store(batch.Sequence)
+	if err := c.engine.ApplyGroup(c.ctx, group); err != nil {
+		return 0, err
 	}
-	if err := c.engine.Apply(c.ctx, changes, nil); err != nil {
-		return err
-	}
-	c.applied.Advance(batch.Sequence)
-	return nil
+	c.applied.Advance(batches[len(group)-1].Sequence)
+	return len(group), nil
 }
