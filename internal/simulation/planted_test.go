@@ -70,6 +70,11 @@ var plantedBugs = []plantedBug{
 		layout: "sharded", faults: "delay", expected: `(?m)^snapshot:`,
 	},
 	{
+		name: "speculative-read-before-last-write", directory: "internal/store",
+		original: "part.request.Keys, oldest, latest.Sequence)", replacement: "nil, oldest, latest.Sequence)",
+		layout: "sharded", faults: "delay", expected: `(?m)^snapshot:`,
+	},
+	{
 		name: "recovery-from-any-quorum", directory: "internal/store",
 		original: "result = min(result, coverageQuorum)", replacement: "result = min(result, coverageWitnesses)",
 		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|committed entry \d+ is missing`,

@@ -164,6 +164,9 @@ func (b *Backend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 	return b.router.Read(ctx, requests)
 }
 
+// PrefersSeparateReads reports whether a call of Read should have the requests of only one node.
+func (b *Backend) PrefersSeparateReads() bool { return b.router.PrefersSeparateReads() }
+
 // Backup implements store.Backend.
 func (b *Backend) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 	return b.router.Backup(ctx, emit)

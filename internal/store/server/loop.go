@@ -84,7 +84,7 @@ func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest)
 		return false
 	}
 	if l.open == nil {
-		if l.groupCount.Load() == maxSharedGroups || time.Since(l.server.start) < time.Duration(l.isolationEnd.Load()) {
+		if !l.canOpenGroup() {
 			return false
 		}
 		l.groupCount.Add(1)
@@ -97,6 +97,13 @@ func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest)
 		l.dispatch()
 	}
 	return true
+}
+
+func (l *receiveLoop) canOpenGroup() bool {
+	if backend, ok := l.server.backend.(interface{ PrefersSeparateReads() bool }); ok && backend.PrefersSeparateReads() {
+		return false
+	}
+	return l.groupCount.Load() < maxSharedGroups && time.Since(l.server.start) >= time.Duration(l.isolationEnd.Load())
 }
 
 func (l *receiveLoop) dispatch() {

@@ -62,19 +62,17 @@ func (h *FilterHistory) GetLatest() (latest partition.Head, isUsable bool) {
 	return filter.Head, true
 }
 
-// IsUnwritten reports whether it is certain that no batch in (after, through] writes any of keys.
-func (h *FilterHistory) IsUnwritten(keys [][]byte, after, through uint64) bool {
+// FindLastWrite returns the last batch in (after, through] that may write any of keys, or else after.
+func (h *FilterHistory) FindLastWrite(keys [][]byte, after, through uint64) uint64 {
 	hashes := make([]uint64, 0, 32)
 	for _, key := range keys {
 		hashes = append(hashes, store.HashFilterKey(key))
 	}
-	for sequence := after + 1; sequence <= through; sequence++ {
-		if filter := h.find(
-			sequence,
-		); filter == nil ||
-			(filter.hasWrites && slices.ContainsFunc(hashes, filter.keys.MayContain)) {
-			return false
+	for sequence := through; sequence > after; sequence-- {
+		filter := h.find(sequence)
+		if filter == nil || (filter.hasWrites && slices.ContainsFunc(hashes, filter.keys.MayContain)) {
+			return sequence
 		}
 	}
-	return true
+	return after
 }

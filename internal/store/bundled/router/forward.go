@@ -35,8 +35,9 @@ func (f *forwarder) getLatency() time.Duration { return time.Duration(f.readLate
 // canShareFrame reports whether call is a small point read of a snapshot that is committed.
 func (call *partCall) canShareFrame() bool {
 	keyCount := 0
-	for _, request := range call.requests {
-		if keyCount += len(request.Keys); request.Scan != nil || request.Version == nil ||
+	for _, part := range call.parts {
+		request := part.request
+		if keyCount += len(request.Keys); request.Scan != nil || (request.Version == nil && !part.isSpeculative) ||
 			request.MaxBytes > lane.MaxSmallBytes {
 			return false
 		}

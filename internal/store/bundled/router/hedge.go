@@ -32,6 +32,8 @@ var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
 type readPart struct {
 	shard   int
 	request *pb.ReadRequest
+	// isSpeculative says that the copy reads the last batch that it has applied.
+	isSpeculative bool
 	// result is the definite result, or else the most specific error so far.
 	result *pb.ReadResult
 	isDone bool

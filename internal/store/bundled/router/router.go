@@ -75,3 +75,7 @@ func (r *Router) getKnownHead() partition.Head {
 	}
 	return known
 }
+
+// PrefersSeparateReads reports whether reads of different nodes should not share a call of Read. The call
+// returns with its slowest peer, and over a network the frames to peers are shared in any case.
+func (r *Router) PrefersSeparateReads() bool { return r.table.Load().isCoalescing }

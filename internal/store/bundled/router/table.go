@@ -23,6 +23,8 @@ type routingTable struct {
 	firstCopyShares []float64
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
+	// isCoalescing reports that some shard is read from a peer whose requests share frames.
+	isCoalescing bool
 	// forwarders has an element for each peer of the view.
 	forwarders map[*membership.Peer]*forwarder
 }
@@ -46,6 +48,7 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
 		r.firstCopyShares = append(r.firstCopyShares, r.getFirstCopyShare(assignment, copies))
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
+		r.isCoalescing = r.isCoalescing || (len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)
 		missingCount += len(assignment.Placement.Members) - len(r.FindCopies(assignment.Placement.Members, assignment.Extent))
 	}
 	missingCopies.Set(float64(missingCount))
