@@ -15,7 +15,7 @@ func init() { client.NewDB = func(target backend) any { return &DB{backend: targ
 // DialConfig configures [DialWithConfig].
 type DialConfig struct {
 	// Endpoints are the host:port addresses of `seqkv node` processes. Calls go to the first one,
-	// and move to the next when it fails or is silent for 500 ms.
+	// move to the next when it fails or is silent for 500 ms, and return once the first serves again.
 	Endpoints []string
 	// TLSDirectory has the ca.crt that signed the nodes' certificates, and turns TLS on.
 	TLSDirectory string

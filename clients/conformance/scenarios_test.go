@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
+	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
 
@@ -116,7 +118,9 @@ func TestUnknownOutcomes(t *testing.T) {
 		increment := newPlan(newAdd("n"))
 
 		addErrors(database.commitErrors, txn.ErrOverloaded)
+		startTime := time.Now()
 		require.Equal(t, "OVERLOADED", run(increment).Reason, "a refused first request has no effect")
+		require.GreaterOrEqual(t, time.Since(startTime), frontend.AdmissionTimeout, "a refusal is delayed")
 
 		addErrors(database.commitErrors, txn.ErrUnavailable, txn.ErrOverloaded)
 		addErrors(database.queryErrors, txn.ErrOverloaded, txn.ErrUnavailable)
@@ -193,6 +197,54 @@ func TestSilentNode(t *testing.T) {
 		for _, transaction := range database.GetTransactions() {
 			require.Equal(t, id, transaction.ID.String(), "a resend has the same ID")
 		}
+	})
+}
+
+// failingDatabase answers reads and commits with txn.ErrUnavailable while isFailing is set.
+type failingDatabase struct {
+	frontendtest.Database
+	isFailing atomic.Bool
+	// failedProbeCount counts the failed reads of no keys.
+	failedProbeCount atomic.Int64
+}
+
+func (d *failingDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if !d.isFailing.Load() {
+		return d.Database.Read(ctx, request)
+	}
+	if len(request.Keys) == 0 {
+		d.failedProbeCount.Add(1)
+	}
+	return nil, txn.ErrUnavailable
+}
+
+func (d *failingDatabase) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	if d.isFailing.Load() {
+		return nil, txn.ErrUnavailable
+	}
+	return d.Database.Commit(ctx, transaction)
+}
+
+// Without this, each restart in a rolling wave would pass the clients on, until one node had them all.
+func TestClientReturnsToFirstNode(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		first, second := &failingDatabase{}, &frontendtest.Database{}
+		first.isFailing.Store(true)
+		run := tested.start(t, clientConfig{endpoints: []string{
+			serve(t, tested, security.Policy{}, first), serve(t, tested, security.Policy{}, second),
+		}})
+		commitUntil := func(isDone func() bool, expected string) {
+			require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+				if requireStatus(t, history.Committed, run(newPlan(newAdd("n")))); !isDone() {
+					return errors.New("expected " + expected)
+				}
+				return nil
+			}))
+		}
+		commitUntil(func() bool { return first.failedProbeCount.Load() > 0 }, "a probe of the first node")
+		first.isFailing.Store(false)
+		commitUntil(func() bool { return len(first.GetTransactions()) > 0 }, "a commit on the first node")
 	})
 }
 

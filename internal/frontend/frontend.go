@@ -5,6 +5,7 @@ package frontend
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/security"
@@ -33,16 +34,22 @@ type Database interface {
 type Gateway struct {
 	// Policy is how the listeners are protected.
 	Policy security.Policy
+	// RefusalDelay is the least duration of a call that is refused for overload. Set it before the first call.
+	RefusalDelay time.Duration
 
 	database   atomic.Pointer[Database]
 	callCounts [MethodWatch + 1]atomic.Int32
+	// delayedCounts has the refused calls of each method that wait for RefusalDelay.
+	delayedCounts [MethodWatch + 1]atomic.Int32
 	// bufferedBytes is the sum of all charges.
 	bufferedBytes atomic.Int64
 	idleWatches   idleWatches
 }
 
 // NewGateway returns a Gateway whose sessions answer "unavailable" until SetDatabase is called.
-func NewGateway(policy security.Policy) *Gateway { return &Gateway{Policy: policy} }
+func NewGateway(policy security.Policy) *Gateway {
+	return &Gateway{Policy: policy, RefusalDelay: AdmissionTimeout}
+}
 
 // SetDatabase makes g serve database.
 func (g *Gateway) SetDatabase(database Database) { g.database.Store(&database) }

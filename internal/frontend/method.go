@@ -30,12 +30,19 @@ const (
 )
 
 var (
-	requestSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
+	requestHistograms = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "seqkv_api_request_seconds", Help: "Duration of network API calls.", Buckets: metrics.LatencyBuckets,
 	}, []string{"method"})
 	errorCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_api_errors_total", Help: "Network API calls that returned an error.",
 	}, []string{"method", "reason"})
+	// requestSeconds has the histogram of each method, so that a call needs no lookup by name.
+	requestSeconds = func() (observers [len(methods)]prometheus.Observer) {
+		for method := range observers {
+			observers[method] = requestHistograms.WithLabelValues(Method(method).String())
+		}
+		return observers
+	}()
 )
 
 var methods = [...]struct {

@@ -46,7 +46,7 @@ func (s *Session) Authorize(method Method) (*security.Principal, *txn.Error) {
 // begins a transaction.
 func runCall[Result any](
 	s *Session, method Method, isFirst bool, call func(Database, *security.Principal) (*Result, error),
-) (*Result, error) {
+) (result *Result, err error) {
 	principal, refusal := s.Authorize(method)
 	if refusal != nil {
 		return nil, method.CountError(refusal)
@@ -55,20 +55,20 @@ func runCall[Result any](
 	if refusal != nil {
 		return nil, method.CountError(refusal)
 	}
-	callCount := &s.gateway.callCounts[method]
-	defer callCount.Add(-1)
-	limit := int64(MaxConcurrentCalls)
+	limit := int32(MaxConcurrentCalls)
 	if isFirst {
 		limit = MaxFirstCalls
 	}
-	if int64(callCount.Add(1)) > limit {
-		return nil, method.CountError(
-			txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", limit, method))
+	startTime, callCount := time.Now(), &s.gateway.callCounts[method]
+	if callCount.Add(1) > limit {
+		err = txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", limit, method)
+	} else {
+		result, err = call(database, principal)
+		requestSeconds[method].Observe(time.Since(startTime).Seconds())
 	}
-	startTime := time.Now()
-	result, err := call(database, principal)
-	requestSeconds.WithLabelValues(method.String()).Observe(time.Since(startTime).Seconds())
+	callCount.Add(-1)
 	if err != nil {
+		s.gateway.delayRefusal(method, err, startTime)
 		return nil, method.CountError(err)
 	}
 	return result, nil

@@ -13,6 +13,8 @@ constexpr Clock::duration kFirstAttemptTimeout = std::chrono::milliseconds(500);
 // The longest pause after every node has failed.
 constexpr Clock::duration kMaxRoundDelay = std::chrono::milliseconds(50);
 constexpr Clock::duration kFirstPollTimeout = std::chrono::seconds(3);
+// The time between two probes of the first node while commands go to another one.
+constexpr Clock::duration kProbeInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -65,7 +67,15 @@ void NodeSet::Start(Command command, bool is_resolving, Clock::duration first_ti
   transport_->Post([this, request] {
     if (options_error_) return request->on_response({{}, options_error_, false});
     request->node_index = preferred_index_;
+    if (preferred_index_ != 0 && Clock::now() >= next_probe_time_) ProbeFirstNode();
     SendAttempt(request);
+  });
+}
+
+void NodeSet::ProbeFirstNode() {
+  next_probe_time_ = Clock::now() + kProbeInterval;
+  transport_->Send(0, Command().Add("SEQKV.READ", "0"), kFirstAttemptTimeout, [this](const Response& response) {
+    if (!response.error) preferred_index_ = 0;
   });
 }
 
@@ -84,6 +94,7 @@ void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response r
   if (request->last_error && response.error->reason == "DEADLINE_EXCEEDED") response.error = request->last_error;
   request->last_error = response.error;
   std::size_t next_index = (request->node_index + 1) % node_count_;
+  if (request->node_index == 0) next_probe_time_ = Clock::now() + kProbeInterval;
   if (preferred_index_ == request->node_index) preferred_index_ = next_index;
   request->node_index = next_index;
   Clock::duration delay =

@@ -7,7 +7,7 @@
 
 namespace seqkv::internal {
 
-// Sends each command to the preferred node, and moves on to the next one when that fails.
+// Sends each command to the first node. It moves on while a node fails, and returns once the first serves.
 class NodeSet {
  public:
   explicit NodeSet(const ClientOptions& options);
@@ -25,12 +25,14 @@ class NodeSet {
 
   Clock::duration GetRandomDelay(Clock::duration limit);
   void Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response);
+  void ProbeFirstNode();
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);
 
   std::unique_ptr<Transport> transport_;
   std::optional<Error> options_error_;
   std::size_t node_count_, preferred_index_ = 0;
+  Clock::time_point next_probe_time_;
   std::minstd_rand random_{std::random_device()()};
 };
 

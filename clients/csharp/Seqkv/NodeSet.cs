@@ -7,7 +7,9 @@ using System.Threading.Tasks;
 
 namespace Seqkv
 {
-    /// <summary>Sends each command to the preferred node, and moves on to the next one when that fails.</summary>
+    /// <summary>
+    /// Sends each command to the first node. It moves on while a node fails, and returns once the first serves.
+    /// </summary>
     internal sealed class NodeSet : IDisposable
     {
         private const double CallTimeoutSeconds = 5, ResolveTimeoutSeconds = 30;
@@ -15,12 +17,16 @@ namespace Seqkv
         private const double FirstAttemptTimeoutSeconds = 0.5;
         // The longest pause after every node has failed.
         private const double MaxRoundDelaySeconds = 0.05;
+        // The time between two probes of the first node while commands go to another one.
+        private const double ProbeIntervalSeconds = 2;
 
         private readonly ClientOptions options;
         private readonly Uri[] addresses;
-        // connections is also the lock of random and isDisposed.
+        // connections is also the lock of random, probeAge and isDisposed.
         private readonly Connection?[] connections;
         private readonly Random random = new Random();
+        // The time since the first node failed or was probed.
+        private readonly Stopwatch probeAge = new Stopwatch();
         private bool isDisposed;
         private int preferredIndex;
 
@@ -72,6 +78,30 @@ namespace Seqkv
             }
         }
 
+        private int SelectNode()
+        {
+            int index = Volatile.Read(ref preferredIndex);
+            if (index == 0) return index;
+            lock (connections)
+            {
+                if (probeAge.Elapsed.TotalSeconds < ProbeIntervalSeconds) return index;
+                probeAge.Restart();
+            }
+            _ = ProbeFirstNodeAsync();
+            return index;
+        }
+
+        private async Task ProbeFirstNodeAsync()
+        {
+            Connection? connection = GetConnection(0);
+            if (connection == null) return;
+            TimeSpan timeout = TimeSpan.FromSeconds(FirstAttemptTimeoutSeconds);
+            Response response = await connection
+                .SendAsync(new Command().Add("SEQKV.READ").Add(0), timeout, CancellationToken.None)
+                .ConfigureAwait(false);
+            if (response.Error == null) Volatile.Write(ref preferredIndex, 0);
+        }
+
         /// <summary>
         /// Repeats command, which is safe because an ID has one outcome. The query after an unanswered commit, for
         /// which isResolving is set, lasts longer and also retries refusals.
@@ -84,7 +114,7 @@ namespace Seqkv
             double timeoutSeconds = addresses.Length > 1 ? minTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
             SeqkvException? lastError = null;
-            for (int attempt = 1, index = preferredIndex; ; attempt++)
+            for (int attempt = 1, index = SelectNode(); ; attempt++)
             {
                 Connection? connection = cancellation.IsCancellationRequested ? null : GetConnection(index);
                 if (connection == null)
@@ -99,6 +129,10 @@ namespace Seqkv
                 if (!IsRetryable(response.Error.Reason, isResolving)) return new Response(response.Error, mayHaveRun);
                 // The deadline shortens the last attempt, whose timeout says less than an earlier error.
                 if (lastError == null || response.Error.Reason != "DEADLINE_EXCEEDED") lastError = response.Error;
+                if (index == 0)
+                {
+                    lock (connections) probeAge.Restart();
+                }
                 int nextIndex = (index + 1) % addresses.Length;
                 Interlocked.CompareExchange(ref preferredIndex, nextIndex, index);
                 index = nextIndex;

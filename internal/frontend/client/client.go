@@ -19,7 +19,9 @@ type Client struct {
 	links     []Link
 	// preferredIndex is the endpoint that the next call tries first.
 	preferredIndex atomic.Int64
-	isClosed       atomic.Bool
+	// nextProbeTime is in nanoseconds since startTime.
+	nextProbeTime atomic.Int64
+	isClosed      atomic.Bool
 
 	config  Config
 	watches watchStubs

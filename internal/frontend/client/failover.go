@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -26,7 +27,40 @@ const (
 	dialRetryTimeout = time.Second
 	// maxRetryDelay limits the pause after every endpoint has failed.
 	maxRetryDelay = 50 * time.Millisecond
+	// probeInterval separates the probes of the first endpoint while calls go to another one.
+	probeInterval = 2 * time.Second
 )
+
+// selectEndpoint returns the index of the endpoint that a call tries first. If that is not 0, it also
+// starts a probe when one is due. Clients that stayed where a failure had sent them would all end up on
+// one node. See journal/network-api.md.
+func (c *Client) selectEndpoint() int64 {
+	index := c.preferredIndex.Load()
+	if index != 0 {
+		now, probeTime := int64(time.Since(c.startTime)), c.nextProbeTime.Load()
+		if now >= probeTime && c.nextProbeTime.CompareAndSwap(probeTime, now+int64(probeInterval)) {
+			go c.probeFirstEndpoint()
+		}
+	}
+	return index
+}
+
+// probeFirstEndpoint prefers the first endpoint again if it answers a read of no keys, which needs its
+// admission and a store.
+func (c *Client) probeFirstEndpoint() {
+	request, response := &seqkvv1.ReadRequest{}, &seqkvv1.ReadResponse{}
+	if c.links[0].Call(c.ctx, firstAttemptTimeout, frontend.MethodRead, request, response) == nil {
+		c.preferredIndex.Store(0)
+	}
+}
+
+// leaveEndpoint prefers the endpoint after the one with index, unless another call has already moved on.
+func (c *Client) leaveEndpoint(index int64) {
+	if index == 0 {
+		c.nextProbeTime.Store(int64(time.Since(c.startTime) + probeInterval))
+	}
+	c.preferredIndex.CompareAndSwap(index, (index+1)%int64(len(c.links)))
+}
 
 // call runs method on the preferred endpoint and moves to the next one after a failure of the node
 // or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
@@ -40,7 +74,7 @@ func call[Response any, ResponsePointer interface {
 		attemptTimeout = callTimeout
 	}
 	endpointCount := int64(len(c.links))
-	firstIndex := c.preferredIndex.Load()
+	firstIndex := c.selectEndpoint()
 	mayBeEnqueued := false
 	for attempt := int64(0); ; attempt++ {
 		if c.isClosed.Load() {
@@ -78,7 +112,7 @@ func call[Response any, ResponsePointer interface {
 		}
 		_, isConnectError := errors.AsType[*ConnectError](err)
 		mayBeEnqueued = mayBeEnqueued || !isConnectError
-		c.preferredIndex.CompareAndSwap(index, (index+1)%endpointCount)
+		c.leaveEndpoint(index)
 
 		isLastOfRound := (attempt+1)%endpointCount == 0
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
@@ -93,14 +127,8 @@ func call[Response any, ResponsePointer interface {
 			}
 		}
 		if ctx.Err() != nil {
-			return nil, txn.AsError(
-				ctx.Err(),
-			).Withf(
-				"%w; endpoint %s: %s",
-				ctx.Err(),
-				c.addresses[index],
-				failure.Message,
-			)
+			cause := txn.AsError(ctx.Err())
+			return nil, cause.Withf("%w; endpoint %s: %s", ctx.Err(), c.addresses[index], failure.Message)
 		}
 	}
 }

@@ -40,6 +40,8 @@ func startServer(t *testing.T, policy security.Policy, database frontend.Databas
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	gateway := frontend.NewGateway(policy)
+	// On a loaded machine, a delayed refusal could arrive after the client has moved to another endpoint.
+	gateway.RefusalDelay = 0
 	if database != nil {
 		gateway.SetDatabase(database)
 	}

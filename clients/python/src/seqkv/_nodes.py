@@ -4,10 +4,11 @@ import ipaddress
 import itertools
 import random
 import ssl
+import threading
 import time
 from collections import deque
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any
 
 from ._connection import Argument, Connection, encode_command
@@ -18,6 +19,9 @@ CALL_TIMEOUT = 5.0
 FIRST_ATTEMPT_TIMEOUT = 0.5
 # The longest pause after every node has failed.
 MAX_ROUND_DELAY = 0.05
+# The time between two probes of the first node while commands go to another one.
+PROBE_INTERVAL = 2.0
+PROBE_COMMAND = encode_command(("SEQKV.READ", 0))
 MAX_IDLE_CONNECTIONS = 64
 # After these errors a command is sent to the next node.
 FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "OUTCOME_UNKNOWN"})
@@ -87,13 +91,26 @@ class Node:
 
 
 class NodeSet:
-    """Sends each command to the preferred node, and moves on to the next one when that fails."""
+    """Sends each command to the first node. It moves on while a node fails, and returns once the first serves."""
 
     def __init__(self, nodes: list[Node]) -> None:
         if not nodes:
             raise ValueError("endpoints is empty, expected at least one host:port")
         self.nodes = nodes
         self.preferred_index = 0
+        self._next_probe_time = 0.0
+
+    def _select_node(self) -> int:
+        index = self.preferred_index
+        if index != 0 and time.monotonic() >= self._next_probe_time:
+            self._next_probe_time = time.monotonic() + PROBE_INTERVAL
+            threading.Thread(target=self._probe_first_node, daemon=True).start()
+        return index
+
+    def _probe_first_node(self) -> None:
+        with suppress(OSError, Error), closing(self.nodes[0].connect(FIRST_ATTEMPT_TIMEOUT)) as connection:
+            connection.call(PROBE_COMMAND, FIRST_ATTEMPT_TIMEOUT)
+            self.preferred_index = 0
 
     def call(
         self,
@@ -103,7 +120,7 @@ class NodeSet:
         min_attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT,
     ) -> Any:
         """Repeats a command after errors with `reasons`. That is safe because an ID has one outcome."""
-        command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self.preferred_index
+        command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self._select_node()
         attempt_timeout = min_attempt_timeout if len(self.nodes) > 1 else CALL_TIMEOUT
         may_have_run = False
         for attempt in itertools.count():
@@ -123,6 +140,8 @@ class NodeSet:
                 may_have_run = may_have_run or answer.reason in ("OUTCOME_UNKNOWN", "ID_EXPIRED")
             if error.reason not in reasons:
                 break
+            if index == 0:
+                self._next_probe_time = time.monotonic() + PROBE_INTERVAL
             if self.preferred_index == index:
                 self.preferred_index = (index + 1) % len(self.nodes)
             if (attempt + 1) % len(self.nodes) == 0:
