@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
 const (
@@ -36,6 +38,7 @@ type connection struct {
 	remoteAddress string
 	handler       http.Handler
 	limits        Limits
+	workers       *workerpool.Pool
 	closed        chan struct{}
 
 	// Only the goroutine of serve uses these.
@@ -62,9 +65,10 @@ type connection struct {
 	idleStreamID uint32
 }
 
-func newConnection(conn net.Conn, input io.Reader, handler http.Handler, limits Limits) *connection {
+func newConnection(server *Server, conn net.Conn, input io.Reader, handler http.Handler) *connection {
+	limits := server.Limits
 	c := &connection{
-		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits,
+		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits, workers: &server.workers,
 		closed: make(chan struct{}), input: input, streams: map[uint32]*stream{},
 		receiveWindow: limits.ReceiveWindowBytes, sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
@@ -85,7 +89,7 @@ func newConnection(conn net.Conn, input io.Reader, handler http.Handler, limits 
 // Read is the input of the frame reader. It first does the work that the frames so far have caused.
 func (c *connection) Read(buffer []byte) (int, error) {
 	for _, s := range c.unstarted {
-		go s.runHandler()
+		c.workers.Start(s)
 	}
 	clear(c.unstarted)
 	c.unstarted = c.unstarted[:0]

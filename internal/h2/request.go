@@ -103,7 +103,8 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	return s
 }
 
-func (s *stream) runHandler() {
+// Run implements workerpool.Task.
+func (s *stream) Run() {
 	defer func() {
 		cause := recover()
 		if cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // A panic has the value itself.

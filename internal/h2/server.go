@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
 // Limits bounds what a client can hold. Every field is required.
@@ -38,6 +40,7 @@ type Limits struct {
 type Server struct {
 	Limits Limits
 
+	workers     workerpool.Pool
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	isDraining  bool
@@ -45,7 +48,7 @@ type Server struct {
 
 // ServeConn serves handler on conn until it closes. input has the bytes of conn, from the preface on.
 func (s *Server) ServeConn(conn net.Conn, input io.Reader, handler http.Handler) {
-	c := newConnection(conn, input, handler, s.Limits)
+	c := newConnection(s, conn, input, handler)
 	defer c.close()
 	s.mutex.Lock()
 	if s.isDraining {
@@ -81,4 +84,5 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 	s.mutex.Unlock()
 	drains.Wait()
+	s.workers.Close()
 }

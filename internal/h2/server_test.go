@@ -58,6 +58,7 @@ func startClient(t *testing.T, handler http.HandlerFunc, settings ...http2.Setti
 	t.Cleanup(func() {
 		_ = local.Close()
 		<-c.done
+		c.server.Drain(t.Context())
 	})
 	_, err := io.WriteString(local, http2.ClientPreface)
 	require.NoError(t, err)
@@ -287,7 +288,9 @@ func FuzzFrames(f *testing.F) {
 			go func() {
 				_, _ = io.WriteString(local, http2.ClientPreface+"\x00\x00\x00\x04\x00\x00\x00\x00\x00"+string(frames))
 			}()
-			(&Server{Limits: testLimits}).ServeConn(remote, remote, http.HandlerFunc(echoBody))
+			server := &Server{Limits: testLimits}
+			server.ServeConn(remote, remote, http.HandlerFunc(echoBody))
+			server.Drain(t.Context())
 		})
 	})
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend"
-	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
 const (
@@ -27,6 +27,7 @@ var errDraining = txn.ErrUnavailable.Withf("node is shutting down")
 // Server is the http.Handler of Path.
 type Server struct {
 	service *kvservice.Service
+	workers workerpool.Pool
 
 	mutex       sync.Mutex
 	connections map[*serverConn]struct{}
@@ -37,7 +38,7 @@ type Server struct {
 type serverConn struct {
 	*wire.Conn
 	coalescer
-	service *kvservice.Service
+	server  *Server
 	session *frontend.Session
 
 	// mutex orders isDraining and the additions to calls.
@@ -68,7 +69,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return
 	}
-	conn := &serverConn{Conn: wire.Adopt(raw, serviceName, request.RemoteAddr), service: s.service, session: session}
+	conn := &serverConn{Conn: wire.Adopt(raw, serviceName, request.RemoteAddr), server: s, session: session}
 	defer conn.Close()
 	_ = raw.SetWriteDeadline(time.Now().Add(writeStallTimeout))
 	if !s.addConnection(conn) {
@@ -108,6 +109,7 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 	s.mutex.Unlock()
 	drains.Wait()
+	s.workers.Close()
 }
 
 func (c *serverConn) drain(ctx context.Context) {
@@ -144,7 +146,7 @@ func (c *serverConn) refuse(request wire.Frame, err error) {
 }
 
 func (c *serverConn) startCall(method frontend.Method, request wire.Frame) {
-	call, err := c.service.BeginCall(method, c.session)
+	call, err := c.server.service.BeginCall(method, c.session)
 	if err == nil {
 		err = c.addCall(&call, len(request.Body))
 	}
@@ -153,7 +155,7 @@ func (c *serverConn) startCall(method frontend.Method, request wire.Frame) {
 		c.refuse(request, err)
 		return
 	}
-	go c.serveCall(call, method, request.RequestID, request.Body)
+	c.server.workers.Start(&serverCall{Call: call, conn: c, requestID: request.RequestID, body: request.Body})
 }
 
 func (c *serverConn) addCall(call *kvservice.Call, requestBytes int) error {
@@ -170,19 +172,24 @@ func (c *serverConn) addCall(call *kvservice.Call, requestBytes int) error {
 	return nil
 }
 
-func (c *serverConn) serveCall(call kvservice.Call, method frontend.Method, requestID uint64, body []byte) {
+// serverCall is one request in progress.
+type serverCall struct {
+	kvservice.Call
+	conn      *serverConn
+	requestID uint64
+	body      []byte
+}
+
+// Run implements workerpool.Task.
+func (call *serverCall) Run() {
+	c := call.conn
 	defer c.calls.Done()
 	defer c.callCount.Add(-1)
 	defer call.End()
-	var response convert.Message
-	request, err := kvservice.DecodeProto(method, body)
-	if err == nil {
-		response, err = call.Serve(c.Context(), request)
-	}
-	if err != nil {
-		c.Write(wire.Frame{Type: wire.TypeError, RequestID: requestID}, wire.EncodeError(err))
+	if response, err := call.ServeProto(c.Context(), call.body); err != nil {
+		c.Write(wire.Frame{Type: wire.TypeError, RequestID: call.requestID}, wire.EncodeError(err))
 	} else {
-		c.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestID}, response)
+		c.Write(wire.Frame{Type: wire.TypeReply, RequestID: call.requestID}, response)
 	}
 	c.flush(c.Conn)
 	// The call stays within the limits of the service while its response waits for the client.

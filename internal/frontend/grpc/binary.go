@@ -11,7 +11,6 @@ import (
 	"os"
 
 	"github.com/seqkv/seqkv/internal/frontend"
-	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -39,11 +38,7 @@ func serveBinaryGRPC(writer http.ResponseWriter, request *http.Request, method f
 		writeError(writer, request, method.CountError(err))
 		return
 	}
-	var response convert.Message
-	message, err := kvservice.DecodeProto(method, data)
-	if err == nil {
-		response, err = call.Serve(request.Context(), message)
-	}
+	response, err := call.ServeProto(request.Context(), data)
 	if err != nil {
 		writeError(writer, request, err)
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type handler struct {
@@ -41,11 +42,22 @@ func newHandler[Request any, RequestPointer interface {
 }
 
 // chargeResponse is for methods without an effect, because its error says "not enqueued".
-func (c *Call) chargeResponse(response convert.Message) (convert.Message, error) {
-	if err := c.Charge.Add(response.SizeVT()); err != nil {
-		return nil, c.method.CountError(err)
+func chargeResponse[Response wire.Message](call *Call, response Response) (Response, error) {
+	if err := call.Charge.Add(response.SizeVT()); err != nil {
+		return response, call.method.CountError(err)
 	}
 	return response, nil
+}
+
+func (c *Call) serveSimpleRead(ctx context.Context, request *txn.ReadRequest) (wire.Message, error) {
+	response, err := c.session.Read(ctx, *request)
+	if err != nil {
+		return nil, err
+	}
+	if simple := convert.NewSimpleReadResponse(response); simple != nil {
+		return chargeResponse(c, simple)
+	}
+	return chargeResponse(c, convert.EncodeReadResponse(response))
 }
 
 func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (convert.Message, error) {
@@ -53,7 +65,7 @@ func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (c
 	if err != nil {
 		return nil, err
 	}
-	return call.chargeResponse(convert.EncodeReadResponse(response))
+	return chargeResponse(call, convert.EncodeReadResponse(response))
 }
 
 func serveScan(ctx context.Context, call *Call, request *seqkvv1.ScanRequest) (convert.Message, error) {
@@ -61,7 +73,7 @@ func serveScan(ctx context.Context, call *Call, request *seqkvv1.ScanRequest) (c
 	if err != nil {
 		return nil, err
 	}
-	return call.chargeResponse(convert.EncodeScanResponse(truncatePage(response, request.Reverse)))
+	return chargeResponse(call, convert.EncodeScanResponse(truncatePage(response, request.Reverse)))
 }
 
 func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest) (convert.Message, error) {
@@ -69,7 +81,11 @@ func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest
 	if err != nil {
 		return nil, call.method.CountError(err)
 	}
-	outcome, err := call.session.Commit(ctx, transaction)
+	return call.commit(ctx, transaction)
+}
+
+func (c *Call) commit(ctx context.Context, transaction *txn.Transaction) (convert.Message, error) {
+	outcome, err := c.session.Commit(ctx, transaction)
 	return &seqkvv1.CommitResponse{Outcome: convert.EncodeOutcome(outcome)}, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxElements limits the fields of a request before it is decoded, because an empty list element
@@ -37,14 +38,9 @@ type Call struct {
 // Call.End in either case.
 func (s *Service) BeginCall(method frontend.Method, session *frontend.Session) (Call, error) {
 	call := Call{service: s, method: method, session: session, Charge: s.Gateway.NewCharge()}
-	if s.callCounts[method].Add(1) > frontend.MaxConcurrentCalls {
-		return call, method.CountError(
-			txn.ErrOverloaded.Withf(
-				"node is serving its limit of %d concurrent %s calls",
-				frontend.MaxConcurrentCalls,
-				method,
-			),
-		)
+	if s.callCounts[method].Add(1)-s.Gateway.GetDelayedCount(method) > frontend.MaxConcurrentCalls {
+		return call, method.CountError(txn.ErrOverloaded.Withf(
+			"node is serving its limit of %d concurrent %s calls", frontend.MaxConcurrentCalls, method))
 	}
 	if _, err := session.Authorize(method); err != nil {
 		return call, method.CountError(err)
@@ -61,6 +57,26 @@ func (c *Call) End() {
 // Serve answers request, which comes from Decode or DecodeProto.
 func (c *Call) Serve(ctx context.Context, request convert.Message) (convert.Message, error) {
 	return handlers[c.method].serve(ctx, c, request)
+}
+
+// ServeProto answers the request that data encodes. The response aliases data.
+func (c *Call) ServeProto(ctx context.Context, data []byte) (wire.Message, error) {
+	switch c.method {
+	case frontend.MethodRead:
+		if request := convert.DecodeSimpleRead(data); request != nil {
+			return c.serveSimpleRead(ctx, request)
+		}
+	case frontend.MethodCommit:
+		if transaction := convert.DecodeSimpleCommit(data); transaction != nil {
+			return c.commit(ctx, transaction)
+		}
+	default:
+	}
+	request, err := DecodeProto(c.method, data)
+	if err != nil {
+		return nil, err
+	}
+	return c.Serve(ctx, request)
 }
 
 // Decode returns the request of method that unmarshal fills. elementCount is an upper bound of its fields

@@ -35,13 +35,14 @@ func (c *connection) startAsync(parsed *command) {
 	}
 	if !c.isAuthenticated {
 		// It can only be refused, and must not be able to start goroutines.
-		task.run()
+		task.Run()
 		return
 	}
-	c.server.workers.start(task)
+	c.server.workers.Start(task)
 }
 
-func (a *asyncCommand) run() {
+// Run implements workerpool.Task.
+func (a *asyncCommand) Run() {
 	c, reply := a.connection, encoderPool.Get().(*encoder)
 	reply.data, reply.isRESP3 = reply.data[:0], a.isRESP3
 	reply.writeArrayHeader(2)
@@ -68,57 +69,4 @@ func (a *asyncCommand) run() {
 	a.charge.Release()
 	<-c.asyncSlots
 	c.asyncCommands.Done()
-}
-
-// maxIdleWorkers limits the goroutines that wait for another command.
-const maxIdleWorkers = 1024
-
-// workerPool reuses goroutines, because a new one grows its stack during every call.
-type workerPool struct {
-	mutex sync.Mutex
-	// idleWorkers is a stack, so that the most recently used goroutine runs next.
-	idleWorkers []chan *asyncCommand
-	isClosed    bool
-}
-
-func (p *workerPool) start(task *asyncCommand) {
-	p.mutex.Lock()
-	lastIndex := len(p.idleWorkers) - 1
-	if lastIndex < 0 {
-		p.mutex.Unlock()
-		go p.runWorker(task)
-		return
-	}
-	tasks := p.idleWorkers[lastIndex]
-	p.idleWorkers = p.idleWorkers[:lastIndex]
-	p.mutex.Unlock()
-	tasks <- task
-}
-
-func (p *workerPool) runWorker(task *asyncCommand) {
-	for tasks := make(chan *asyncCommand, 1); task != nil; task = <-tasks {
-		task.run()
-		if !p.addIdleWorker(tasks) {
-			return
-		}
-	}
-}
-
-func (p *workerPool) addIdleWorker(tasks chan *asyncCommand) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isClosed || len(p.idleWorkers) == maxIdleWorkers {
-		return false
-	}
-	p.idleWorkers = append(p.idleWorkers, tasks)
-	return true
-}
-
-func (p *workerPool) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, tasks := range p.idleWorkers {
-		close(tasks)
-	}
-	p.isClosed, p.idleWorkers = true, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
 const (
@@ -34,7 +35,7 @@ type Server struct {
 	cancel         context.CancelFunc
 	resolveTimeout time.Duration
 
-	workers         workerPool
+	workers         workerpool.Pool
 	cursors         cursorTable
 	connectionCount atomic.Int64
 	// conns has each open net.Conn as a key.
@@ -74,7 +75,7 @@ func (s *Server) acceptConnections() {
 		tasks.Go(func() { s.serveConn(conn) })
 	}
 	tasks.Wait()
-	s.workers.close()
+	s.workers.Close()
 	close(s.done)
 }
 
