@@ -137,7 +137,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 				Connection: options.Connection, Workload: options.Workload, WatchCount: options.WatchCount,
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
 			}
-			config.Connection.Endpoints = rotateEndpoints(options.Connection.Endpoints, first+workerCount)
+			config.Connection.Endpoints = orderEndpoints(options.Connection.Endpoints, first+workerCount)
 			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount
 			workerCount++
 			if host := r.network[worker.Name]; host != nil {

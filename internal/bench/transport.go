@@ -71,11 +71,19 @@ func (c *Connection) dial(ctx context.Context) (*seqkv.DB, error) {
 	return client.NewDB(backend).(*seqkv.DB), nil
 }
 
-// rotateEndpoints returns the order in which the worker with index tries endpoints, so that workers
-// spread evenly.
-func rotateEndpoints(endpoints []string, index int) []string {
-	index %= max(len(endpoints), 1)
-	return slices.Concat(endpoints[index:], endpoints[:index])
+// orderEndpoints returns the order in which the worker with index tries endpoints. Workers spread evenly
+// over the nodes, and those of one node over the others.
+func orderEndpoints(endpoints []string, index int) []string {
+	if len(endpoints) < 2 {
+		return endpoints
+	}
+	ordered := rotateLeft(endpoints, index)
+	return append(ordered[:1], rotateLeft(ordered[1:], index/len(endpoints))...)
+}
+
+func rotateLeft(endpoints []string, count int) []string {
+	count %= len(endpoints)
+	return slices.Concat(endpoints[count:], endpoints[:count])
 }
 
 // getAPINodes returns the "seqkv node" processes that the benchmark started.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/seqkv/seqkv"
@@ -115,10 +116,22 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	configureRuntime(false)
 	db, err := config.Connection.open(ctx, name, configureRuntime)
+	if config.Connection.isRemote() {
+		randomizeFirstCollection()
+	}
 	if err == nil && config.WatchCount > 0 {
 		err = startPlayerWatches(db, config.Workload, config.WatchCount)
 	}
 	return &worker{db: db, workload: selected, isDirect: config.Workload.Name == workload.Market}, err
+}
+
+// randomizeFirstCollection allocates a random share of what precedes the next garbage collection. Workers start
+// together and allocate at one rate, so hundreds would otherwise collect at the same moment on the same cores.
+func randomizeFirstCollection() {
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	freeBytes := int64(samples[0].Value.Uint64()) - int64(samples[1].Value.Uint64())
+	runtime.KeepAlive(make([]byte, rand.Int64N(max(freeBytes, 1))))
 }
 
 func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {

@@ -1,12 +1,12 @@
 // Commits one trade, or trades for SECONDS with CONCURRENCY in progress: trade ENDPOINT [SECONDS CONCURRENCY].
 #include <seqkv/client.h>
 
-#include <atomic>
+#include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 #include <ctime>
 #include <iostream>
 #include <random>
-#include <thread>
 
 namespace {
 
@@ -39,15 +39,17 @@ void ExitOnError(const seqkv::Result& result) {
   std::_Exit(1);
 }
 
-std::atomic<long> trade_count;
-std::atomic<bool> is_finished;
+using Clock = std::chrono::steady_clock;
 
-void TradeRepeatedly(seqkv::Client& client) {
-  client.RunTransaction(NewTrade(), {}, [&client](const seqkv::Result& result) {
-    if (is_finished) return;
+// Trades until deadline, and appends the latencies in milliseconds on the client's thread.
+void TradeRepeatedly(seqkv::Client& client, Clock::time_point deadline, std::vector<double>& latencies,
+                     std::promise<void>& finished) {
+  Clock::time_point start = Clock::now();
+  if (start >= deadline) return finished.set_value();
+  client.RunTransaction(NewTrade(), {}, [&, deadline, start](const seqkv::Result& result) {
     ExitOnError(result);
-    ++trade_count;
-    TradeRepeatedly(client);
+    latencies.push_back(std::chrono::duration<double, std::milli>(Clock::now() - start).count());
+    TradeRepeatedly(client, deadline, latencies, finished);
   });
 }
 
@@ -67,9 +69,13 @@ int main(int argument_count, char** arguments) {
     return 0;
   }
   int seconds = std::stoi(arguments[2]);
-  for (int index = std::stoi(arguments[3]); index > 0; --index) TradeRepeatedly(client);
-  std::this_thread::sleep_for(std::chrono::seconds(seconds));
-  is_finished = true;
-  std::cout << trade_count / seconds << " tx/s, " << std::clock() * (1000000 / CLOCKS_PER_SEC) / trade_count
-            << " us of CPU per transaction\n";
+  std::vector<double> latencies;
+  std::vector<std::promise<void>> loops(std::stoul(arguments[3]));
+  Clock::time_point deadline = Clock::now() + std::chrono::seconds(seconds);
+  for (std::promise<void>& finished : loops) TradeRepeatedly(client, deadline, latencies, finished);
+  for (std::promise<void>& finished : loops) finished.get_future().wait();
+  std::sort(latencies.begin(), latencies.end());
+  std::size_t count = latencies.size();
+  std::printf("%zu tx/s, p50 %.1f ms, p99 %.1f ms, %zu us of CPU each\n", count / seconds, latencies[count / 2],
+              latencies[count * 99 / 100], std::clock() * (1000000 / CLOCKS_PER_SEC) / count);
 }

@@ -14,13 +14,24 @@ if (args.Length < 3)
     return;
 }
 
-var (seconds, elapsed, tradeCount) = (int.Parse(args[1]), Stopwatch.StartNew(), 0);
-await Task.WhenAll(Enumerable.Range(0, int.Parse(args[2])).Select(async _ =>
-{
-    for (; elapsed.Elapsed.TotalSeconds < seconds; Interlocked.Increment(ref tradeCount)) await TradeAsync(new());
-}));
+var (seconds, elapsed) = (int.Parse(args[1]), Stopwatch.StartNew());
+List<double>[] results = await Task.WhenAll(Enumerable.Range(0, int.Parse(args[2])).Select(_ => TimeTradesAsync()));
 double cpuMicroseconds = Process.GetCurrentProcess().TotalProcessorTime.TotalMicroseconds;
-Console.WriteLine($"{tradeCount / seconds} tx/s, {cpuMicroseconds / tradeCount:F0} us of CPU per transaction");
+double[] sorted = results.SelectMany(latencies => latencies).Order().ToArray();
+Console.WriteLine($"{sorted.Length / seconds} tx/s, p50 {sorted[sorted.Length / 2]:F1} ms, " +
+    $"p99 {sorted[sorted.Length * 99L / 100]:F1} ms, {cpuMicroseconds / sorted.Length:F0} us of CPU each");
+
+// Trades until the time is up, and returns the latencies in milliseconds.
+async Task<List<double>> TimeTradesAsync()
+{
+    var latencies = new List<double>();
+    for (TimeSpan start = elapsed.Elapsed; start.TotalSeconds < seconds; start = elapsed.Elapsed)
+    {
+        await TradeAsync(new());
+        latencies.Add((elapsed.Elapsed - start).TotalMilliseconds);
+    }
+    return latencies;
+}
 
 // Reads six item counts of each of two players, and moves one of each of three items.
 Task<Outcome> TradeAsync(TransactionOptions options)

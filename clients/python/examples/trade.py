@@ -23,12 +23,13 @@ def trade(client: seqkv.Client, idempotency_key: str | None = None) -> seqkv.Out
     return client.run_transaction(move_items, idempotency_key=idempotency_key)
 
 
-def count_trades(client: seqkv.Client, deadline: float) -> int:
-    count = 0
-    while time.monotonic() < deadline:
+def time_trades(client: seqkv.Client, deadline: float) -> list[float]:
+    """Trades until `deadline`, and returns the latencies in milliseconds."""
+    latencies = []
+    while (start := time.monotonic()) < deadline:
         trade(client)
-        count += 1
-    return count
+        latencies.append(1000 * (time.monotonic() - start))
+    return latencies
 
 
 def main() -> None:
@@ -39,8 +40,13 @@ def main() -> None:
             return
         seconds, thread_count = float(sys.argv[2]), int(sys.argv[3])
         with ThreadPoolExecutor(thread_count) as pool:
-            count = sum(pool.map(count_trades, [client] * thread_count, [time.monotonic() + seconds] * thread_count))
-        print(f"{count / seconds:.0f} tx/s, {time.process_time() * 1e6 / count:.0f} us of CPU per transaction")
+            results = pool.map(time_trades, [client] * thread_count, [time.monotonic() + seconds] * thread_count)
+            latencies = sorted(latency for result in results for latency in result)
+        count = len(latencies)
+        print(
+            f"{count / seconds:.0f} tx/s, p50 {latencies[count // 2]:.1f} ms, "
+            f"p99 {latencies[count * 99 // 100]:.1f} ms, {time.process_time() * 1e6 / count:.0f} us of CPU each"
+        )
 
 
 if __name__ == "__main__":
