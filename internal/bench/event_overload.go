@@ -8,19 +8,21 @@ import (
 )
 
 const (
-	overloadFactor = 3
+	// DefaultOverloadFactor is the default of Options.OverloadFactor.
+	DefaultOverloadFactor = 3
+	maxOverloadFactor     = 100
 	// recoveryIntervalCount is the number of seconds observed after an overload.
 	recoveryIntervalCount = 6
 )
 
-// runOverload triples the rate for whole intervals, and then finds the last slow interval.
+// runOverload multiplies the rate for whole intervals, and then finds the last slow interval.
 func (t *trial) runOverload(ctx context.Context) error {
 	origin := t.schedule.Start.Add(t.options.Warmup)
 	elapsed := loadgen.Now().Sub(origin) + t.fleet.GetLeadTime()
 	burst := loadgen.Burst{
 		Start:  origin.Add(elapsed.Truncate(loadgen.IntervalLength) + loadgen.IntervalLength),
 		Length: t.options.EventDuration.Truncate(loadgen.IntervalLength),
-		Factor: overloadFactor,
+		Factor: t.options.OverloadFactor,
 	}
 	schedule := t.schedule
 	schedule.Burst = burst

@@ -69,6 +69,10 @@ type Options struct {
 	TrialCount int
 	// EventDuration is the least time that a fault or an overload lasts.
 	EventDuration time.Duration
+	// OverloadFactor multiplies the rate during an overload. Zero selects DefaultOverloadFactor.
+	OverloadFactor float64
+	// RefusalRetryTimeout is the age up to which a refused transaction is retried at once.
+	RefusalRetryTimeout time.Duration
 
 	// Part and StartTime divide a run among machines.
 	Part      Part
@@ -95,6 +99,7 @@ func (o *Options) Normalize() error {
 		}
 	}
 	o.Part, o.Soak = cmp.Or(o.Part, Whole), o.Soak || o.Workload.Name == workload.Soak
+	o.OverloadFactor = cmp.Or(o.OverloadFactor, DefaultOverloadFactor)
 	o.Workload.PlayerCount = cmp.Or(o.Workload.PlayerCount, workload.GetDefaultPlayerCount(slices.Max(o.Rates)))
 	if !o.StartTime.IsZero() {
 		// Every part needs the same seed.
@@ -126,6 +131,10 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--warmup is %s, expected at least 0s", o.Warmup)
 	case o.LinkMegabits < 0 || (o.LinkMegabits > 0 && o.isExternal()):
 		return fmt.Errorf("--link-mbit is %d, expected at least 0, and 0 with store addresses", o.LinkMegabits)
+	case !(o.OverloadFactor >= 1 && o.OverloadFactor <= maxOverloadFactor):
+		return fmt.Errorf("--overload-factor is %g, expected 1 to %d", o.OverloadFactor, maxOverloadFactor)
+	case o.RefusalRetryTimeout < 0:
+		return fmt.Errorf("--retry-refusals is %s, expected at least 0s", o.RefusalRetryTimeout)
 	case o.NodeProcs < 0:
 		return fmt.Errorf("--node-procs is %d, expected at least 1", o.NodeProcs)
 	case o.ShardCount < 0 || o.ShardCount > o.Workload.PlayerCount:

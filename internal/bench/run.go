@@ -136,6 +136,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 			config := workerConfig{
 				Connection: options.Connection, Workload: options.Workload, WatchCount: options.WatchCount,
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
+				RefusalRetryTimeout: options.RefusalRetryTimeout,
 			}
 			config.Connection.Endpoints = orderEndpoints(options.Connection.Endpoints, first+workerCount)
 			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount

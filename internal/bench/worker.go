@@ -77,6 +77,7 @@ type workerConfig struct {
 	Connection              Connection    `json:"connection"`
 	Workload                workload.Spec `json:"workload"`
 	WatchCount              int           `json:"watches,omitempty"`
+	RefusalRetryTimeout     time.Duration `json:"refusal_retry_timeout,omitempty"`
 }
 
 // ServeWorker is the main function of a worker process: a game server that embeds a node or calls one.
@@ -86,7 +87,8 @@ type worker struct {
 	db       *seqkv.DB
 	workload *workload.Workload
 	// isDirect selects runDirectly.
-	isDirect bool
+	isDirect            bool
+	refusalRetryTimeout time.Duration
 }
 
 func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen.Target, error) {
@@ -122,7 +124,10 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	if err == nil && config.WatchCount > 0 {
 		err = startPlayerWatches(db, config.Workload, config.WatchCount)
 	}
-	return &worker{db: db, workload: selected, isDirect: config.Workload.Name == workload.Market}, err
+	return &worker{
+		db: db, workload: selected, isDirect: config.Workload.Name == workload.Market,
+		refusalRetryTimeout: config.RefusalRetryTimeout,
+	}, err
 }
 
 // randomizeFirstCollection allocates a random share of what precedes the next garbage collection. Workers start
@@ -147,6 +152,12 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		}
 		return err
 	}
+	run := func() (*seqkv.Outcome, error) {
+		if w.isDirect {
+			return runDirectly(ctx, w.db, transaction, current)
+		}
+		return w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+	}
 	return func(record *loadgen.Record) (loadgen.State, error) {
 		current = record
 		transaction.Draw(record.Start)
@@ -154,12 +165,12 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		if transaction.IsLarge {
 			record.Tag |= loadgen.TagLarge
 		}
-		var outcome *seqkv.Outcome
-		var err error
-		if w.isDirect {
-			outcome, err = runDirectly(ctx, w.db, transaction, record)
-		} else {
-			outcome, err = w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		outcome, err := run()
+		for err != nil && classifyFailure(record, err) == loadgen.StateRefused &&
+			loadgen.Now().Sub(record.Start) < w.refusalRetryTimeout {
+			// A refused attempt did not conflict, so it does not count.
+			record.Attempts = max(record.Attempts, 1) - 1
+			outcome, err = run()
 		}
 		switch {
 		case err != nil:

@@ -85,6 +85,10 @@ check fails.`,
 		"start 1 or 2 'seqkv node --priority 2' processes without load, as the sequencer and its standby")
 	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
 	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second, "least duration of a fault or an overload")
+	flags.Float64Var(&options.OverloadFactor, "overload-factor", bench.DefaultOverloadFactor,
+		"multiple of --rate that --event overload offers")
+	flags.DurationVar(&options.RefusalRetryTimeout, "retry-refusals", 0,
+		"retry a refused transaction at once until it is this old")
 	flags.StringVar(&options.OldBinary, "old-binary", "", "release that runs before and after --event rolling-upgrade")
 
 	stores := flags.StringSlice("stores", nil, "number of store processes to start (default 3), or addresses of a running cluster")
