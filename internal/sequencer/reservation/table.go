@@ -90,7 +90,8 @@ type Table struct {
 	// all is in order of age, and active and exclusive in order of activation.
 	all, active, exclusive []*Reservation
 	exclusiveReads         readCounter
-	bySignature            map[uint64][]*Reservation
+	activeByWrite          reservationIndex
+	bySignature            reservationIndex
 	size                   int
 	lastOrder              uint64
 	deadline               time.Duration
@@ -220,6 +221,9 @@ func (t *Table) End(r *Reservation) {
 func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 	if r.state == stateActive {
 		t.active = removeReservation(t.active, r)
+		for _, hash := range r.writeHashes {
+			t.activeByWrite.remove(hash, r)
+		}
 		if slices.Contains(t.exclusive, r) {
 			t.exclusive = removeReservation(t.exclusive, r)
 			t.exclusiveReads.add(&r.footprint, -1)
@@ -229,24 +233,35 @@ func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 }
 
 func (t *Table) setSignatures(r *Reservation, next signatures) {
-	if t.bySignature == nil {
-		t.bySignature = map[uint64][]*Reservation{}
-	}
 	for index, signature := range next {
 		previous := r.signatures[index]
 		if signature == previous {
 			continue
 		}
-		if remaining := removeReservation(t.bySignature[previous], r); len(remaining) > 0 {
-			t.bySignature[previous] = remaining
-		} else {
-			delete(t.bySignature, previous)
-		}
+		t.bySignature.remove(previous, r)
 		if signature != 0 {
-			t.bySignature[signature] = append(t.bySignature[signature], r)
+			t.bySignature.add(signature, r)
 		}
 	}
 	r.signatures = next
+}
+
+// reservationIndex has the reservations of each hash, in order of insertion. The zero value is empty.
+type reservationIndex map[uint64][]*Reservation
+
+func (i *reservationIndex) add(hash uint64, r *Reservation) {
+	if *i == nil {
+		*i = reservationIndex{}
+	}
+	(*i)[hash] = append((*i)[hash], r)
+}
+
+func (i *reservationIndex) remove(hash uint64, r *Reservation) {
+	if remaining := removeReservation((*i)[hash], r); len(remaining) > 0 {
+		(*i)[hash] = remaining
+	} else {
+		delete(*i, hash)
+	}
 }
 
 func removeReservation(list []*Reservation, r *Reservation) []*Reservation {
@@ -312,6 +327,16 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 // findBlocker returns an older active reservation that writes a key that r reads, or nil. A younger one
 // does not block, so the oldest transaction never waits.
 func (t *Table) findBlocker(r *Reservation) *Reservation {
+	if len(r.readRanges) == 0 {
+		for _, hash := range r.readHashes {
+			for _, other := range slices.Backward(t.activeByWrite[hash]) {
+				if other.order < r.order {
+					return other
+				}
+			}
+		}
+		return nil
+	}
 	for _, other := range slices.Backward(t.active) {
 		if other.order < r.order && r.readsWriteOf(&other.footprint) {
 			return other
@@ -333,6 +358,9 @@ func (t *Table) activate(r *Reservation, now time.Duration) {
 	}
 	t.setState(r, stateActive, now+min(timeout, MaxDelay))
 	t.active = append(t.active, r)
+	for _, hash := range r.writeHashes {
+		t.activeByWrite.add(hash, r)
+	}
 }
 
 // GetDeadline returns the time at which a batch is due, even an empty one, because a verdict may

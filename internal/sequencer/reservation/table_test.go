@@ -130,3 +130,23 @@ func TestTableIsBoundedAndEmptiesItself(t *testing.T) {
 	finishBatch(&table, 2*MaxDelay)
 	require.Zero(t, len(table.all)+len(table.active)+len(table.bySignature)+table.size)
 }
+
+// BenchmarkLoss measures one loss and its retry in an overload, where the limit of active reservations is reached.
+func BenchmarkLoss(b *testing.B) {
+	attempts := make([]*Attempt, maxActiveCount)
+	for index := range attempts {
+		var keys []string
+		for item := range 12 {
+			keys = append(keys, fmt.Sprint(index, "/", item))
+		}
+		attempts[index] = newAttempt(uint64(index), keys...)
+	}
+	var table Table
+	for index := 0; b.Loop(); index++ {
+		attempt := attempts[index%len(attempts)]
+		table.End(table.Find(attempt, 0))
+		if addLoss(&table, attempt, 0); index%32 == 0 {
+			table.FinishBatch(nil, 0, 0)
+		}
+	}
+}
