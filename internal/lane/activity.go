@@ -22,6 +22,9 @@ type Activity struct {
 // AddSenders counts the connections that are sending a large frame.
 func (a *Activity) AddSenders(delta int64) { a.senderCount.Add(delta) }
 
+// MarkFull records that the messages of this process fill their path.
+func (a *Activity) MarkFull() { a.lastFull.Store(new(time.Now())) }
+
 // getQueueShare returns the delay that one window may add. The connections of a process share its link,
 // so together they add at most twice targetQueueDelay.
 func (a *Activity) getQueueShare() time.Duration {

@@ -5,6 +5,9 @@
 package lane
 
 const (
+	// MaxUnpacedBytes is the largest entry that never waits for a Window. Entries between it and
+	// MaxSmallBytes are bulk: each is harmless, but a flood of them would fill a link.
+	MaxUnpacedBytes = 4 << 10
 	// MaxSmallBytes is the largest message that is sent at once. A link of 300 Mbit/s carries it in 1 ms.
 	MaxSmallBytes = 32 << 10
 	// MaxMediumBytes separates the two classes of large messages, which a Gate admits separately.

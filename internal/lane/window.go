@@ -80,13 +80,21 @@ func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity)
 			fragment.queueShare = activity.getQueueShare()
 			return fragment, nil
 		}
-		activity.lastFull.Store(new(time.Now()))
+		activity.MarkFull()
 		select {
 		case <-acknowledged:
 		case <-ctx.Done():
 			return Fragment{}, context.Cause(ctx)
 		}
 	}
+}
+
+// TryReserve is Reserve for a caller that cannot block. It does not pace, and lets w add queueDelay to its
+// path. After a failure, the caller tries again when it has acknowledged a fragment.
+func (w *Window) TryReserve(byteCount int, queueDelay time.Duration) (fragment Fragment, isReserved bool) {
+	fragment, acknowledged := w.tryReserve(byteCount)
+	fragment.queueShare = queueDelay
+	return fragment, acknowledged == nil
 }
 
 // advancePace returns the time until it is the turn of byteCount more bytes.

@@ -16,7 +16,7 @@ import (
 const (
 	// requestBytes is what a request is charged in addition to its size.
 	requestBytes = 4 << 10
-	// The window of small requests is between minWindowBytes and maxWindowBytes.
+	// An adaptive window is between minWindowBytes and maxWindowBytes.
 	minWindowBytes = 16 * requestBytes
 	maxWindowBytes = 64 << 20
 	// Requests above lane.MaxSmallBytes share a fixed window of their own. They are slow by themselves,
@@ -41,13 +41,15 @@ type admissionController struct {
 	// timeout is the wait that precedes every refusal.
 	timeout time.Duration
 
-	mutex        sync.Mutex
-	small, large window
-	latency      latencyTracker
+	mutex sync.Mutex
+	// bulk is for requests above lane.MaxUnpacedBytes, which a store may delay while smaller ones pass.
+	small, bulk, large window
 }
 
 type window struct {
 	limitBytes, usedBytes int
+	// latency is nil if the limit is fixed.
+	latency *latencyTracker
 	// waiters has *admissionWaiter values, and has not been empty since backlogStart. It has admitted
 	// admittedCount of them since then.
 	waiters       list.List
@@ -75,8 +77,10 @@ type ticket struct {
 
 func newAdmissionController(timeout time.Duration, getConsumedCount func() uint64) *admissionController {
 	return &admissionController{
-		small: window{limitBytes: maxWindowBytes}, large: window{limitBytes: largeWindowBytes},
-		timeout: cmp.Or(timeout, txn.RefusalDelay), latency: latencyTracker{getConsumedCount: getConsumedCount},
+		small:   window{limitBytes: maxWindowBytes, latency: &latencyTracker{getConsumedCount: getConsumedCount}},
+		bulk:    window{limitBytes: maxWindowBytes, latency: &latencyTracker{getConsumedCount: getConsumedCount}},
+		large:   window{limitBytes: largeWindowBytes},
+		timeout: cmp.Or(timeout, txn.RefusalDelay),
 	}
 }
 
@@ -93,12 +97,14 @@ func (c *admissionController) admit(ctx context.Context, size int, isContinuatio
 	t := ticket{window: &c.small, chargedBytes: requestBytes + size, start: time.Now()}
 	if size > lane.MaxSmallBytes {
 		t.window = &c.large
+	} else if size > lane.MaxUnpacedBytes {
+		t.window = &c.bulk
 	}
 	w := t.window
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if w.usedBytes < w.limitBytes ||
-		w == &c.small && w.usedBytes < maxWindowBytes && (isContinuation || ctx.Value(continuationKey{}) != nil) {
+		w.latency != nil && w.usedBytes < maxWindowBytes && (isContinuation || ctx.Value(continuationKey{}) != nil) {
 		w.usedBytes += t.chargedBytes
 	} else {
 		arrival := t.start
@@ -155,14 +161,14 @@ func (c *admissionController) release(t ticket) {
 func (c *admissionController) releaseAnswered(t ticket, observed stage, latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if w := t.window; w == &c.small {
+	if w := t.window; w.latency != nil {
 		now := t.start.Add(latency)
-		switch isSlow, isRebased := c.latency.observe(observed, latency, now); {
+		switch isSlow, isRebased := w.latency.observe(observed, latency, now); {
 		case isRebased:
 			w.limitBytes = maxWindowBytes
 		case isSlow:
 			w.narrow(t)
-		case !c.latency.isAnyStageSlow(now):
+		case !w.latency.isAnyStageSlow(now):
 			// Weighting by latency makes the growth per second independent of how fast answers come. Fast
 			// reads would otherwise admit a whole backlog before the first slow commit is seen.
 			weight := min(1, float64(latency)/float64(minTargetLatency))
@@ -176,7 +182,7 @@ func (c *admissionController) releaseAnswered(t ticket, observed stage, latency 
 func (c *admissionController) releaseFailed(t ticket, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if t.window == &c.small && errors.Is(err, txn.ErrOverloaded) {
+	if t.window.latency != nil && errors.Is(err, txn.ErrOverloaded) {
 		t.window.narrow(t)
 	}
 	t.window.removeCharge(t.chargedBytes)

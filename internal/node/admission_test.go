@@ -186,3 +186,23 @@ func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(busyClusterRate)
+		require.NoError(t, cluster.runTransaction(t.Context()))
+		for _, latency := range []time.Duration{time.Millisecond, time.Second} {
+			admitted, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
+			require.NoError(t, err)
+			cluster.releaseAnswered(admitted, stageCommit, latency)
+		}
+		for range minWindowBytes/lane.MaxSmallBytes + 1 {
+			_, err := cluster.admit(t.Context(), lane.MaxSmallBytes, true)
+			require.NoError(t, err)
+		}
+		require.NoError(t, cluster.runTransaction(t.Context()))
+
+		_, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+	})
+}

@@ -1161,6 +1161,8 @@ type Report struct {
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// From 0 to 100. It grows while latency exceeds that of the other processes.
 	Penalty uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
+	// The delay in microseconds that the sender's paced messages may currently add to round trips.
+	QueueDelay int64 `protobuf:"varint,34,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
 	// Absent unless the copies in extents lack something.
 	Loss *Loss `protobuf:"bytes,40,opt,name=loss,proto3" json:"loss,omitempty"`
 	// The log of the sender is large, and a storage checkpoint would let it be truncated.
@@ -1341,6 +1343,13 @@ func (x *Report) GetLatency() int64 {
 func (x *Report) GetPenalty() uint32 {
 	if x != nil {
 		return x.Penalty
+	}
+	return 0
+}
+
+func (x *Report) GetQueueDelay() int64 {
+	if x != nil {
+		return x.QueueDelay
 	}
 	return 0
 }
@@ -2502,7 +2511,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xe7\a\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\x88\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2526,7 +2535,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vmax_version\x18\x11 \x01(\rR\n" +
 	"maxVersion\x12\x18\n" +
 	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x18\n" +
-	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
+	"\apenalty\x18\x1f \x01(\rR\apenalty\x12\x1f\n" +
+	"\vqueue_delay\x18\" \x01(\x03R\n" +
+	"queueDelay\x12*\n" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +

@@ -398,6 +398,7 @@ func (m *Report) CloneVT() *Report {
 	r.MaxVersion = m.MaxVersion
 	r.Latency = m.Latency
 	r.Penalty = m.Penalty
+	r.QueueDelay = m.QueueDelay
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
@@ -1467,6 +1468,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Penalty != that.Penalty {
+		return false
+	}
+	if this.QueueDelay != that.QueueDelay {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
@@ -3118,6 +3122,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.QueueDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelay))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Penalty != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Penalty))
 		i--
@@ -4699,6 +4710,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Penalty != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Penalty))
+	}
+	if m.QueueDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelay))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -7933,6 +7947,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Penalty |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+			}
+			m.QueueDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13182,6 +13215,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Penalty |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+			}
+			m.QueueDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

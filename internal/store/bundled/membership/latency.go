@@ -95,8 +95,12 @@ func (p *penalty) update(now time.Time, local, cluster time.Duration) {
 // AddLatencyToReport sets the latency and the penalty of report. The goroutine of BuildView calls it.
 func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	var measured, reported []int64
+	report.QueueDelay = t.config.Endpoint.LaneActivity.GetQueueDelay().Microseconds()
+	// A peer's entries fill the links of their leader, not its own.
+	queueDelay := report.QueueDelay
 	for _, p := range t.GetView().Peers {
 		if p.isLive() {
+			queueDelay = max(queueDelay, p.report.Load().QueueDelay)
 			measured = append(measured, time.Duration(p.latency.Load()+p.lossDelay.Load()).Microseconds())
 			if latency := p.report.Load().Latency; latency > 0 {
 				reported = append(reported, latency)
@@ -105,7 +109,7 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	}
 	report.Latency = getLowerMedian(measured)
 	cluster := getLowerMedian(append(reported, report.Latency))
-	local := time.Duration(report.Latency)*time.Microsecond - t.config.Endpoint.LaneActivity.GetQueueDelay()
+	local := time.Duration(report.Latency-queueDelay) * time.Microsecond
 	t.penalty.update(now, local, time.Duration(cluster)*time.Microsecond)
 	report.Penalty = uint32(t.penalty.value * MaxPenalty)
 	penaltyGauge.Set(float64(report.Penalty))

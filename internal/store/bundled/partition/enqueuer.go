@@ -31,6 +31,8 @@ type block struct {
 	data      record
 	callbacks []func(error)
 	deadline  time.Time
+	// fragments are the shares of bulkQueue.window that the entries hold.
+	fragments []lane.Fragment
 }
 
 func (b *block) isFull() bool {
@@ -53,6 +55,7 @@ type Enqueuer struct {
 	pendingBytes, largePendingBytes int
 	// The size of the last block sent predicts that of the next.
 	lastBytes, lastCount int
+	bulk                 bulkQueue
 }
 
 // NewEnqueuer returns an enqueuer that follows the queue leader in the result of GetView.
@@ -88,6 +91,7 @@ func (e *Enqueuer) GetAdmission() *Admission { return e.admission.Load() }
 func (e *Enqueuer) Tick(now time.Time) {
 	e.proposer.tick(now)
 	e.largeProposer.tick(now)
+	e.refuseBulkEntries(now.Add(-maxBulkWait))
 }
 
 // Close fails all current and future entries.
@@ -100,11 +104,13 @@ func (e *Enqueuer) Close() {
 func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 	decision := e.GetAdmission()
 	limit, refusal, pendingBytes := e.maxPendingBytes, decision.TransactionRefusal, &e.pendingBytes
-	isLarge := len(entry) > lane.MaxSmallBytes
+	isLarge, isBulk := len(entry) > lane.MaxSmallBytes, len(entry) > lane.MaxUnpacedBytes
 	if entry.IsQuery() {
 		limit, refusal = limit+queryAllowanceBytes, decision.queryRefusal
 	} else if isLarge {
 		pendingBytes = &e.largePendingBytes
+	} else if isBulk {
+		pendingBytes = &e.bulk.waitingBytes
 	}
 	e.mutex.Lock()
 	if refusal == nil && *pendingBytes >= limit {
@@ -123,6 +129,16 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 		go e.sendLargeEntry(entry, done)
 		return
 	}
+	if isBulk {
+		e.bulk.add(entry, done)
+	} else {
+		e.appendEntry(entry, done)
+	}
+	e.sendAndUnlock()
+}
+
+// appendEntry adds entry to the last block, or to a new one, and returns that. It requires e.mutex.
+func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 	if len(e.waiting) == 0 || e.waiting[len(e.waiting)-1].isFull() {
 		byteCount, entryCount := len(entry)+8, 1
 		if e.inFlightCount >= maxPartialBlocks {
@@ -142,11 +158,12 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 	e.pendingBytes -= len(open.data)
 	open.data, open.callbacks = open.data.appendElement(entry), append(open.callbacks, done)
 	e.pendingBytes += len(open.data)
-	e.sendAndUnlock()
+	return open
 }
 
 // sendAndUnlock sends the blocks that the window allows and releases e.mutex.
 func (e *Enqueuer) sendAndUnlock() {
+	e.releaseBulkEntries()
 	sendable := make([]*block, 0, maxFullBlocks)
 	for len(e.waiting) > 0 &&
 		(e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
@@ -161,6 +178,9 @@ func (e *Enqueuer) sendAndUnlock() {
 		e.sendBlock(&e.proposer, next, func() {
 			e.mutex.Lock()
 			e.inFlightCount--
+			for _, fragment := range next.fragments {
+				e.bulk.window.Acknowledge(fragment)
+			}
 			e.pendingBytes -= len(next.data)
 			e.sendAndUnlock()
 		})

@@ -1,0 +1,81 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// Entries above lane.MaxUnpacedBytes share blocks with smaller ones, but a lane.Window limits their bytes in
+// flight. The excess of a flood then waits here, where smaller entries pass it, and not on the links and in
+// the log, where nothing does. See journal/lanes.md.
+
+const (
+	// bulkQueueDelay is the delay that the bulk entries of one process may add to the log.
+	bulkQueueDelay = 5 * time.Millisecond
+	// minFloodWait is the wait from which the window counts as full. Each of its probes causes shorter ones.
+	minFloodWait = 4 * bulkQueueDelay
+	// maxBulkWait leaves proposalTimeout of a call's 5 s.
+	maxBulkWait = time.Second
+)
+
+var errBulkTimeout = txn.ErrOverloaded.Withf(
+	"log had no capacity for an entry of more than %d bytes within %s; the request was not enqueued",
+	lane.MaxUnpacedBytes, maxBulkWait)
+
+type bulkEntry struct {
+	entry   txn.Entry
+	done    func(error)
+	arrival time.Time
+}
+
+// bulkQueue is guarded by Enqueuer.mutex.
+type bulkQueue struct {
+	window lane.Window
+	// waiting is in arrival order.
+	waiting      []bulkEntry
+	waitingBytes int
+}
+
+func (q *bulkQueue) add(entry txn.Entry, done func(error)) {
+	q.waiting = append(q.waiting, bulkEntry{entry: entry, done: done, arrival: time.Now()})
+	q.waitingBytes += len(entry)
+}
+
+func (q *bulkQueue) takeOldest() bulkEntry {
+	oldest := q.waiting[0]
+	q.waiting[0], q.waiting = bulkEntry{}, q.waiting[1:]
+	q.waitingBytes -= len(oldest.entry)
+	return oldest
+}
+
+// releaseBulkEntries moves the entries for which the window has capacity into blocks. It requires e.mutex.
+func (e *Enqueuer) releaseBulkEntries() {
+	for q := &e.bulk; len(q.waiting) > 0; {
+		fragment, isReserved := q.window.TryReserve(len(q.waiting[0].entry), bulkQueueDelay)
+		if !isReserved {
+			if time.Since(q.waiting[0].arrival) > minFloodWait {
+				e.endpoint.LaneActivity.MarkFull()
+			}
+			return
+		}
+		next := q.takeOldest()
+		open := e.appendEntry(next.entry, next.done)
+		open.fragments = append(open.fragments, fragment)
+	}
+}
+
+// refuseBulkEntries refuses the waiting entries that arrived before minArrival.
+func (e *Enqueuer) refuseBulkEntries(minArrival time.Time) {
+	var refused []bulkEntry
+	e.mutex.Lock()
+	for len(e.bulk.waiting) > 0 && e.bulk.waiting[0].arrival.Before(minArrival) {
+		refused = append(refused, e.bulk.takeOldest())
+	}
+	e.mutex.Unlock()
+	refusedEnqueues.Add(float64(len(refused)))
+	for _, item := range refused {
+		item.done(errBulkTimeout)
+	}
+}
