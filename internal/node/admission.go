@@ -163,9 +163,9 @@ func (c *admissionController) releaseAnswered(t ticket, observed stage, latency 
 	defer c.mutex.Unlock()
 	if w := t.window; w.latency != nil {
 		now := t.start.Add(latency)
-		switch isSlow, isRebased := w.latency.observe(observed, latency, now); {
-		case isRebased:
-			w.limitBytes = maxWindowBytes
+		switch isSlow, growth := w.latency.observe(observed, latency, now); {
+		case growth > 0:
+			w.limitBytes = min(int(growth*float64(w.limitBytes)), maxWindowBytes)
 		case isSlow:
 			w.narrow(t)
 		case !w.latency.isAnyStageSlow(now):
@@ -178,11 +178,11 @@ func (c *admissionController) releaseAnswered(t ticket, observed stage, latency 
 	t.window.removeCharge(t.chargedBytes)
 }
 
-// releaseFailed ends the request of t, which failed with err.
+// releaseFailed ends the request of t, which failed with err. A refusal or a timeout narrows the window.
 func (c *admissionController) releaseFailed(t ticket, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if t.window.latency != nil && errors.Is(err, txn.ErrOverloaded) {
+	if t.window.latency != nil && (errors.Is(err, txn.ErrOverloaded) || time.Since(t.start) > maxCommitTimeout) {
 		t.window.narrow(t)
 	}
 	t.window.removeCharge(t.chargedBytes)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -204,5 +205,36 @@ func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
 
 		_, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
 		require.ErrorIs(t, err, txn.ErrOverloaded)
+	})
+}
+
+// A cluster this slow cannot be told from one with a slow disk, so its latency becomes the base.
+func TestNewBaseLatencyDoesNotAdmitTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 200
+		cluster := newTestCluster(capacity)
+		require.NoError(t, cluster.runTransaction(t.Context()))
+		cluster.limitRate(stageCommit, capacity)
+		commit := cluster.serve[stageCommit]
+		var timeoutCount atomic.Int64
+		cluster.serve[stageCommit] = func() {
+			start := time.Now()
+			if commit(); time.Since(start) > client.CallTimeout {
+				timeoutCount.Add(1)
+			}
+		}
+		cluster.offerLoad(t.Context(), 5*capacity, 30*time.Second).callers.Wait()
+		require.Zero(t, timeoutCount.Load())
+	})
+}
+
+func TestTimeoutsNarrowTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(busyClusterRate)
+		admitted, err := cluster.admit(t.Context(), 0, false)
+		require.NoError(t, err)
+		time.Sleep(client.CallTimeout)
+		cluster.releaseFailed(admitted, txn.ErrDeadlineExceeded)
+		require.Equal(t, minWindowBytes, cluster.small.limitBytes)
 	})
 }

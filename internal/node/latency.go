@@ -12,6 +12,9 @@ const (
 	// minQueueingCount is the number of commits in flight in the whole cluster from which they can be
 	// the cause of their latency. Fewer fit into one batch.
 	minQueueingCount = 2048
+	// maxRebaseGrowth limits the factor by which a new base latency widens the window. A slow cluster looks
+	// like a slow disk, and admitting the whole backlog at once would make its requests time out.
+	maxRebaseGrowth = 8
 )
 
 type stage int
@@ -39,28 +42,30 @@ type stageLatency struct {
 	minLatency         time.Duration
 }
 
-// observe records an answer at now. isRebased says that load was not the cause of the slow ones.
-func (t *latencyTracker) observe(observed stage, latency time.Duration, now time.Time) (isSlow, isRebased bool) {
+// observe records an answer at now. growth is zero unless load was not the cause of the slow ones. It is
+// then the factor by which all nodes can multiply their requests in flight without causing a queue.
+func (t *latencyTracker) observe(observed stage, latency time.Duration, now time.Time) (isSlow bool, growth float64) {
 	s := &t.stages[observed]
 	if s.base == 0 || latency < s.base {
 		s.base = latency
 	}
 	if latency <= max(minTargetLatency, baseLatencyFactor*s.base) {
 		*s = stageLatency{base: s.base}
-		return false, false
+		return false, 0
 	}
 	elapsed := now.Sub(s.slowStart)
 	if s.minLatency == 0 || elapsed >= rebaseDelay {
 		// The window has been narrowing all this time. Unless other nodes keep a queue, load is not the cause.
 		count := t.getConsumedCount()
-		if s.minLatency > 0 && float64(count-s.startCount)*s.minLatency.Seconds()/elapsed.Seconds() < minQueueingCount {
+		inFlightCount := float64(count-s.startCount) * s.minLatency.Seconds() / elapsed.Seconds()
+		if s.minLatency > 0 && inFlightCount < minQueueingCount {
 			*s = stageLatency{base: min(s.minLatency, latency)}
-			return false, true
+			return false, min(minQueueingCount/max(inFlightCount, 1), maxRebaseGrowth)
 		}
 		s.slowStart, s.startCount, s.minLatency = now, count, latency
 	}
 	s.minLatency, s.slowEnd = min(s.minLatency, latency), now.Add(latency)
-	return true, false
+	return true, 0
 }
 
 // isAnyStageSlow keeps fast reads from hiding slow commits, and the reverse.
