@@ -263,6 +263,15 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SeqkvClockOffset"}', value: 1}]
+  - name: CommitClockBehind
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_sequencer_commit_clock_lag_seconds{job="seqkv-store"}', values: 3600x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvCommitClockBehind"}', value: 1}]
   - name: ArchiveBehind
     interval: 1m
     input_series:

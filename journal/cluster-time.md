@@ -44,7 +44,8 @@ The fault tests then found a key that expired 0.6 s early. Cluster time was 3 s 
 one. That store was cut off for 8 s, the others slowed down meanwhile, and at its return they stepped forward by a
 tenth of the partition. A clock is now corrected only while every store is live, and by at most 100 ms per
 comparison. Two cases can still step: a gateway that returns after more than 10 minutes without a restart, and a
-store that makes up for lost time while it receives but cannot send.
+store that makes up for lost time while it receives but cannot send. Deadlines no longer follow such steps
+([expiry](expiry.md#clocks)).
 
 ## A horizon that never caught up
 

@@ -38,13 +38,21 @@ Each store has one index for all its shards, so the part for one shard also visi
 
 ## Clocks
 
-Deadlines are in cluster time, which no wall clock moves on a running cluster. The exception is a start of all stores, where a clock that is ahead cannot be told from an outage.
+Deadlines were first in cluster time. That steps forward in three cases, and each expired keys early: a start of all stores under a wall clock that is ahead, a PostgreSQL gateway that returns after the others have slowed down, and a store that makes up for lost time while it cannot send. Making up for lost time also shortened TTLs by up to 10%, which the checker had been told to accept.
 
 | Option | Why not, or why |
 |---|---|
-| Advance expiry no faster than monotonic time, as the outcome horizon does | After a real outage, transactions would commit on keys whose `expire_time` has passed. |
-| An expiry clock that stops during an outage, with a stored offset | Safe against the jump, but every outage would extend every listing, and reads, the feed, backups and the archive would all need the offset. Not built. |
-| **Deadlines run during an outage** | A start of all stores under a clock that is ahead expires keys early. The docs say so. The fix belongs in the seeding of cluster time, such as a vote of wall clocks. |
+| Deadlines run during an outage, and the docs warn | Loses data under a wrong clock. |
+| A vote of the wall clocks | They can all be wrong, as with one bad time server. |
+| Resume cluster time from the log while keys have deadlines | Needs a separate fix for each other step, and adds one: a store that was cut off during the restart returns with the true time. IDs that clients date themselves would be refused after 5 minutes of outage. |
+| A hidden expiry clock, with deadlines converted by a stored offset | A key's `expire_time` would change under its reader, and reads, the feed, backups and `KEEPTTL` would all need the offset. |
+| **The sequencer dates commits and deadlines by one clock that advances only by measured time** | One writer, behind the fence, for both backends and for any cause of a step. A deadline is still the commit time plus the TTL, so no stored row, read or model changes. IDs stay on cluster time. |
+
+The price is that commit times lag after an outage that nothing measured, until an operator confirms the wall clocks or the deadlines are gone. To make that rare, a successor accepts two measurements of the gap since the last batch: the time for which its own cluster time has not stepped, and the kernel's monotonic clock, if the batch was written in the same boot.
+
+Cluster time and monotonic time must be one reading. With two, a pause between them looks like a step. The first such reading was truncated to a microsecond, and the simulated sequencer spun on a deadline that lay within that microsecond.
+
+The same work found two more faults. A store without a running clock answered heartbeats with its wall clock, which a sequencer would have adopted. And the simulation with restarts of all stores found a read of 5.06 s: it had waited for the stores, and then took a further second to have expired keys deleted.
 
 A successor's clock can be behind its predecessor's. The first version raised new deadlines above the stored watermark, which made `expire_time` differ from the commit time plus the TTL, and the history checker could not model it. The commit time is now raised instead.
 

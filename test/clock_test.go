@@ -107,3 +107,61 @@ func TestReturnOfCutOffStoreDoesNotStepClusterTime(t *testing.T) {
 	offset := getMetric(t, cluster.Stores[1], "seqkv_store_clock_offset_seconds")
 	require.InDelta(t, time.Hour.Seconds(), offset, maxLoss.Seconds())
 }
+
+// restartUnderClockOffset kills every store, and starts them with offset on their wall clocks.
+func restartUnderClockOffset(t *testing.T, cluster *harness.Cluster, offset time.Duration, bootCount uint64) {
+	killAll(cluster.Stores)
+	for _, store := range cluster.Stores {
+		require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) {
+			s.ClockOffset, s.BootCount = offset, bootCount
+		}))
+	}
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+}
+
+func TestStartUnderFastClocksExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"three", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			client, stores := cluster.Clients[0], strings.Join(cluster.StoreAddresses, ",")
+			put := func(key, ttl string) {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					_, err := cluster.RunCommand(ctx, "put", key, "v", "--ttl", ttl, "--endpoint", cluster.Nodes[0].Address)
+					return err
+				}))
+			}
+			waitForExpiry := func(key string) {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+					if read(t, client, key).Items[0].Exists {
+						return fmt.Errorf("key %q has not expired", key)
+					}
+					return nil
+				}))
+			}
+			put("listing", "1h")
+			expected := read(t, client, "listing").Items[0]
+			// The second start follows a reboot of every store machine.
+			for bootCount := range uint64(2) {
+				restartUnderClockOffset(t, cluster, time.Duration(bootCount+1)*100*time.Hour, bootCount)
+				put("lock", "100ms")
+				waitForExpiry("lock")
+				require.Equal(t, expected, read(t, client, "listing").Items[0])
+			}
+
+			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+				status, err := cluster.GetStatus(ctx)
+				if err == nil && !strings.Contains(fmt.Sprint(status.Warnings), "seqkv clock advance") {
+					err = fmt.Errorf("warnings are %q", status.Warnings)
+				}
+				return err
+			}))
+			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+				_, err := cluster.RunCommand(ctx, "clock", "advance", "--stores", stores)
+				return err
+			}))
+			waitForExpiry("listing")
+		})
+	}
+}

@@ -70,7 +70,7 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	defer e.mutex.Unlock()
 	e.hasBeenReady = e.hasBeenReady || !isAvoided
 	priority, placement := e.config.Priority, e.getPlacement()
-	if e.isShutDown || !store.IsRelayed(e.view) {
+	if e.isShutDown || !store.IsRelayed(e.view) || e.config.Log.Now() == 0 {
 		priority = 0
 	}
 	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -33,17 +34,19 @@ func hasDeadline(response *txn.ReadResponse) bool {
 }
 
 // repeatWithoutExpiredKeys returns result, or, if that has expired keys, the result of read after their
-// deletion. Each result is a fresh snapshot, so after any failure it returns the last one.
+// deletion. Each result is a fresh snapshot, so after any failure it returns the last one. It keeps the
+// call, which began at start, within client.CallTimeout.
 func repeatWithoutExpiredKeys[Result any](
-	ctx context.Context, n *Node, result Result,
+	ctx context.Context, n *Node, start time.Time, result Result,
 	read func(context.Context) (Result, error), getResponse func(Result) *txn.ReadResponse,
 ) Result {
-	now := n.store.Now()
+	now := n.store.GetCommitClock()
 	request := newExpiryRequest(getResponse(result), now)
 	if request == nil {
 		return result
 	}
-	ctx, cancel := context.WithTimeout(MarkContinuation(ctx), expiryTimeout)
+	timeout := min(expiryTimeout, client.CallTimeout-time.Since(start))
+	ctx, cancel := context.WithTimeout(MarkContinuation(ctx), timeout)
 	defer cancel()
 	for round := 0; round < maxExpiryRounds && request != nil; round++ {
 		request.ID = n.NewID()

@@ -52,11 +52,12 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 
 // Read returns the requested keys from one snapshot. Each Item.Key aliases the request.
 func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	start := time.Now()
 	response, err := n.readKeys(ctx, request)
 	if err != nil || request.HasReadVersion || !hasDeadline(response) {
 		return response, err
 	}
-	return repeatWithoutExpiredKeys(ctx, n, response, func(ctx context.Context) (*txn.ReadResponse, error) {
+	return repeatWithoutExpiredKeys(ctx, n, start, response, func(ctx context.Context) (*txn.ReadResponse, error) {
 		return n.readKeys(ctx, request)
 	}, func(response *txn.ReadResponse) *txn.ReadResponse { return response }), nil
 }
@@ -87,16 +88,20 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	if values.Failed() || values.Len() > 0 {
 		return nil, txn.ErrMalformed.Withf("read result does not have %d values", len(entries))
 	}
-	return &txn.ReadResponse{ReadVersion: result.Version, TransactionID: n.NewID(), Entries: entries}, nil
+	return &txn.ReadResponse{
+		ReadVersion: result.Version, TransactionID: n.NewID(), Entries: entries,
+		CommitClockLag: n.store.GetCommitClockLag(),
+	}, nil
 }
 
 // Scan returns one page of a range from one snapshot.
 func (n *Node) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
+	start := time.Now()
 	page, err := n.scanPage(ctx, request)
 	if err != nil || request.HasReadVersion || !hasDeadline(&page.ReadResponse) {
 		return page, err
 	}
-	return repeatWithoutExpiredKeys(ctx, n, page, func(ctx context.Context) (*txn.ScanResponse, error) {
+	return repeatWithoutExpiredKeys(ctx, n, start, page, func(ctx context.Context) (*txn.ScanResponse, error) {
 		return n.scanPage(ctx, request)
 	}, func(page *txn.ScanResponse) *txn.ReadResponse { return &page.ReadResponse }), nil
 }

@@ -88,6 +88,7 @@ const (
 	Update_KIND_VACATE        Update_Kind = 4
 	Update_KIND_FINALIZE      Update_Kind = 5
 	Update_KIND_BEGIN_RESTORE Update_Kind = 6
+	Update_KIND_ADVANCE_CLOCK Update_Kind = 7
 )
 
 // Enum value maps for Update_Kind.
@@ -100,6 +101,7 @@ var (
 		4: "KIND_VACATE",
 		5: "KIND_FINALIZE",
 		6: "KIND_BEGIN_RESTORE",
+		7: "KIND_ADVANCE_CLOCK",
 	}
 	Update_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -109,6 +111,7 @@ var (
 		"KIND_VACATE":        4,
 		"KIND_FINALIZE":      5,
 		"KIND_BEGIN_RESTORE": 6,
+		"KIND_ADVANCE_CLOCK": 7,
 	}
 )
 
@@ -136,7 +139,7 @@ func (x Update_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Kind.Descriptor instead.
 func (Update_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type SnapshotRequest_Kind int32
@@ -189,7 +192,7 @@ func (x SnapshotRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Kind.Descriptor instead.
 func (SnapshotRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Hello is the first frame in each direction. Its fields are frozen.
@@ -525,8 +528,12 @@ type State struct {
 	ExpiredThrough int64 `protobuf:"varint,30,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	// Upper bound of the deadlines of all keys.
 	MaxExpireTime int64 `protobuf:"varint,31,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That of the last batch. It is absent unless a key may have a deadline.
+	CommitClock *CommitClock `protobuf:"bytes,32,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
+	// Number of updates of KIND_ADVANCE_CLOCK applied.
+	ClockAdvanceCount uint64 `protobuf:"varint,33,opt,name=clock_advance_count,json=clockAdvanceCount,proto3" json:"clock_advance_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -664,6 +671,101 @@ func (x *State) GetMaxExpireTime() int64 {
 	return 0
 }
 
+func (x *State) GetCommitClock() *CommitClock {
+	if x != nil {
+		return x.CommitClock
+	}
+	return nil
+}
+
+func (x *State) GetClockAdvanceCount() uint64 {
+	if x != nil {
+		return x.ClockAdvanceCount
+	}
+	return 0
+}
+
+// CommitClock is a reading of the clock of commit times and deadlines. See journal/expiry.md.
+type CommitClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Batch.time. It is set only in State.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// Cluster time minus time.
+	Lag int64 `protobuf:"varint,2,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The boot of the sequencer's machine, or zero if that is unknown, and the microseconds since it.
+	BootId uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Uptime int64  `protobuf:"varint,4,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// The State.clock_advance_count that lag reflects.
+	AdvanceCount  uint64 `protobuf:"varint,5,opt,name=advance_count,json=advanceCount,proto3" json:"advance_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitClock) Reset() {
+	*x = CommitClock{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitClock) ProtoMessage() {}
+
+func (x *CommitClock) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitClock.ProtoReflect.Descriptor instead.
+func (*CommitClock) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitClock) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *CommitClock) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *CommitClock) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *CommitClock) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *CommitClock) GetAdvanceCount() uint64 {
+	if x != nil {
+		return x.AdvanceCount
+	}
+	return 0
+}
+
 // Update is a conditional change to State. See store.ApplyUpdate.
 type Update struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -685,7 +787,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +799,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +812,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Update) GetKind() Update_Kind {
@@ -789,7 +891,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +903,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +916,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *View) GetState() *State {
@@ -901,7 +1003,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1015,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1028,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Span) GetPartition() uint32 {
@@ -985,14 +1087,16 @@ type Batch struct {
 	ExpiredThrough int64 `protobuf:"varint,31,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	MaxExpireTime  int64 `protobuf:"varint,32,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
 	// The adds of winners whose key keeps a deadline, in execution order.
-	AddExpiries   []*AddExpiry `protobuf:"bytes,33,rep,name=add_expiries,json=addExpiries,proto3" json:"add_expiries,omitempty"`
+	AddExpiries []*AddExpiry `protobuf:"bytes,33,rep,name=add_expiries,json=addExpiries,proto3" json:"add_expiries,omitempty"`
+	// Present if a key may have a deadline after the batch.
+	CommitClock   *CommitClock `protobuf:"bytes,34,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1108,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1121,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1132,6 +1236,13 @@ func (x *Batch) GetAddExpiries() []*AddExpiry {
 	return nil
 }
 
+func (x *Batch) GetCommitClock() *CommitClock {
+	if x != nil {
+		return x.CommitClock
+	}
+	return nil
+}
+
 // AddExpiry is the deadline of the result of an add.
 type AddExpiry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,7 +1256,7 @@ type AddExpiry struct {
 
 func (x *AddExpiry) Reset() {
 	*x = AddExpiry{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1268,7 @@ func (x *AddExpiry) String() string {
 func (*AddExpiry) ProtoMessage() {}
 
 func (x *AddExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1281,7 @@ func (x *AddExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddExpiry.ProtoReflect.Descriptor instead.
 func (*AddExpiry) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddExpiry) GetVersion() uint64 {
@@ -1206,7 +1317,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1329,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1342,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Guard) GetIndex() uint64 {
@@ -1262,7 +1373,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1385,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1398,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1343,7 +1454,7 @@ type Dump struct {
 
 func (x *Dump) Reset() {
 	*x = Dump{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1466,7 @@ func (x *Dump) String() string {
 func (*Dump) ProtoMessage() {}
 
 func (x *Dump) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1479,7 @@ func (x *Dump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dump.ProtoReflect.Descriptor instead.
 func (*Dump) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dump) GetRows() []*Row {
@@ -1452,7 +1563,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1575,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1588,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Deletion) GetKey() []byte {
@@ -1509,7 +1620,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1632,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1645,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PageRequest) GetHasOutcomes() bool {
@@ -1572,7 +1683,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1695,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1708,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotRequest) GetKind() SnapshotRequest_Kind {
@@ -1631,7 +1742,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1754,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1767,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotResult) GetId() uint64 {
@@ -1687,7 +1798,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1810,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1823,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -1765,7 +1876,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1888,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1901,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -1845,7 +1956,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1968,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1981,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -1906,7 +2017,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2029,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2042,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -2011,7 +2122,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2134,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2147,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -2085,7 +2196,7 @@ type ExpiryScan struct {
 
 func (x *ExpiryScan) Reset() {
 	*x = ExpiryScan{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2208,7 @@ func (x *ExpiryScan) String() string {
 func (*ExpiryScan) ProtoMessage() {}
 
 func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2221,7 @@ func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryScan.ProtoReflect.Descriptor instead.
 func (*ExpiryScan) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpiryScan) GetStart() []byte {
@@ -2171,7 +2282,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2294,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2307,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -2283,7 +2394,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2406,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2419,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetName() string {
@@ -2385,7 +2496,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2508,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2521,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -2480,7 +2591,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2603,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2616,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -2538,7 +2649,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2661,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2674,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -2607,7 +2718,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2730,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2743,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -2659,7 +2770,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2782,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2795,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -2704,7 +2815,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2827,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2840,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Subscription) GetOrigin() uint64 {
@@ -2750,7 +2861,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2873,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2886,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -2803,7 +2914,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2926,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2939,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -2862,7 +2973,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2985,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2998,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -2938,7 +3049,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\xa4\x04\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\x93\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -2955,7 +3066,15 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12A\n" +
 	"\x11committed_records\x18\x14 \x03(\v2\x14.seqkv.wire.v1.GuardR\x10committedRecords\x12'\n" +
 	"\x0fexpired_through\x18\x1e \x01(\x03R\x0eexpiredThrough\x12&\n" +
-	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\"\x8e\x03\n" +
+	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\x12=\n" +
+	"\fcommit_clock\x18  \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12.\n" +
+	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\"\x89\x01\n" +
+	"\vCommitClock\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
+	"\x03lag\x18\x02 \x01(\x03R\x03lag\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x16\n" +
+	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12#\n" +
+	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\"\xa6\x03\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -2964,7 +3083,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x18\n" +
 	"\alatency\x18\n" +
-	" \x01(\x03R\alatency\"\x92\x01\n" +
+	" \x01(\x03R\alatency\"\xaa\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12KIND_CLAIM_STANDBY\x10\x01\x12\x10\n" +
@@ -2973,7 +3092,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"KIND_RENEW\x10\x03\x12\x0f\n" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
-	"\x12KIND_BEGIN_RESTORE\x10\x06\"\xfa\x02\n" +
+	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
+	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xfa\x02\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -2992,7 +3112,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xc3\x04\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x82\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3010,7 +3130,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\fexpired_keys\x18\x1e \x03(\fR\vexpiredKeys\x12'\n" +
 	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
 	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTime\x12;\n" +
-	"\fadd_expiries\x18! \x03(\v2\x18.seqkv.wire.v1.AddExpiryR\vaddExpiries\"\\\n" +
+	"\fadd_expiries\x18! \x03(\v2\x18.seqkv.wire.v1.AddExpiryR\vaddExpiries\x12=\n" +
+	"\fcommit_clock\x18\" \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3176,7 +3297,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
@@ -3186,74 +3307,77 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*Candidate)(nil),               // 5: seqkv.wire.v1.Candidate
 	(*Slot)(nil),                    // 6: seqkv.wire.v1.Slot
 	(*State)(nil),                   // 7: seqkv.wire.v1.State
-	(*Update)(nil),                  // 8: seqkv.wire.v1.Update
-	(*View)(nil),                    // 9: seqkv.wire.v1.View
-	(*Span)(nil),                    // 10: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 11: seqkv.wire.v1.Batch
-	(*AddExpiry)(nil),               // 12: seqkv.wire.v1.AddExpiry
-	(*Guard)(nil),                   // 13: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 14: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 15: seqkv.wire.v1.Dump
-	(*Deletion)(nil),                // 16: seqkv.wire.v1.Deletion
-	(*PageRequest)(nil),             // 17: seqkv.wire.v1.PageRequest
-	(*SnapshotRequest)(nil),         // 18: seqkv.wire.v1.SnapshotRequest
-	(*SnapshotResult)(nil),          // 19: seqkv.wire.v1.SnapshotResult
-	(*DrainRequest)(nil),            // 20: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 21: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 22: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 23: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 24: seqkv.wire.v1.ScanRange
-	(*ExpiryScan)(nil),              // 25: seqkv.wire.v1.ExpiryScan
-	(*ReadResult)(nil),              // 26: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 27: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 28: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 29: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 30: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 31: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 32: seqkv.wire.v1.RelayState
-	(*Subscription)(nil),            // 33: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 34: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 35: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 36: seqkv.wire.v1.SequencerStatus.HotKey
+	(*CommitClock)(nil),             // 8: seqkv.wire.v1.CommitClock
+	(*Update)(nil),                  // 9: seqkv.wire.v1.Update
+	(*View)(nil),                    // 10: seqkv.wire.v1.View
+	(*Span)(nil),                    // 11: seqkv.wire.v1.Span
+	(*Batch)(nil),                   // 12: seqkv.wire.v1.Batch
+	(*AddExpiry)(nil),               // 13: seqkv.wire.v1.AddExpiry
+	(*Guard)(nil),                   // 14: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 15: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 16: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                // 17: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),             // 18: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),         // 19: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),          // 20: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),            // 21: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 22: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 23: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 24: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 25: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),              // 26: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),              // 27: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 28: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 29: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 30: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 31: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 32: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 33: seqkv.wire.v1.RelayState
+	(*Subscription)(nil),            // 34: seqkv.wire.v1.Subscription
+	(*UpdateResult)(nil),            // 35: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 36: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 37: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
 	5,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
 	6,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
 	6,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	13, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
-	1,  // 5: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	5,  // 6: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	7,  // 7: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	13, // 8: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	10, // 9: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	15, // 10: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	13, // 11: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	12, // 12: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	14, // 13: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	16, // 14: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 15: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	13, // 16: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	13, // 17: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	13, // 18: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	24, // 19: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	25, // 20: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	4,  // 21: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	14, // 22: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 23: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	27, // 24: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	29, // 25: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 26: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	36, // 27: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	29, // 28: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 29: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	7,  // 30: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 31: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	8,  // 5: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	1,  // 6: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	5,  // 7: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	7,  // 8: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	14, // 9: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	11, // 10: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	16, // 11: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	14, // 12: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	13, // 13: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	8,  // 14: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	15, // 15: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	17, // 16: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 17: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	14, // 18: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	14, // 19: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	14, // 20: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	25, // 21: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	26, // 22: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	4,  // 23: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	15, // 24: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 25: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	28, // 26: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	30, // 27: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 28: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	37, // 29: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	30, // 30: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 31: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	7,  // 32: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 33: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3261,14 +3385,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[20].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

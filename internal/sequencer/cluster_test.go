@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -122,6 +123,10 @@ func (c *cluster) tick(partitionCount int) {
 
 func (c *cluster) Now() int64 {
 	return sequencertest.StartTime + time.Since(c.start).Microseconds() + c.clockOffset.Load()
+}
+
+func (c *cluster) ReadClock() clustertime.Reading {
+	return clustertime.Reading{Instant: time.Now(), Time: c.Now(), Steady: time.Since(c.start)}
 }
 
 func (c *cluster) getState() (state *pb.State) {

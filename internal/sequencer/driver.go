@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
@@ -81,11 +82,14 @@ func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 	d.reportSequencing(true)
 	defer d.reportSequencing(false)
 	d.log = d.config.OpenLog()
-	start := time.Now()
-	getTime := func() resolver.Time { return resolver.Time{Monotonic: time.Since(start), Cluster: d.log.Now()} }
+	boot, start := platform.ReadBootClock(), time.Now()
+	getTime := func() resolver.Time {
+		reading := d.log.ReadClock()
+		return resolver.Time{Monotonic: reading.Instant.Sub(start), Cluster: reading.Time, Steady: reading.Steady}
+	}
 	config := machine.Config{
 		Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64(),
-		Penalty: penalty,
+		Penalty: penalty, Boot: boot,
 	}
 	m := machine.New(config, d, view, getTime())
 	timer := time.NewTimer(time.Hour)

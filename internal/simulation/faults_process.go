@@ -62,3 +62,20 @@ var processFaults = []Fault{
 		return nil
 	}},
 }
+
+// restartUnderFastClocks differs from an outage only for a surviving node or the boot clock of a machine.
+var restartUnderFastClocks = Fault{
+	Name: "restart-under-fast-clocks", Target: WholeCluster, MayBlock: true,
+	Inject: func(c *Cluster, _ *Machine) func() {
+		offset, isReboot := pickOne(3*time.Second, 10*time.Minute), rand.N(2) == 0
+		c.hasClockJump = true
+		for _, m := range pickOne(c.stores, c.listMachines()) {
+			if m.clockOffset += offset; isReboot {
+				c.cutPower(m)
+			} else {
+				m.process.Kill()
+			}
+		}
+		return nil
+	},
+}

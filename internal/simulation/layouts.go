@@ -42,11 +42,14 @@ var layouts = map[string]layout{
 	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
 	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
 	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1},
-	"ttl":            {storeCount: 3, replicaCount: 3, partitionCount: 1, hasDeadlines: true},
+	"ttl": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, hasDeadlines: true,
+		extraFaults: []Fault{restartUnderFastClocks, restartUnderFastClocks},
+	},
 	"ttl-sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, hasDeadlines: true,
 		initFlags:   []string{"--split-keys", splitKeys},
-		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, restartUnderFastClocks},
 	},
 	"upgraded": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,

@@ -8,8 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/cli"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/simulation/disk"
 	"github.com/seqkv/seqkv/internal/simulation/process"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -27,6 +30,8 @@ type Machine struct {
 	// process is the current or last run of main.
 	process     *process.Process
 	clockOffset time.Duration
+	// bootCount is the number of power losses.
+	bootCount uint64
 
 	// disk is nil for a node. image is an earlier state of it, or nil.
 	disk  *disk.Disk
@@ -136,12 +141,22 @@ func (c *Cluster) start(m *Machine) {
 	m.process.SetClockOffset(m.clockOffset)
 }
 
+// readBootClock replaces platform.ReadBootClock. The uptime of every machine is the duration of the run.
+func (c *Cluster) readBootClock() platform.BootClock {
+	for _, m := range c.listMachines() {
+		if m.process == process.GetCurrent() {
+			return platform.BootClock{ID: xxh3.HashStringSeed(m.name, m.bootCount), Uptime: c.recorder.Now()}
+		}
+	}
+	return platform.BootClock{}
+}
+
 // cutPower kills machines together, without closing their connections, and drops unsynced writes.
 func (c *Cluster) cutPower(machines ...*Machine) {
 	for _, m := range machines {
 		c.network.SetPower(m.name, false)
 		m.process.Kill()
-		if m.disk != nil {
+		if m.bootCount++; m.disk != nil {
 			m.disk.DropUnsynced()
 		}
 	}

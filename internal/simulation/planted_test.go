@@ -127,6 +127,11 @@ var plantedBugs = []plantedBug{
 		layout:      "ttl", faults: "delay", expected: `(?m)^early-expiry:`,
 	},
 	{
+		name: "expiry-follows-clock-jump", directory: "internal/sequencer/machine",
+		original: "case gain <= 0 || !mayHaveDeadlines ||", replacement: "case true ||",
+		layout: "ttl", faults: "restart-under-fast-clocks", expected: `(?m)^early-expiry: .* expired within`,
+	},
+	{
 		name: "commit-on-expired-key", directory: "internal/sequencer/resolver",
 		original: "q.cursorTime <= now || ", replacement: "",
 		layout: "ttl", faults: "crash-all", expected: `(?m)^expired-key:`,

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/simulation/process"
 	"github.com/seqkv/seqkv/internal/simulation/trace"
@@ -74,6 +75,7 @@ func Run(config Config, exit func(Result)) error {
 		events.Start()
 		slog.SetDefault(slog.New(slog.NewTextHandler(events, nil)))
 		c := newCluster(shape, events, links)
+		platform.ReadBootClock = c.readBootClock
 		go func() {
 			c.runScenario(faults)
 			c.failures <- ""

@@ -68,6 +68,9 @@ func GetExpireTime(batch *pb.Batch, ttl time.Duration, expireTime int64) int64 {
 	return max(expireTime, batch.Time+1)
 }
 
+// GetClusterTime returns the cluster time at which batch was resolved.
+func GetClusterTime(batch *pb.Batch) int64 { return batch.Time + batch.CommitClock.GetLag() }
+
 // GetFirstWinnerVersion returns the version of the first transaction that batch commits, if any.
 func GetFirstWinnerVersion(batch *pb.Batch) uint64 {
 	return batch.FirstVersion + uint64(min(len(batch.ExpiredKeys), 1))

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -50,6 +52,10 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 			state.MaxExpireTime = max(state.MaxExpireTime, row.ExpireTime)
 		}
 	}
+	if state.CommitClock = nil; state.MaxExpireTime > state.ExpiredThrough {
+		state.CommitClock = cmp.Or(batch.CommitClock.CloneVT(), &pb.CommitClock{})
+		state.CommitClock.Time = batch.Time
+	}
 	return true, nil
 }
 
@@ -92,6 +98,7 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //   - FINALIZE raises the cluster version.
 //   - BEGIN_RESTORE raises the epoch of a cluster that has no commits, and blocks ACQUIRE until
 //     the last batch of the restore.
+//   - ADVANCE_CLOCK makes the holder set the commit clock to cluster time.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
 	renewed := &pb.Slot{
@@ -132,6 +139,8 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 			return txn.ErrFenced.Withf("restore requires a new cluster, but this one has outcomes and is at version %d", state.Version)
 		}
 		state.Epoch, state.Holder, state.Restoring = state.Epoch+1, nil, true
+	case pb.Update_KIND_ADVANCE_CLOCK:
+		state.ClockAdvanceCount++
 	default:
 		return txn.ErrMalformed.Withf("update has unknown kind %d", update.Kind)
 	}

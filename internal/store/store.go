@@ -9,6 +9,7 @@ import (
 	"context"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -19,8 +20,10 @@ import (
 // An error other than those named for a method leaves the effect of the call unknown.
 type Log interface {
 	// Now returns cluster time in Unix microseconds. It runs on a monotonic clock, and a wall
-	// clock jump on a running cluster does not move it.
+	// clock jump on a running cluster does not move it. It is zero while it is unknown.
 	Now() int64
+	// ReadClock is Now with the monotonic time of that reading.
+	ReadClock() clustertime.Reading
 
 	// Update durably applies update with ApplyUpdate and returns the state just after it. If
 	// ApplyUpdate refuses, Update returns that error together with the current state. Across a

@@ -27,6 +27,9 @@ type ReadResponse struct {
 	TransactionID ID
 	// Entries are in request order.
 	Entries []Item
+	// CommitClockLag is the time of TransactionID minus the commit clock, in microseconds. Only the Read of
+	// an embedded node sets it.
+	CommitClockLag int64
 }
 
 // ScanRequest reads one page of a range from one snapshot.

@@ -50,6 +50,9 @@ func New(directory string) (*FS, error) {
 // Now returns the shifted wall clock, without a monotonic reading.
 func (f *FS) Now() time.Time { return time.Now().Round(0).Add(f.settings.Load().ClockOffset) }
 
+// GetBootCount returns Settings.BootCount.
+func (f *FS) GetBootCount() uint64 { return f.settings.Load().BootCount }
+
 func (f *FS) checkSpace(operation, path string) error {
 	if f.settings.Load().IsFull {
 		return &fs.PathError{Op: operation, Path: path, Err: syscall.ENOSPC}

@@ -33,6 +33,8 @@ type Settings struct {
 	CountedDirectory string
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration
+	// BootCount is added to the ID of the boot clock, so a new value simulates a reboot.
+	BootCount uint64
 }
 
 // WriteSettings atomically replaces the settings in a control directory.

@@ -101,8 +101,7 @@ func (c *checker) checkElapsedTime(item Item, instant time.Duration) {
 	}
 	put := earlier[len(earlier)-1]
 	sent := c.findCommit(put.version).firstSent
-	// Cluster time runs 10% faster while it returns from having been slowed.
-	if instant-sent < put.ttl*9/10-maxClockDisagreement && !c.hasClockStep(sent, instant) {
+	if instant-sent < put.ttl-maxClockDisagreement {
 		c.reportViolation(RuleEarlyExpiry, "%v had a TTL of %v, but expired within %v", item, put.ttl, instant-sent)
 	}
 }

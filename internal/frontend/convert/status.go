@@ -1,9 +1,15 @@
 package convert
 
 import (
+	"fmt"
+	"time"
+
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/pb"
 )
+
+// maxQuietClockLag is the lag of the commit clock above which the status has a warning.
+const maxQuietClockLag = 30 * time.Second
 
 // EncodeStatus joins the reports of the store and of the sequencer, which may be nil.
 func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1.ClusterStatus {
@@ -46,6 +52,10 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 		status.Warnings = append(
 			[]string{"a restore is running or was interrupted; the cluster serves no reads or commits"},
 			status.Warnings...)
+	}
+	if lag := state.GetCommitClock().GetLag(); lag > maxQuietClockLag.Microseconds() {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("commit times and deadlines are %d s behind cluster time; "+
+			"if the wall clocks of the stores are right, run 'seqkv clock advance'", lag/1e6))
 	}
 	for _, version := range status.NodeVersions {
 		status.NodeCount += version.NodeCount

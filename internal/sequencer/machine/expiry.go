@@ -16,21 +16,22 @@ type expiry struct {
 }
 
 func (m *Machine) advanceExpiry() {
-	expiryLag.Set(float64(m.resolver.GetExpiryLag(m.now.Cluster)) / 1e6)
+	expiryLag.Set(float64(m.resolver.GetExpiryLag(m.now.GetCommitClock())) / 1e6)
 	if m.isReadingDeadlines || !m.hasReached(m.nextDeadlineRead) {
 		return
 	}
-	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.Cluster)
+	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetCommitClock())
 	if m.isReadingDeadlines = requests != nil; m.isReadingDeadlines {
 		m.environment.Read(deadlineSequence, requests)
 		return
 	}
-	m.deadline = min(m.deadline, m.convertClusterTime(nextTime))
+	m.deadline = min(m.deadline, m.convertCommitTime(nextTime))
 }
 
-// convertClusterTime returns the monotonic time of clusterTime, but at most that of the next idle batch.
-func (m *Machine) convertClusterTime(clusterTime int64) time.Duration {
-	delay := min(max(clusterTime, m.now.Cluster)-m.now.Cluster, idleBatchInterval.Microseconds())
+// convertCommitTime returns the monotonic time of commitTime, but at most that of the next idle batch.
+func (m *Machine) convertCommitTime(commitTime int64) time.Duration {
+	now := m.now.GetCommitClock()
+	delay := min(max(commitTime, now)-now, idleBatchInterval.Microseconds())
 	return m.now.Monotonic + time.Duration(delay)*time.Microsecond
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	Seed uint64
 	// Penalty, which may be nil, is shared by the consecutive Machines of one node.
 	Penalty *Penalty
+	// Boot is read at the monotonic time zero.
+	Boot platform.BootClock
 }
 
 // DefaultDepth is the Config.Depth of a node.
@@ -71,6 +74,7 @@ type Machine struct {
 
 	leaseDuration  time.Duration
 	horizon        horizonTracker
+	commitClock    commitClock
 	partitionCount int
 	isSharded      bool
 
@@ -93,7 +97,7 @@ func New(config Config, environment Environment, view *pb.View, now resolver.Tim
 	config.Penalty = cmp.Or(config.Penalty, &Penalty{})
 	m := &Machine{
 		config: config, environment: environment, now: now,
-		leaseDuration: defaultLeaseDuration, partitionCount: 1,
+		leaseDuration: defaultLeaseDuration, partitionCount: 1, commitClock: commitClock{boot: config.Boot},
 	}
 	m.horizon.setRetention(defaultOutcomeRetention, now)
 	ViewEvent{View: view}.applyTo(m)
@@ -180,6 +184,7 @@ func (m *Machine) discardState() {
 		queueDepth.Set(0)
 		windowBytes.Set(0)
 		expiryLag.Set(0)
+		commitClockLag.Set(0)
 	}
 }
 

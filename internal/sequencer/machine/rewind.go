@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -37,7 +38,8 @@ func (m *Machine) startRewind(batchCount uint64) {
 
 func (m *Machine) addRewoundBatch(batch *pb.Batch) {
 	m.followStream.Release(getBatchBytes(batch))
-	if m.rewound = append(m.rewound, &pb.Batch{FirstVersion: batch.FirstVersion, Time: batch.Time, Spans: batch.Spans}); batch.Restore != nil {
+	header := &pb.Batch{FirstVersion: batch.FirstVersion, Time: store.GetClusterTime(batch), Spans: batch.Spans}
+	if m.rewound = append(m.rewound, header); batch.Restore != nil {
 		m.rewound = nil
 	}
 	if batch.Sequence == m.acquiredState.Sequence {

@@ -57,7 +57,8 @@ type simulation struct {
 	maxDelay         time.Duration
 	storePausedUntil time.Duration
 	// clockOffset is the sum of the jumps of cluster time.
-	clockOffset time.Duration
+	clockOffset   time.Duration
+	lastClockJump time.Duration
 
 	hasDeadlines   bool
 	config         machine.Config

@@ -127,7 +127,7 @@ type session struct {
 }
 
 func (s *session) getTime() resolver.Time {
-	return resolver.Time{Monotonic: s.now - s.clockStart, Cluster: s.getClusterTime()}
+	return resolver.Time{Monotonic: s.now - s.clockStart, Cluster: s.getClusterTime(), Steady: s.now - s.lastClockJump}
 }
 
 func (s *session) post(event machine.Event) {

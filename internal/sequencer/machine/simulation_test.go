@@ -45,7 +45,7 @@ func (s *simulation) injectFault() {
 	case 6:
 		s.storePausedUntil = s.now + duration
 	case 7:
-		s.clockOffset += s.drawDuration(time.Hour)
+		s.clockOffset, s.lastClockJump = s.clockOffset+s.drawDuration(time.Hour), s.now
 	}
 }
 
@@ -64,7 +64,12 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 	if depth := s.store.GetQueueDepth(); depth > 0 || s.findHolder() == nil {
 		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout, depth, s.store.State))
 	}
-	if count := s.store.CountExpiredKeys(s.getClusterTime() - plannedStallLimit.Microseconds()); count > 0 {
+	// Only a jump, and the failover in which it happens, may hold the commit clock back.
+	lag := s.store.State.CommitClock.GetLag()
+	if lag > (s.clockOffset + s.lastClockJump).Microseconds() {
+		s.fail(fmt.Errorf("commit clock has a lag of %d µs after jumps of %s", lag, s.clockOffset))
+	}
+	if count := s.store.CountExpiredKeys(s.getClusterTime() - lag - plannedStallLimit.Microseconds()); count > 0 {
 		s.fail(fmt.Errorf("%d keys exist %s after their deadline", count, plannedStallLimit))
 	}
 	s.close()

@@ -60,7 +60,14 @@ type Time struct {
 	Monotonic time.Duration
 	// Cluster is store.Log.Now.
 	Cluster int64
+	// Steady is a duration up to now in which Cluster has not stepped forward.
+	Steady time.Duration
+	// Lag is Cluster minus the commit clock.
+	Lag int64
 }
+
+// GetCommitClock returns the time in which commits and deadlines are dated.
+func (t Time) GetCommitClock() int64 { return t.Cluster - t.Lag }
 
 // Resolver is the state of a sequencer after some batch. It is not safe for concurrent use.
 type Resolver struct {
@@ -170,7 +177,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
-		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.Cluster),
+		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.GetCommitClock()),
 		Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}

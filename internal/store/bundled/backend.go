@@ -128,13 +128,11 @@ func (b *Backend) createParts() {
 // must exit.
 func (b *Backend) Context() context.Context { return b.ctx }
 
-// Now implements store.Log.
-func (b *Backend) Now() int64 {
-	if now := b.clock.Now(); now != 0 {
-		return now
-	}
-	return b.config.WallClock().UnixMicro()
-}
+// Now implements store.Log. It returns zero until this process has learned or started cluster time.
+func (b *Backend) Now() int64 { return b.clock.Now() }
+
+// ReadClock implements store.Log.
+func (b *Backend) ReadClock() clustertime.Reading { return b.clock.Read() }
 
 // Enqueue implements store.Backend.
 func (b *Backend) Enqueue(entry txn.Entry, done func(error)) { b.enqueuer.Enqueue(entry, done) }

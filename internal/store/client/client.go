@@ -39,8 +39,7 @@ type Client struct {
 	tasks  sync.WaitGroup
 
 	start time.Time
-	// clockOffset is cluster time minus the time since start, in microseconds.
-	clockOffset atomic.Int64
+	clock atomic.Pointer[clockEstimate]
 
 	home atomic.Pointer[link]
 	// checkRequests asks maintainHome to verify the home link now.
@@ -93,6 +92,7 @@ func New(config Config) *Client {
 	c := &Client{commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pendingCalls.New = newPendingCall
+	c.clock.Store(&clockEstimate{})
 	c.verified.Store(new(make(chan struct{})))
 	c.view.Store(&viewState{View: &pb.View{}, changed: make(chan struct{})})
 	return c
@@ -119,9 +119,6 @@ func (c *Client) Close() {
 	c.cancel()
 	c.tasks.Wait()
 }
-
-// Now returns cluster time in Unix microseconds.
-func (c *Client) Now() int64 { return c.clockOffset.Load() + time.Since(c.start).Microseconds() }
 
 // RefreshClock waits, for at most CallTimeout, until another heartbeat has set the clock.
 func (c *Client) RefreshClock(ctx context.Context) *txn.Error {
@@ -179,9 +176,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
 	}
 	received := time.Since(c.start)
 	c.readLatency.Observe(received - sent)
-	// The store read its clock between sent and received. Cluster time can step backward when all
-	// stores restart, so the offset follows either bound.
-	c.clockOffset.Store(min(max(c.clockOffset.Load(), view.Time-received.Microseconds()), view.Time-sent.Microseconds()))
+	c.observeTime(view.Time, sent, received)
 	return view, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -51,6 +52,9 @@ func (l *Log) Close() { l.cancel() }
 
 // Now implements store.Log.
 func (l *Log) Now() int64 { return l.client.Now() }
+
+// ReadClock implements store.Log.
+func (l *Log) ReadClock() clustertime.Reading { return l.client.readClock() }
 
 // bindContext returns a child of ctx that also ends at Close.
 func (l *Log) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {

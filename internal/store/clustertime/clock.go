@@ -24,6 +24,18 @@ const (
 	maxOffset = 30 * time.Second
 )
 
+// MaxError is the largest gain of cluster time on a monotonic clock that counts as an error of its
+// estimate, and not as a step.
+const MaxError = 250 * time.Millisecond
+
+// Reading is cluster time at one monotonic Instant.
+type Reading struct {
+	Instant time.Time
+	Time    int64
+	// Steady is a duration up to Instant in which cluster time has not stepped forward.
+	Steady time.Duration
+}
+
 var offsetGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 	Name: "seqkv_store_clock_offset_seconds", Help: "Cluster time minus the wall clock of this store.",
 })
@@ -39,6 +51,8 @@ type Clock struct {
 	mutex sync.Mutex
 	// line.startTime is zero while the clock is not running.
 	line timeLine
+	// lastStep is when Observe last advanced the clock by more than MaxError.
+	lastStep time.Time
 	// wallOffset is cluster time minus the wall clock at the last call of Adjust.
 	wallOffset atomic.Int64
 	// readMonotonic replaces time.Now in tests.
@@ -83,6 +97,17 @@ func (c *Clock) Now() int64 {
 	return c.getLine().startTime
 }
 
+// Read has no Time while the clock is not running.
+func (c *Clock) Read() Reading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	instant := c.getInstant()
+	if c.line.startTime == 0 {
+		return Reading{Instant: instant}
+	}
+	return Reading{Instant: instant, Time: c.line.moveTo(instant).startTime, Steady: instant.Sub(c.lastStep)}
+}
+
 // getLine returns c.line as of now. It requires c.mutex.
 func (c *Clock) getLine() timeLine {
 	if c.line.startTime == 0 {
@@ -96,6 +121,9 @@ func (c *Clock) Observe(clusterTime int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if next := c.getLine(); clusterTime > next.startTime {
+		if clusterTime-next.startTime > MaxError.Microseconds() {
+			c.lastStep = next.start
+		}
 		next.startTime, next.maxStartTime = clusterTime, max(next.maxStartTime, clusterTime)
 		next.correction = min(next.correction, next.maxStartTime-next.startTime)
 		c.line = next

@@ -246,6 +246,9 @@ func (g *Gateway) Context() context.Context { return g.ctx }
 // Now implements store.Log.
 func (g *Gateway) Now() int64 { return g.clock.Now() }
 
+// ReadClock implements store.Log.
+func (g *Gateway) ReadClock() clustertime.Reading { return g.clock.Read() }
+
 func (g *Gateway) getStopError() error {
 	return txn.ErrUnavailable.Withf("gateway has stopped: %v", context.Cause(g.ctx))
 }

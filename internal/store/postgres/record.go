@@ -52,13 +52,17 @@ func marshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 }
 
 func encodeLease(state *pb.State) []byte {
-	return marshal(&pb.State{Holder: state.Holder, Standby: state.Standby, ClusterVersion: state.ClusterVersion})
+	return marshal(&pb.State{
+		Holder: state.Holder, Standby: state.Standby, ClusterVersion: state.ClusterVersion,
+		ClockAdvanceCount: state.ClockAdvanceCount,
+	})
 }
 
 func encodeProgress(state *pb.State) []byte {
 	return marshal(&pb.State{
 		Version: state.Version, Cursors: state.Cursors, Horizon: state.Horizon, MaxIdTime: state.MaxIdTime, RestoreTime: state.RestoreTime,
 		Restoring: state.Restoring, ExpiredThrough: state.ExpiredThrough, MaxExpireTime: state.MaxExpireTime,
+		CommitClock: state.CommitClock,
 	})
 }
 

@@ -215,6 +215,8 @@ func (s *session) authorizeUpdate(update *pb.Update) error {
 		return nil
 	case pb.Update_KIND_FINALIZE:
 		return s.conn.AuthorizeAction("upgrade finalize", "cluster_version", update.ClusterVersion)
+	case pb.Update_KIND_ADVANCE_CLOCK:
+		return s.conn.AuthorizeAction("clock advance")
 	case pb.Update_KIND_BEGIN_RESTORE:
 		return s.conn.AuthorizeAction("restore")
 	default:
@@ -257,6 +259,9 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 	}
 	if err := s.server.passBarrier(ctx); err != nil {
 		return nil, err
+	}
+	if s.server.backend.Now() == 0 {
+		return nil, txn.ErrUnavailable.Withf("store %q has no cluster time yet", s.server.endpoint.Name)
 	}
 	view := s.server.stampView()
 	view.IsAvoided = s.server.isAvoided.Load()

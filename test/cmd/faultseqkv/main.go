@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/seqkv/seqkv/internal/cli"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/test/faultfs"
 )
 
@@ -19,6 +20,12 @@ func main() {
 			log.Fatal(err)
 		}
 		environment = cli.Environment{FS: disk, WallClock: disk.Now}
+		readBootClock := platform.ReadBootClock
+		platform.ReadBootClock = func() platform.BootClock {
+			boot := readBootClock()
+			boot.ID += disk.GetBootCount()
+			return boot
+		}
 	}
 	cli.Main(environment)
 }

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/clustertime"
+)
+
+// clockEstimate is what the heartbeats have shown of cluster time. It is immutable.
+type clockEstimate struct {
+	// offset is cluster time minus the time since Client.start, in microseconds.
+	offset int64
+	// lastStep is the time since Client.start at which offset last grew by more than clustertime.MaxError.
+	lastStep time.Duration
+}
+
+// observeTime corrects the estimate by clusterTime, which a store read between sent and received.
+// Cluster time can step backward when all stores restart, so the offset follows either bound.
+func (c *Client) observeTime(clusterTime int64, sent, received time.Duration) {
+	for {
+		previous := c.clock.Load()
+		next := *previous
+		next.offset = min(max(next.offset, clusterTime-received.Microseconds()), clusterTime-sent.Microseconds())
+		if next.offset-previous.offset > clustertime.MaxError.Microseconds() {
+			next.lastStep = received
+		}
+		if next == *previous || c.clock.CompareAndSwap(previous, &next) {
+			return
+		}
+	}
+}
+
+func (c *Client) readClock() clustertime.Reading {
+	estimate, instant := c.clock.Load(), time.Now()
+	elapsed := instant.Sub(c.start)
+	return clustertime.Reading{
+		Instant: instant, Time: estimate.offset + elapsed.Microseconds(), Steady: elapsed - estimate.lastStep,
+	}
+}
+
+// Now returns cluster time in Unix microseconds.
+func (c *Client) Now() int64 { return c.clock.Load().offset + time.Since(c.start).Microseconds() }
+
+// GetCommitClockLag returns by how many microseconds commit times and deadlines trail cluster time.
+func (c *Client) GetCommitClockLag() int64 { return c.GetView().GetState().GetCommitClock().GetLag() }
+
+// GetCommitClock returns the commit time that a transaction would get now.
+func (c *Client) GetCommitClock() int64 { return c.Now() - c.GetCommitClockLag() }
