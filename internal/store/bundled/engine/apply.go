@@ -94,18 +94,6 @@ func (e *Engine) SetPosition(position Position) error {
 	})
 }
 
-// Backfill adds the writes and outcomes of changes to the latest snapshot without moving the
-// position. It brings an imported range up to date. Earlier versions do not see the writes.
-func (e *Engine) Backfill(ctx context.Context, changes *store.Changes) error {
-	if err := validateChanges(changes); err != nil {
-		return err
-	}
-	return e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
-		e.cache.ApplyChanges(changes)
-		return nil
-	})
-}
-
 // DropRange deletes the rows in keyRange without moving the position. It is not atomic: it works
 // in steps, between which Apply can run and checkpoints can be made.
 func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {

@@ -55,15 +55,24 @@ func TestDeadlinesSurviveRestartsUntilTheyPass(t *testing.T) {
 }
 
 func TestImportBuildsTheExpiryIndex(t *testing.T) {
-	source, target := openEngine(t, Options{}), openEngine(t, Options{})
+	source := openEngine(t, Options{})
 	entries := putDeadlines(t, source, 5000)
 	export, err := source.OpenExport(nil)
 	require.NoError(t, err)
 	defer export.Close()
-	require.NoError(t, export.Emit(t.Context(), Selection{Ranges: []txn.Range{{}}}, func(dump *pb.Dump) error {
-		return target.Import(t.Context(), dump)
-	}))
-	require.Equal(t, entries, readExpiryIndex(t, reopenEngine(t, target)))
+	for _, usesTables := range []bool{false, true} {
+		target := openEngine(t, Options{})
+		importer := target.NewCachedImporter()
+		if applyWrites(t, target); usesTables {
+			importer = newTableImporter(t, target, txn.Range{})
+		}
+		require.NoError(t, export.Emit(t.Context(), Selection{Ranges: []txn.Range{{}}}, func(dump *pb.Dump) error {
+			return importer.Add(t.Context(), dump, isNeverWritten)
+		}))
+		require.Equal(t, usesTables, importer.usesTables)
+		closeImporter(t, importer)
+		require.Equal(t, entries, readExpiryIndex(t, reopenEngine(t, target)))
+	}
 }
 
 func TestRepairRebuildsTheExpiryIndex(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -225,4 +226,32 @@ func TestStoredTombstonesAreMerged(t *testing.T) {
 		_, storedCount := countHeadSteps(t, e, nil)
 		return storedCount < 2*rowcache.MinTombstoneRun
 	})
+}
+
+func TestRowsInDeletedRangeLeaveOneTombstonePerTable(t *testing.T) {
+	const rowCount = 20_000
+	e := openEngine(t, Options{tableBytes: 32 << 10})
+	applyWrites(t, e, makePuts(0, 2*rowCount, 10)...)
+	makeCheckpoint(t, e)
+	e = reopenEngine(t, e)
+	require.NoError(t, e.DropRange(t.Context(), txn.Range{}))
+	for index := 0; index < 2*rowCount; index += 2 {
+		applyWrites(t, e, makePut(makeKey(index), []byte("new")))
+	}
+	// The export keeps compactions from removing the tombstones.
+	export, err := e.OpenExport(nil)
+	require.NoError(t, err)
+	defer export.Close()
+	makeCheckpoint(t, e)
+	levels, err := e.db.SSTables(pebble.WithProperties())
+	require.NoError(t, err)
+	for _, table := range slices.Concat(levels...) {
+		require.LessOrEqual(t, table.Properties.NumRangeDeletions, uint64(2), "table %s", table.FileNum)
+	}
+	reader, err := newStoredReader(export.request.data, rowKeyspace)
+	require.NoError(t, err)
+	defer reader.close()
+	var stored rowcache.Window
+	require.NoError(t, reader.readWindow(&stored, nil, rowcache.MaxKey, false, 2*rowCount, 1<<30))
+	require.Equal(t, rowCount, stored.GetRowCount())
 }

@@ -97,6 +97,11 @@ type Engine struct {
 	baseMutex sync.RWMutex
 
 	writeMutex sync.Mutex
+	// importer changes under mergeMutex, which a merge of tombstones holds.
+	importer   atomic.Pointer[Importer]
+	mergeMutex sync.Mutex
+	// stagedFileCount names the files for ingestion.
+	stagedFileCount atomic.Int64
 
 	evictionSignal, checkpointSignal, metricsSignal, compactionSignal chan struct{}
 
@@ -116,9 +121,8 @@ type Engine struct {
 	// The remaining fields belong to runCheckpoints.
 	expiredPartitionCount uint64
 	// trimmedThrough is the deadline up to which the stored expiry index is empty.
-	trimmedThrough    int64
-	durableStamp      rowcache.Stamp
-	ingestedFileCount int
+	trimmedThrough int64
+	durableStamp   rowcache.Stamp
 }
 
 // Open opens or creates the engine in options.Dir. It returns ErrCorrupt for damaged files.

@@ -64,6 +64,13 @@ type history struct {
 
 func (h *history) getLatest() *snapshot { return h.snapshots[len(h.snapshots)-1] }
 
+// getStamps returns the stamp of the latest snapshot, and checkpointStamp.
+func (h *history) getStamps() (latest, checkpoint rowcache.Stamp) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.getLatest().stamp, h.checkpointStamp
+}
+
 // findSnapshot returns the last snapshot whose field equals target, or the latest snapshot for a
 // nil target. The caller holds the mutex.
 func (h *history) findSnapshot(name string, target *uint64, getField func(*snapshot) uint64) (*snapshot, error) {

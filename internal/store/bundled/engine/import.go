@@ -13,19 +13,22 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// Imported rows reach Pebble through the row cache. They leave it as soon as the base has them,
-// and their share of it is limited, so that an import does not evict the rows that are in use.
-// See journal/shard-copies.md.
+// An import begins in the row cache. Its rows leave that as soon as the base has them, and their share of it is
+// limited, so that they do not evict the rows that are in use. Once the base is from after its beginning, an import
+// bypasses the cache and writes tables (importtables.go). See journal/shard-copies.md.
 
-// Shares of Options.MemoryBytes, in bytes of imported chunks.
 const (
-	// importCheckpointPercent is imported between two checkpoints.
+	// importCheckpointPercent of Options.MemoryBytes is imported into the cache between two checkpoints, and
+	// maxImportPercent may be in it.
 	importCheckpointPercent = 10
-	// maxImportPercent may be in memory.
-	maxImportPercent = 15
+	maxImportPercent        = 15
+	// maxImportRows limits the rows that are added to the cache between two batches.
+	maxImportRows = 1024
+	// cachedImportTables is the size, in tables, from which an import requests the checkpoint that lets it write tables.
+	cachedImportTables = 2
 )
 
-// importedChunk is one call of Import.
+// importedChunk is one write of an Importer to the cache.
 type importedChunk struct {
 	// keyRange is zero for a chunk without rows.
 	keyRange txn.Range
@@ -65,47 +68,146 @@ func (l *importLog) takeThrough(through rowcache.Stamp) []importedChunk {
 	return taken
 }
 
-// Import backfills one chunk of an export. Call DropRange first if the range may have rows, and
-// WaitForImportRoom between chunks.
-func (e *Engine) Import(ctx context.Context, dump *pb.Dump) error {
+// Importer adds the rows of one key range, and any outcomes, without moving the position. What reads of them return
+// is undefined until Close. An engine has one Importer at a time, which one goroutine uses.
+type Importer struct {
+	engine     *Engine
+	start, end []byte
+	// startStamp is the latest snapshot at the beginning.
+	startStamp  rowcache.Stamp
+	cachedBytes uint64
+	// usesTables is set once chunks go to tables.
+	usesTables bool
+	tables     importedTables
+}
+
+// IsWrittenFunc reports whether a batch has written key since the imported row was requested. It must report a write
+// before that is passed to Apply, and must not block.
+type IsWrittenFunc func(key []byte) bool
+
+// NewImporter begins an import. Call DropRange first if keyRange may have obsolete rows. The caller closes the
+// Importer before the engine.
+func (e *Engine) NewImporter(keyRange txn.Range) *Importer {
+	e.mergeMutex.Lock()
+	defer e.mergeMutex.Unlock()
+	i := &Importer{engine: e, start: bytes.Clone(keyRange.Start), end: rowcache.NormalizeEnd(bytes.Clone(keyRange.End))}
+	i.startStamp, _ = e.history.getStamps()
+	i.tables.files = runWriter{engine: e, category: importCategory}
+	e.importer.Store(i)
+	return i
+}
+
+// NewCachedImporter returns an Importer that writes no tables, so its range stays readable. It needs no Close.
+func (e *Engine) NewCachedImporter() *Importer { return &Importer{engine: e} }
+
+// isImporting reports whether [start, end] overlaps an import, whose rows the base may lack.
+func (e *Engine) isImporting(start, end []byte) bool {
+	i := e.importer.Load()
+	return i != nil && rowcache.IsBelow(start, i.end) && !rowcache.IsBelow(end, i.start)
+}
+
+// Add imports one chunk of an export, without the rows that isWritten selects. Between two calls of Flush, the rows
+// ascend, and so do the outcomes. Add blocks while imported rows have their share of memory.
+func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFunc) error {
+	e := i.engine
 	var changes store.Changes
 	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
 		return err
 	}
-	if err := e.Backfill(ctx, &changes); err != nil {
+	if err := validateChanges(&changes); err != nil {
 		return err
 	}
-	chunk := importedChunk{byteCount: int64(dump.SizeVT())}
-	if count := len(dump.Rows); count > 0 {
-		chunk.keyRange = txn.Range{
-			Start: bytes.Clone(dump.Rows[0].Key),
-			End:   rowcache.GetSuccessor(dump.Rows[count-1].Key),
+	if !i.usesTables && e.importer.Load() == i && e.base.Load().stamp >= i.startStamp {
+		i.startTables()
+	}
+	var err error
+	if i.usesTables {
+		err = i.addToTables(ctx, &changes, isWritten)
+	} else {
+		err = i.addToCache(ctx, &changes, isWritten)
+	}
+	if err != nil {
+		return err
+	}
+	return e.waitForImportMemory(ctx)
+}
+
+func (i *Importer) addToCache(ctx context.Context, changes *store.Changes, isWritten IsWrittenFunc) error {
+	e := i.engine
+	for writes := range slices.Chunk(changes.Writes, maxImportRows) {
+		chunk := importedChunk{byteCount: getWriteBytes(writes), keyRange: txn.Range{
+			Start: bytes.Clone(writes[0].Key), End: rowcache.GetSuccessor(writes[len(writes)-1].Key),
+		}}
+		if err := i.writeChunk(ctx, chunk, func() {
+			writes = slices.DeleteFunc(writes, func(write store.Write) bool { return isWritten(write.Key) })
+			e.cache.ApplyChanges(&store.Changes{Writes: writes})
+		}); err != nil {
+			return err
 		}
 	}
-	e.history.mutex.Lock()
-	chunk.stamp = e.history.getLatest().stamp
-	e.history.mutex.Unlock()
+	for outcomes := range slices.Chunk(changes.Outcomes, maxImportRows) {
+		var chunk importedChunk
+		for _, record := range outcomes {
+			chunk.byteCount += int64(len(record))
+		}
+		if err := i.writeChunk(ctx, chunk, func() { e.cache.ApplyChanges(&store.Changes{Outcomes: outcomes}) }); err != nil {
+			return err
+		}
+	}
+	if i.cachedBytes >= cachedImportTables*e.options.getTableBytes() {
+		e.requestCheckpointFrom(i.startStamp)
+	}
+	return nil
+}
+
+func getWriteBytes(writes []store.Write) (byteCount int64) {
+	for index := range writes {
+		byteCount += int64(len(writes[index].Key) + len(writes[index].Value))
+	}
+	return byteCount
+}
+
+// writeChunk runs change, which adds chunk to the cache, between two batches.
+func (i *Importer) writeChunk(ctx context.Context, chunk importedChunk, change func()) error {
+	e := i.engine
+	if err := e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error { change(); return nil }); err != nil {
+		return err
+	}
+	i.cachedBytes += uint64(chunk.byteCount)
+	chunk.stamp, _ = e.history.getStamps()
 	e.imports.mutex.Lock()
 	defer e.imports.mutex.Unlock()
 	e.imports.chunks = append(e.imports.chunks, chunk)
 	return nil
 }
 
-// WaitForImportRoom blocks while imported rows have their share of memory, or while level 0 is so
-// deep that further checkpoints would make cache misses slow.
-func (e *Engine) WaitForImportRoom(ctx context.Context) error {
-	for e.lifetime.Err() == nil {
-		e.history.mutex.Lock()
-		checkpointStamp := e.history.checkpointStamp
-		e.history.mutex.Unlock()
+// requestCheckpointFrom requests a checkpoint, unless one of the snapshot with stamp or of a later one has started.
+func (e *Engine) requestCheckpointFrom(stamp rowcache.Stamp) {
+	if _, checkpointStamp := e.history.getStamps(); checkpointStamp < stamp {
+		e.requestEarlyCheckpoint()
+	}
+}
+
+// waitForImportMemory blocks while imported rows have their share of memory, or while level 0 is so
+// deep that further tables would make cache misses slow.
+func (e *Engine) waitForImportMemory(ctx context.Context) error {
+	return e.pollUntil(ctx, func() bool {
+		_, checkpointStamp := e.history.getStamps()
 		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*importCheckpointPercent {
 			e.requestEarlyCheckpoint()
 		}
-		if e.imports.getBytesAfter(0)*100 < e.options.MemoryBytes*maxImportPercent &&
-			e.sublevelCount.Load() < urgentSublevels {
+		return e.imports.getBytesAfter(0)*100 < e.options.MemoryBytes*maxImportPercent &&
+			e.sublevelCount.Load() < urgentSublevels
+	})
+}
+
+// pollUntil returns once isDone does, which waits for checkpoints, compactions or eviction.
+func (e *Engine) pollUntil(ctx context.Context, isDone func() bool) error {
+	for e.lifetime.Err() == nil {
+		if isDone() {
 			return nil
 		}
-		// Eviction removes the imported rows that the base has.
+		// Eviction advances the base, and removes the imported rows that it has.
 		wakeup.Notify(e.evictionSignal)
 		if !wakeup.Sleep(ctx, sublevelPollInterval) {
 			return txn.AsError(ctx.Err())

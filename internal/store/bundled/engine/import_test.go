@@ -1,30 +1,107 @@
 package engine
 
 import (
+	"math"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
 )
+
+func isNeverWritten([]byte) bool { return false }
+
+func makeDump(first, count int) *pb.Dump {
+	dump := &pb.Dump{}
+	for _, write := range makePuts(first, count, 100) {
+		dump.Rows = append(dump.Rows, &pb.Row{Key: write.Key, Value: write.Value, Version: 1})
+	}
+	return dump
+}
+
+// advanceToCheckpoint makes the latest snapshot the base.
+func advanceToCheckpoint(t testing.TB, e *Engine) {
+	makeCheckpoint(t, e)
+	_, stamp := e.history.getStamps()
+	require.NoError(t, e.pollUntil(t.Context(), func() bool {
+		ageSnapshots(e, 0)
+		e.expireSnapshots(time.Now(), math.MaxInt)
+		return e.base.Load().stamp >= stamp
+	}))
+}
+
+func newTableImporter(t testing.TB, e *Engine, keyRange txn.Range) *Importer {
+	importer := e.NewImporter(keyRange)
+	advanceToCheckpoint(t, e)
+	return importer
+}
+
+func closeImporter(t testing.TB, importer *Importer) {
+	require.NoError(t, importer.Flush())
+	advanceToCheckpoint(t, importer.engine)
+	require.NoError(t, importer.Close(t.Context()))
+}
+
+func TestImportedTablesBypassTheCache(t *testing.T) {
+	e := openEngine(t, Options{MemoryBytes: 1 << 20})
+	applyWrites(t, e)
+	importer := newTableImporter(t, e, txn.Range{})
+	usedBytes := e.cache.GetUsedBytes()
+	// The cache would admit 15% of its memory per txn.SnapshotAge.
+	const chunkCount, rowsPerChunk = 100, 1000
+	for chunk := range chunkCount {
+		require.NoError(t, importer.Add(t.Context(), makeDump(chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
+		require.Equal(t, usedBytes, e.cache.GetUsedBytes())
+	}
+	closeImporter(t, importer)
+	for index := 0; index < chunkCount*rowsPerChunk; index += 997 {
+		version, _ := readKey(t, e, makeKey(index), nil)
+		require.EqualValues(t, 1, version, "row %d", index)
+	}
+}
+
+func TestFailedImportTableIsReportedAndCanBeRepeated(t *testing.T) {
+	var isFull atomic.Bool
+	e := openEngine(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	applyWrites(t, e)
+	importer := newTableImporter(t, e, txn.Range{})
+	isFull.Store(true)
+	require.NoError(t, importer.Add(t.Context(), makeDump(0, 5000), isNeverWritten))
+	importer.tables.ingest()
+	isFull.Store(false)
+	// A checkpoint has discarded the table, and the disk has space again.
+	require.ErrorIs(t, importer.Flush(), txn.ErrDiskFull)
+	require.NoError(t, importer.Add(t.Context(), makeDump(0, 5000), isNeverWritten))
+	closeImporter(t, importer)
+	page, err := e.ReadRowPage(txn.Range{}, 1<<20)
+	require.NoError(t, err)
+	require.Len(t, page.Rows, 5000)
+}
 
 func TestImportLeavesOtherRowsCached(t *testing.T) {
 	e := openEngine(t, Options{MemoryBytes: 16 << 20})
 	const cachedCount, chunkCount, rowsPerChunk = 20_000, 200, 1000
 	applyWrites(t, e, makePuts(0, cachedCount, 100)...)
 	makeCheckpoint(t, e)
+	importer := e.NewCachedImporter()
 	for chunk := range chunkCount {
-		dump := &pb.Dump{}
-		for _, write := range makePuts(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk, 100) {
-			dump.Rows = append(dump.Rows, &pb.Row{Key: write.Key, Value: write.Value, Version: 1})
-		}
-		require.NoError(t, e.Import(t.Context(), dump))
+		require.NoError(t, importer.Add(t.Context(), makeDump(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
 		// This replaces the wait for the snapshots to expire.
 		if chunk%10 == 9 {
 			makeCheckpoint(t, e)
 			ageSnapshots(e, 0)
 		}
-		require.NoError(t, e.WaitForImportRoom(t.Context()))
 		require.False(t, e.isUsageAbove(evictionStopPercent), "after chunk %d", chunk)
 	}
 	startMisses := getMetric(t, "cache_misses_total")

@@ -26,7 +26,7 @@ func newHistogram(name, help string, buckets []float64) prometheus.Histogram {
 var (
 	cacheHitCounter          = newCounter("cache_hits_total", "Keys and scans answered from memory.")
 	cacheMissCounter         = newCounter("cache_misses_total", "Keys and scans that read Pebble.")
-	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints.")
+	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints and imports.")
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
 	checkpointFailureCounter = newCounter("checkpoint_failures_total", "Checkpoints that failed.")
 	forcedCompactionCounter  = newCounter("forced_compactions_total", "Compactions that the engine requested.")

@@ -14,6 +14,7 @@ import (
 const (
 	tableFileSuffix                          = ".sst"
 	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
+	importCategory     vfs.DiskWriteCategory = "import"
 
 	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
 	// files are written back every bytesPerSync, and written and deleted at a limited rate.
@@ -60,14 +61,14 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		f.engine.sleep(writeErrorDelay)
 		return nil, err
 	}
-	writer := &pacedWriter{file: file, fs: f, isCheckpoint: category == checkpointCategory, runStart: time.Now()}
+	writer := &pacedWriter{file: file, fs: f, category: category, runStart: time.Now()}
 	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(writer, writeBufferBytes)}, nil
 }
 
 type pacedWriter struct {
-	file         vfs.File
-	fs           *pacedFS
-	isCheckpoint bool
+	file     vfs.File
+	fs       *pacedFS
+	category vfs.DiskWriteCategory
 	// runStart is when the last wait ended.
 	runStart time.Time
 }
@@ -76,10 +77,13 @@ type pacedWriter struct {
 // approaches its deadline.
 func (w *pacedWriter) getPauseShare() float64 {
 	e := w.fs.engine
-	if !w.isCheckpoint {
-		return float64(
-			urgentSublevels-max(e.sublevelCount.Load(), compactionSublevels),
-		) / (urgentSublevels - compactionSublevels)
+	if w.category == importCategory {
+		// The caller limits the rate of an import.
+		return 0
+	}
+	if w.category != checkpointCategory {
+		spareCount := urgentSublevels - max(e.sublevelCount.Load(), compactionSublevels)
+		return float64(spareCount) / (urgentSublevels - compactionSublevels)
 	}
 	deadline := e.checkpointDeadline.Load()
 	if deadline == nil {
@@ -100,7 +104,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		return 0, ErrClosed
 	}
 	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
-	if w.isCheckpoint {
+	if w.category == checkpointCategory || w.category == importCategory {
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
 	}
 	if !isUrgent && !e.options.isUnpaced {

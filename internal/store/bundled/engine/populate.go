@@ -19,18 +19,19 @@ const (
 // maxWarmers limits the key ranges that are loaded at once.
 const maxWarmers = 4
 
-// canPopulate reports whether rows read from base may be cached. The caller holds the lock of their
+// canPopulate reports whether [start, end] of base may be cached. The caller holds the lock of their
 // segment. After the base has advanced, an uncached row may be one that was rewritten and evicted.
-func (e *Engine) canPopulate(base *baseSnapshot) bool {
-	return e.base.Load() == base && !e.isUsageAbove(earlyExpiryPercent)
+func (e *Engine) canPopulate(base *baseSnapshot, start, end []byte) bool {
+	// An import ends after the base has advanced, so it is checked first.
+	return !e.isImporting(start, end) && e.base.Load() == base && !e.isUsageAbove(earlyExpiryPercent)
 }
 
 func (e *Engine) populateRow(base *baseSnapshot, key []byte, version uint64, value []byte) {
-	e.rows.PopulateRow(key, version, value, func() bool { return e.canPopulate(base) })
+	e.rows.PopulateRow(key, version, value, func() bool { return e.canPopulate(base, key, key) })
 }
 
 func (e *Engine) populateWindow(base *baseSnapshot, w *rowcache.Window, isAccessed bool) bool {
-	return e.rows.PopulateWindow(w, isAccessed, func() bool { return e.canPopulate(base) })
+	return e.rows.PopulateWindow(w, isAccessed, func() bool { return e.canPopulate(base, w.Start, w.End) })
 }
 
 // IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
@@ -86,7 +87,7 @@ func (e *Engine) warmRange(start, end []byte) error {
 		if err != nil {
 			return err
 		}
-		if e.populateWindow(reader.base, &w, false) {
+		if e.populateWindow(reader.base, &w, false) || e.isImporting(w.Start, w.End) {
 			start = w.End
 		}
 	}

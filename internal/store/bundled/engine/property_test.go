@@ -78,6 +78,10 @@ func TestEngineMatchesModel(t *testing.T) {
 					s.crashAndReplay()
 				}
 				s.checkPages()
+				if round%2 == 0 {
+					s.importRange()
+					s.checkPages()
+				}
 			}
 			require.Positive(t, s.oldReadCount.Load())
 		})
@@ -223,14 +227,18 @@ func (s *simulation) replay() {
 }
 
 func (s *simulation) crashAndReplay() {
+	s.crashAndReopen()
+	s.checkPages()
+	s.replay()
+}
+
+func (s *simulation) crashAndReopen() {
 	durable := s.engine.GetDurable()
 	s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * s.random.IntN(3), RNG: s.random})
 	require.NoError(s.t, s.engine.Close())
 	s.options.FS = s.fs
 	s.engine = openEngine(s.t, s.options)
 	require.GreaterOrEqual(s.t, s.engine.GetApplied().Sequence, durable.Sequence)
-	s.checkPages()
-	s.replay()
 }
 
 // copyEngine replaces the engine with a new one that has imported its export.
@@ -241,7 +249,8 @@ func (s *simulation) copyEngine() {
 	s.options.FS = s.fs
 	s.engine = openEngine(s.t, s.options)
 	s.checkPages()
-	s.checkExport(export, func(dump *pb.Dump) error { return s.engine.Import(s.t.Context(), dump) })
+	importer := s.engine.NewCachedImporter()
+	s.checkExport(export, func(dump *pb.Dump) error { return importer.Add(s.t.Context(), dump, isNeverWritten) })
 	require.NoError(s.t, s.engine.SetPosition(export.Position))
 	_, err := s.engine.Checkpoint(s.t.Context())
 	require.NoError(s.t, err)

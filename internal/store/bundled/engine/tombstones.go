@@ -87,6 +87,8 @@ func (e *Engine) mergeTombstones(hint tombstoneHint) error {
 	if hint.location == tombstonesUnknown {
 		return e.probeStoredRows(hint.key)
 	}
+	e.mergeMutex.Lock()
+	defer e.mergeMutex.Unlock()
 	s, err := e.pinSnapshot(nil)
 	if err != nil {
 		return err
@@ -97,7 +99,7 @@ func (e *Engine) mergeTombstones(hint tombstoneHint) error {
 		// The base's reader also counts the rows of later checkpoints, which it skips.
 		tombstoneCount, err = e.countStoredTombstones(start, end)
 	}
-	if err != nil || tombstoneCount < rowcache.MinTombstoneRun/2 {
+	if err != nil || tombstoneCount < rowcache.MinTombstoneRun/2 || e.isImporting(start, end) {
 		return err
 	}
 	return e.write(writeOptions{}, func(*Position) error {

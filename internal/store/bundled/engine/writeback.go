@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,6 +24,9 @@ const (
 func (e *Engine) ingestChanges(s *snapshot) error {
 	for e.getSublevelCount() >= maxSublevels && e.lifetime.Err() == nil {
 		e.sleep(sublevelPollInterval)
+	}
+	if importer := e.importer.Load(); importer != nil {
+		importer.tables.ingest()
 	}
 	files := &runWriter{engine: e}
 	defer files.removeFiles()
@@ -55,7 +60,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 // writeTable writes the changes of the keys of t from start on.
 func (e *Engine) writeTable(files *runWriter, t table, start []byte, until rowcache.Stamp) error {
 	var changes rowcache.RowBuffer
-	var value []byte
+	w := &changeWriter{files: files, space: t.keyspace}
 	for rowcache.IsBelow(start, rowcache.MaxKey) {
 		if err := e.lifetime.Err(); err != nil {
 			return err
@@ -63,30 +68,65 @@ func (e *Engine) writeTable(files *runWriter, t table, start []byte, until rowca
 		changes.Reset()
 		start = t.CollectChanges(&changes, start, e.durableStamp, until)
 		for index := range changes.GetRowCount() {
-			var err error
-			switch key, version := changes.GetKey(index), changes.GetVersion(index); version {
-			case rowcache.VersionDeletedGap:
-				err = files.deleteRange(t.keyspace, key, changes.GetValue(index))
-			case rowcache.VersionAbsent:
-				err = files.delete(t.keyspace, key)
-			default:
-				value = appendStoredValue(value[:0], version, changes.GetValue(index))
-				err = files.set(t.keyspace, key, value)
-			}
-			if err != nil {
+			if err := w.addChange(changes.GetKey(index), changes.GetValue(index), changes.GetVersion(index)); err != nil {
 				return err
 			}
 		}
-		if err := files.finishFullFile(); err != nil {
+		if files.isFileFull() {
+			if err := cmp.Or(w.finishTombstone(), files.finishFile()); err != nil {
+				return err
+			}
+		}
+	}
+	return w.finishTombstone()
+}
+
+// changeWriter writes the results of CollectChanges. Each row that was written into a deleted range divides its gap.
+// A range tombstone does not delete the rows of its own table, so one of them covers all the parts.
+type changeWriter struct {
+	files *runWriter
+	space keyspace
+	value []byte
+	// start and end are the bounds of the tombstone that may still be extended. end is empty if there is none.
+	start, end []byte
+}
+
+func (w *changeWriter) addChange(key, value []byte, version uint64) error {
+	isAdjacent := len(w.end) > 0 && bytes.Equal(key, w.end)
+	if !isAdjacent {
+		if err := w.finishTombstone(); err != nil {
 			return err
 		}
 	}
-	return nil
+	switch {
+	case version == rowcache.VersionDeletedGap:
+		if !isAdjacent {
+			w.start = append(w.start[:0], key...)
+		}
+		w.end = append(w.end[:0], value...)
+		return nil
+	case isAdjacent:
+		if w.end = append(w.end, 0); version == rowcache.VersionAbsent {
+			return nil
+		}
+	case version == rowcache.VersionAbsent:
+		return w.files.delete(w.space, key)
+	}
+	w.value = appendStoredValue(w.value[:0], version, value)
+	return w.files.set(w.space, key, w.value)
+}
+
+func (w *changeWriter) finishTombstone() error {
+	end := w.end
+	w.end = w.end[:0]
+	return w.files.deleteRange(w.space, w.start, end)
 }
 
 // runWriter writes ascending keys to a sequence of files.
 type runWriter struct {
-	engine   *Engine
+	engine *Engine
+	// category is checkpointCategory if it is empty.
+	category vfs.DiskWriteCategory
 	paths    []string
 	writer   *sstable.Writer
 	key, end []byte
@@ -108,16 +148,16 @@ func (w *runWriter) prepare(space keyspace, key []byte) error {
 		w.fileLimit = w.getFileLimit(w.key)
 	}
 	e := w.engine
-	e.ingestedFileCount++
-	path := e.fs.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%06d%s", e.ingestedFileCount, tableFileSuffix))
+	path := e.fs.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%06d%s", e.stagedFileCount.Add(1), tableFileSuffix))
 	w.paths = append(w.paths, path)
-	file, err := e.fs.Create(path, checkpointCategory)
+	file, err := e.fs.Create(path, cmp.Or(w.category, checkpointCategory))
 	if err != nil {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	level := 0
-	if space == outcomeKeyspace {
+	// Pebble may move these tables to the last level without rewriting them.
+	if space == outcomeKeyspace || w.category == importCategory {
 		level = len(e.pebbleOptions.Levels) - 1
 	}
 	options := e.pebbleOptions.MakeWriterOptions(level, e.db.TableFormat())
@@ -159,9 +199,13 @@ func (w *runWriter) finishFile() error {
 	return writer.Close()
 }
 
+func (w *runWriter) isFileFull() bool {
+	return w.writer != nil && w.writer.Raw().EstimatedSize() >= w.engine.options.getTableBytes()
+}
+
 // finishFullFile finishes the open file if it has the size of a table.
 func (w *runWriter) finishFullFile() error {
-	if w.writer == nil || w.writer.Raw().EstimatedSize() < w.engine.options.getTableBytes() {
+	if !w.isFileFull() {
 		return nil
 	}
 	return w.finishFile()
@@ -173,4 +217,5 @@ func (w *runWriter) removeFiles() {
 	for _, path := range w.paths {
 		_ = w.engine.fs.Remove(path)
 	}
+	w.paths = nil
 }

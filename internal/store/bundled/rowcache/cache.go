@@ -82,6 +82,9 @@ func (c *Cache) BeginWrite(context WriteContext) {
 // the WriteContext. It does not retain them. The result of FinishWrite belongs to the last stamp.
 func (c *Cache) ApplyChanges(batches ...*store.Changes) { c.writers.applyChanges(batches) }
 
+// AddDeadlines adds only the deadlines of writes, to the expiry index.
+func (c *Cache) AddDeadlines(writes []store.Write) { c.writers.writers[0].applyDeadlines(writes) }
+
 // DeleteRangeStep deletes a bounded part of the rows in [start, end), and returns the key at which to continue.
 func (c *Cache) DeleteRangeStep(start, end []byte) []byte {
 	w := &c.writers.writers[0]

@@ -73,3 +73,29 @@ func (t *Table) PopulateWindow(w *Window, isAccessed bool, canPopulate func() bo
 	}
 	return true
 }
+
+// ForgetAbsence makes the keys in [start, end) uncached that the base lacks, so that rows can be added to a later
+// base directly. It keeps the deletes that came after the base.
+func (t *Table) ForgetAbsence(start, end []byte) {
+	c := cursor{table: t, stamp: stampLatest}
+	defer c.release()
+	for ; IsBelow(start, end); start = c.segment.upper {
+		if c.seek(start); IsBelow(end, c.segment.upper) {
+			c.materialize(end)
+		}
+		c.materialize(start)
+		base := t.getBaseStamp()
+		for hasRow := true; hasRow; hasRow = c.moveForward() {
+			r := c.getRow()
+			if !IsBelow(r.getKey(), end) {
+				return
+			}
+			if r.version == VersionAbsent && r.getStamp() <= base {
+				r.version = VersionUncached
+			}
+			if r.getGap() <= base {
+				r.setGap(gapUncached)
+			}
+		}
+	}
+}

@@ -10,8 +10,8 @@ import (
 // maxWritesPerLock bounds the time for which a read waits for a segment.
 const maxWritesPerLock = 256
 
-// outcomeVersion is the version under which outcomes are stored, as if they were rows.
-const outcomeVersion = 1
+// OutcomeVersion is the version under which outcomes are stored, as if they were rows.
+const OutcomeVersion = 1
 
 // DeadlineVersion is the version of each entry of the expiry index.
 const DeadlineVersion = 1
@@ -55,7 +55,7 @@ func (w *writer) applyWrites(writes []*store.Write) {
 func (w *writer) applyOutcomes(records []txn.Record) {
 	for _, record := range records {
 		id := record[:len(txn.ID{})]
-		w.setRow(&w.outcomes, w.outcomes.seek(id), id, outcomeVersion, record[len(id):])
+		w.setRow(&w.outcomes, w.outcomes.seek(id), id, OutcomeVersion, record[len(id):])
 	}
 	w.outcomes.release()
 }

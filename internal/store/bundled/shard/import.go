@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
@@ -29,49 +28,12 @@ import (
 
 const (
 	// passDuration limits the time for which writes are remembered.
-	passDuration = 3 * time.Second
-	// maxImportRows limits the rows that are imported between two batches.
-	maxImportRows = 1024
-	// importMemoryDivisor gives the share of storage's memory that unwritten imports may take.
-	importMemoryDivisor = 10
-	importRetryDelay    = 250 * time.Millisecond
+	passDuration     = 3 * time.Second
+	importRetryDelay = 250 * time.Millisecond
 )
 
 // ErrNoSource means that an export found no process to read from.
 var ErrNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
-
-// writeSet is the keys in a range that batches have written.
-type writeSet struct {
-	keyRange txn.Range
-	keys     map[string]struct{}
-	ranges   []txn.Range
-}
-
-func (s *writeSet) add(writes []store.Write) {
-	for index := range writes {
-		if write := &writes[index]; write.Kind == txn.MutationDeleteRange {
-			s.ranges = append(s.ranges, txn.Range{Start: bytes.Clone(write.Key), End: bytes.Clone(write.Value)})
-		} else if s.keyRange.Contains(write.Key) {
-			s.keys[string(write.Key)] = struct{}{}
-		}
-	}
-}
-
-// removeWritten returns the elements of rows, which are in key order, that are not in s.
-func (s *writeSet) removeWritten(rows []*pb.Row) []*pb.Row {
-	s.keyRange.Start = rows[0].Key
-	lastKey := rows[len(rows)-1].Key
-	var deleted []txn.Range
-	for _, keyRange := range s.ranges {
-		if bytes.Compare(keyRange.Start, lastKey) <= 0 && keyRange.Overlaps(s.keyRange) {
-			deleted = append(deleted, keyRange)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(rows), func(row *pb.Row) bool {
-		_, isWritten := s.keys[string(row.Key)]
-		return isWritten || slices.ContainsFunc(deleted, func(keyRange txn.Range) bool { return keyRange.Contains(row.Key) })
-	})
-}
 
 // reconcileCopies drops and imports copies until they match the topology, and keeps them so.
 func (d *Store) reconcileCopies() error {
@@ -174,6 +136,7 @@ func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
 type importer struct {
 	*Store
 	extent *clusterpb.Extent
+	target *engine.Importer
 	// prefetched is the other extents whose outcomes are imported too.
 	prefetched topology.ExtentSet
 	// pending is not imported yet. No source had the ranges in skipped.
@@ -185,8 +148,6 @@ type importer struct {
 	maxVersion *uint64
 	// isRebuild reports that the extent had fewer sources than replicas at the last pass.
 	isRebuild bool
-	// unwrittenBytes were imported since the last checkpoint that the importer made.
-	unwrittenBytes int64
 }
 
 // importCopy is runCopy for a new copy of extent, which is an element of missing.
@@ -213,6 +174,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
 	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End), "copied_bytes", j.copiedBytes)
 	defer d.importProgress.Store(nil)
+	j.target = d.engine.NewImporter(topology.GetRange(extent))
 	for lastSourceTime, hasStartedOutcomes := start, false; !j.isDone(); {
 		if len(j.pending.Rows) == 0 && !hasStartedOutcomes {
 			hasStartedOutcomes = true
@@ -244,6 +206,9 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 				return err
 			}
 			d.setCopySet(newCopySet(served))
+			if err := j.target.Close(d.ctx); err != nil {
+				return err
+			}
 			return d.engine.DropRange(d.ctx, topology.GetRange(extent))
 		}
 		if err != nil {
@@ -255,9 +220,14 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		return err
 	}
 	d.prefetch.complete = d.prefetch.complete.Merge(j.prefetched...)
-	if err := d.publishCopies(served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), j.skipped)); err != nil {
+	served, loss := served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), j.skipped)
+	if err := d.storeCopySet(served, loss); err != nil {
 		return err
 	}
+	if err := j.target.Close(d.ctx); err != nil {
+		return err
+	}
+	d.publishCopies(served, loss)
 	slog.Info("copied shard", "start", string(extent.Start), "bytes", j.copiedBytes, "duration", time.Since(start))
 	return nil
 }
@@ -282,8 +252,15 @@ func (j *importer) importPass() error {
 	address, part := selectPart(sources, *first, getLost)
 	if address == "" {
 		*skipped = append(*skipped, part)
-	} else if isComplete, err := j.importPart(address, part, hasPendingRows); !isComplete {
-		return err
+	} else {
+		isComplete, err := j.importPart(address, part, hasPendingRows)
+		if flushErr := j.target.Flush(); flushErr != nil {
+			first.Start = part.Start
+			return flushErr
+		}
+		if !isComplete {
+			return err
+		}
 	}
 	if first.Start = part.End; bytes.Equal(part.End, first.End) {
 		*pending = (*pending)[1:]
@@ -294,10 +271,11 @@ func (j *importer) importPass() error {
 // importPart imports the rows or outcomes in part, for about passDuration.
 func (j *importer) importPart(address string, part txn.Range, isRows bool) (isComplete bool, err error) {
 	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT()}
+	written := newWriteSet(part)
 	if isRows {
 		request.Kind, request.Extent.Start, request.Extent.End = clusterpb.ExportRequest_KIND_ROWS, part.Start, part.End
 		request.MaxVersion = j.maxVersion
-		j.setRecentWrites(&writeSet{keyRange: part, keys: make(map[string]struct{})})
+		j.setRecentWrites(written)
 		defer j.setRecentWrites(nil)
 	} else {
 		request.Kind = clusterpb.ExportRequest_KIND_OUTCOMES
@@ -315,7 +293,7 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		if err != nil {
 			return false, err
 		}
-		if err := j.importDump(dump); err != nil {
+		if err := j.importDump(dump, written.contains); err != nil {
 			j.cancel(err)
 			return false, err
 		}
@@ -342,42 +320,19 @@ func (d *Store) setRecentWrites(writes *writeSet) {
 	d.recentWrites = writes
 }
 
-func (j *importer) importDump(dump *pb.Dump) error {
-	for rows := range slices.Chunk(dump.Rows, maxImportRows) {
-		j.applyMutex.Lock()
-		err := j.engine.Import(j.ctx, &pb.Dump{Rows: j.recentWrites.removeWritten(rows)})
-		j.applyMutex.Unlock()
-		if err != nil {
-			return err
-		}
-		j.pending.Rows[0].Start = getSuccessor(rows[len(rows)-1].Key)
+func (j *importer) importDump(dump *pb.Dump, isWritten engine.IsWrittenFunc) error {
+	if err := j.target.Add(j.ctx, dump, isWritten); err != nil {
+		return err
 	}
-	for outcomes := range slices.Chunk(dump.Outcomes, maxImportRows) {
-		if err := j.engine.Import(j.ctx, &pb.Dump{Outcomes: outcomes}); err != nil {
-			return err
-		}
-		j.pending.Outcomes[0].Start = roundUpToID(getSuccessor(outcomes[len(outcomes)-1][:len(txn.ID{})]))
+	if count := len(dump.Rows); count > 0 {
+		j.pending.Rows[0].Start = getSuccessor(dump.Rows[count-1].Key)
+	}
+	if count := len(dump.Outcomes); count > 0 {
+		j.pending.Outcomes[0].Start = roundUpToID(getSuccessor(dump.Outcomes[count-1][:len(txn.ID{})]))
 	}
 	size := dump.SizeVT()
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
 	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
 	importedBytes.Add(float64(size))
-	if err := j.config.pacer.waitForBytes(j.ctx, size, j.isRebuild); err != nil {
-		return err
-	}
-	return j.throttleImport(size)
-}
-
-// throttleImport follows the import of byteCount bytes. The engine's limit protects the cached rows of
-// other shards, but admits only one share of memory per txn.SnapshotAge. A process without another
-// shard only keeps a slow disk from letting imported rows fill the memory that batches need.
-func (j *importer) throttleImport(byteCount int) error {
-	if len(j.copies.Load().served) > 0 {
-		return j.engine.WaitForImportRoom(j.ctx)
-	}
-	if j.unwrittenBytes += int64(byteCount); j.unwrittenBytes < j.config.MemoryBytes/importMemoryDivisor {
-		return nil
-	}
-	j.unwrittenBytes = 0
-	return j.makeCheckpoint()
+	return j.config.pacer.waitForBytes(j.ctx, size, j.isRebuild)
 }

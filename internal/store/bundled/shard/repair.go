@@ -76,6 +76,8 @@ func (d *Store) importLoss() error {
 		job.pending.Outcomes = slices.DeleteFunc(rangeSet(before.Outcomes).getRanges(), func(ids txn.Range) bool {
 			return len(ids.End) > 0 && txn.ID(ids.End).Time() < d.engine.GetApplied().Horizon
 		})
+		// The range is being served, so the import must not bypass the cache.
+		job.target = d.engine.NewCachedImporter()
 		for err := error(nil); err == nil && !job.isDone(); {
 			err = job.importPass()
 		}
@@ -101,7 +103,11 @@ func (d *Store) importLoss() error {
 	}
 	slog.Info("imported lost ranges", "remaining_row_range_count", len(after.GetRows()),
 		"remaining_outcome_range_count", len(after.GetOutcomes()))
-	return d.publishCopies(repaired, after)
+	if err := d.storeCopySet(repaired, after); err != nil {
+		return err
+	}
+	d.publishCopies(repaired, after)
+	return nil
 }
 
 // markComplete returns extent as a copy that may be read from the applied batch on.

@@ -167,16 +167,12 @@ func (d *Store) storeCopySet(served topology.ExtentSet, loss *clusterpb.Loss) er
 	return d.makeCheckpoint()
 }
 
-// publishCopies makes served and loss durable and then visible.
-func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) error {
-	if err := d.storeCopySet(served, loss); err != nil {
-		return err
-	}
+// publishCopies makes served and loss visible. The caller has stored them.
+func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) {
 	// No reader may see a new copy without its loss, or an old copy without its own.
 	d.loss.Store(mergeLosses(d.loss.Load(), loss))
 	d.setCopySet(newCopySet(served))
 	d.loss.Store(loss)
-	return nil
 }
 
 // makeCheckpoint waits while the disk is full.
