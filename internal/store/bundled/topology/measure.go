@@ -13,10 +13,10 @@ type measuredShard struct {
 	// weight is that of one copy, and outcomeBytes a part of it.
 	weight       weight
 	outcomeBytes float64
-	// growthBytes is the bytes that are appended per second.
-	growthBytes                float64
-	isAppending                bool
-	sizeSplitKey, loadSplitKey []byte
+	// growthBytes is the bytes that are appended per second, and overwrittenBytes those that are written otherwise.
+	growthBytes, overwrittenBytes float64
+	isAppending                   bool
+	sizeSplitKey, loadSplitKey    []byte
 	// incoming are the members that have no copy yet.
 	incoming []string
 
@@ -75,9 +75,12 @@ func findUsage(usage *clusterpb.Usage, extent *clusterpb.Extent) *clusterpb.Shar
 // Every copy gets all writes, but a new one has measured only some.
 func (m *measuredShard) combineCopies(copies []*clusterpb.ShardUsage, replicaCount float64) {
 	var readLoad, writeLoad float64
-	m.weight[dimensionBytes] = m.outcomeBytes
-	for _, usage := range copies {
-		m.weight[dimensionBytes] += float64(usage.RowBytes) / float64(len(copies))
+	var meanRowBytes, minRowBytes float64
+	for index, usage := range copies {
+		meanRowBytes += float64(usage.RowBytes) / float64(len(copies))
+		if index == 0 || float64(usage.RowBytes) < minRowBytes {
+			minRowBytes = float64(usage.RowBytes)
+		}
 		readLoad += float64(usage.ReadLoad)
 		if float64(usage.WriteLoad) > writeLoad {
 			writeLoad, m.isAppending = float64(usage.WriteLoad), usage.IsAppending
@@ -90,7 +93,10 @@ func (m *measuredShard) combineCopies(copies []*clusterpb.ShardUsage, replicaCou
 		}
 	}
 	m.weight[dimensionLoad] = writeLoad + readLoad/replicaCount
-	if m.isAppending {
-		m.growthBytes = writeLoad * BytesPerKey / 2
+	if writtenBytes := writeLoad * BytesPerKey / 2; m.isAppending {
+		m.growthBytes, m.weight[dimensionBytes] = writtenBytes, m.outcomeBytes+meanRowBytes
+	} else {
+		// The copies differ by the overwritten rows that they have not compacted yet.
+		m.overwrittenBytes, m.weight[dimensionBytes] = writtenBytes, m.outcomeBytes+minRowBytes
 	}
 }

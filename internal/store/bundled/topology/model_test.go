@@ -56,6 +56,9 @@ type model struct {
 	copies         map[string]topology.ExtentSet
 	remainingBytes map[string]float64
 
+	// garbageRounds, if set, is the period in which each process compacts the rows that were overwritten.
+	garbageRounds, round int
+
 	movedBytes  float64
 	changeCount int
 }
@@ -122,6 +125,7 @@ func (m *model) runRound(accesses ...access) {
 	for bucket, byteCount := range m.bucketBytes {
 		m.sums[bucket+1] = m.sums[bucket] + byteCount
 	}
+	m.round++
 	m.importShards()
 	reports, usages := m.measure()
 	previous := m.layout.CloneVT()
@@ -226,12 +230,25 @@ func (m *model) measure() (map[string]*clusterpb.Report, map[string]*clusterpb.U
 		usage.RowBytes, usage.SizeSplitKey = uint64(m.getRowBytes(shard.Extent)), m.findSizeKey(shard.Extent, appendKey)
 		for _, name := range topology.GetHolders(shard.Placement) {
 			if !m.lost[name] && topology.FindExtent(m.copies[name], shard.Extent) != nil {
-				usages[name].Shards = append(usages[name].Shards, usage)
+				usages[name].Shards = append(usages[name].Shards, m.addGarbage(usage, name))
 				usages[name].OutcomeBytes += uint64(m.outcomeBytes * getSlotShare(shard.Extent))
 			}
 		}
 	}
 	return reports, usages
+}
+
+// addGarbage returns usage with the overwritten rows that the checkpoints of a process have added since its last
+// compaction.
+func (m *model) addGarbage(usage *clusterpb.ShardUsage, name string) *clusterpb.ShardUsage {
+	const storedRowBytes, checkpointRounds = 65, 25
+	if m.garbageRounds == 0 {
+		return usage
+	}
+	age := (uint64(m.round) + topology.GetSlot([]byte(name))) % uint64(m.garbageRounds)
+	usage = usage.CloneVT()
+	usage.RowBytes += usage.WriteLoad * storedRowBytes * (age - age%checkpointRounds)
+	return usage
 }
 
 func (m *model) findSizeKey(extent *clusterpb.Extent, appendKey []byte) []byte {
@@ -384,6 +401,18 @@ func TestClusterBalancesItself(t *testing.T) {
 			m.checkStable(func() { m.runTrades(100, 0.3) })
 		})
 	}
+}
+
+func TestOverwrittenRowsCauseNoMoves(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 32, 0)
+	m.loadSequentially(5e9, 25, 100)
+	m.garbageRounds = 200
+	m.runTrades(100, 0)
+	m.t.Logf("%d changes, %.1f GB moved", m.changeCount, m.movedBytes/1e9)
+	m.checkStable(func() { m.runTrades(m.garbageRounds, 0) })
+	m.garbageRounds = 0
+	m.checkBalance()
 }
 
 func TestFastWriterIsNotMoved(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // constant weights no sequence of moves can repeat. The thresholds keep noise from causing any.
 const (
 	// A move must relieve a process above 1+tolerance, or fill one below 1-tolerance.
-	tolerance = 0.1
+	tolerance = 0.15
 	// minDifference is by how much the source of a move must then still exceed what the target had.
 	minDifference = 0.04
 	// groupTolerance replaces tolerance for a move that leaves a read group without a copy.
@@ -20,6 +20,8 @@ const (
 	minGain = 0.2
 	// Rows that are appended within growthRounds can even out a difference, by going to the emptier processes.
 	growthRounds, maxPostponedDifference = 300, 1.5
+	// Sizes vary with compactions by about the bytes that are overwritten in garbageRounds.
+	garbageRounds, maxGarbageShare = 90, 0.6
 	// A shard is moved for a merge if it has at most 1/mergeMoveDivisor of the split size, or shards are scarce.
 	mergeMoveDivisor = 16
 	// cooldownRounds is the time for which a copy stays where it was moved.
@@ -59,6 +61,8 @@ type round struct {
 	isInUse bool
 	// growthBytes is appended per second. growth is the part of the bytes that movable shards gain in growthRounds.
 	growthBytes, growth float64
+	// garbageShare is the difference between two shares of the bytes that overwritten rows can explain.
+	garbageShare float64
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
@@ -96,6 +100,9 @@ func (p *Planner) newRound(
 		r.splitWeight[dimension] = max(sum/min(groupSize*shardsPerProcess[dimension], maxDivisor), minWeight[dimension])
 		mean[dimension] = max(sum/groupSize, minMeanShards*minWeight[dimension])
 		r.isInUse = r.isInUse || (dimension != dimensionSlots && sum > minWeight[dimension])
+	}
+	for _, shard := range shards {
+		r.garbageShare += shard.overwrittenBytes * garbageRounds / groupSize / mean[dimensionBytes]
 	}
 	p.splitBytes = r.splitWeight[dimensionBytes]
 	if groupSize <= 1 || !r.addShares(mean) {
@@ -241,6 +248,7 @@ func (r *round) isNeeded(shard *measuredShard, source, target *processState, bre
 			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
 		case dimension == dimensionBytes && !isCheapTail && high-low < min(r.growth, maxPostponedDifference):
+		case dimension == dimensionBytes && high-low < min(r.garbageShare, maxGarbageShare):
 		case dimension == dimensionLoad && shard.weight[dimensionBytes] > float64(r.unevenLoadRounds)*r.minShardBytes:
 			// The load has not been uneven for as long as the move would take.
 		case breaksGroup && high > 1+groupTolerance && !r.hasSpareCapacity(source, dimension):
@@ -276,7 +284,7 @@ func (r *round) restoreGroups(movable map[*measuredShard]bool) {
 			for _, target := range r.processes {
 				if r.canReceive(target) && r.canJoin(shard.Placement, name, target.name) &&
 					!r.sharesGroup(shard.Placement, name, target.name) &&
-					target.share.add(shard.share, 1).getMax() < 1+(tolerance+groupTolerance)/2 &&
+					target.share.add(shard.share, 1).getMax() < 1+tolerance &&
 					(best == nil || target.share.getCost() < best.share.getCost()) {
 					best = target
 				}
