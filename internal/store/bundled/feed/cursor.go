@@ -17,6 +17,8 @@ type entryCursor struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	reader *Reader
+	// position is that of the next entry.
+	position uint64
 	// buffered are the entries of the last chunk that no batch has taken yet.
 	buffered [][]byte
 	// readAhead is not nil from when readChunks starts, which then owns reader, until it has been drained.
@@ -30,7 +32,7 @@ type chunkResult struct {
 
 // newEntryCursor returns a cursor that works until ctx ends. The caller closes it.
 func newEntryCursor(ctx context.Context, reader *Reader) *entryCursor {
-	c := &entryCursor{reader: reader}
+	c := &entryCursor{reader: reader, position: reader.request.Start}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	return c
 }
@@ -47,7 +49,7 @@ func (c *entryCursor) readEntry() (entry txn.Entry, err error) {
 	if len(c.buffered[0]) > 0 {
 		entry = c.buffered[0]
 	}
-	c.buffered = c.buffered[1:]
+	c.buffered, c.position = c.buffered[1:], c.position+1
 	return entry, nil
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -109,14 +108,7 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 			joined.entries = append(joined.entries, make([]txn.Entry, span.Count)...)
 			continue
 		}
-		cursor := j.cursors[span.Partition]
-		if cursor == nil {
-			// Later spans of the partition continue this one, which the fence has checked.
-			cursor = newEntryCursor(ctx, j.feed.newReader(&clusterpb.StreamRequest{
-				Kind: clusterpb.StreamRequest_KIND_ENTRIES, Partition: span.Partition, Start: span.Start, Extents: j.extents,
-			}))
-			j.cursors[span.Partition] = cursor
-		}
+		cursor := j.seekCursor(ctx, span.Partition, span.Start)
 		for range span.Count {
 			entry, err := cursor.readEntry()
 			if err != nil {

@@ -177,17 +177,30 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	return candidates
 }
 
+// getTimeout returns the silence after which r.source has failed.
+func (r *Reader) getTimeout() time.Duration {
+	timeout := streamTimeout
+	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+		timeout = min(entryTimeout+entryTimeoutRoundTrips*r.source.GetRoundTrip(), streamTimeout)
+	}
+	return timeout << min(r.failureCount, maxTimeoutDoublings)
+}
+
+// openStream connects to r.source.
+func (r *Reader) openStream(ctx context.Context) (err error) {
+	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+		r.request.Interval = 2 * r.source.GetCoalescingInterval().Microseconds()
+	}
+	address, timeout := r.source.Address, 2*r.getTimeout()
+	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
+	return err
+}
+
 // receiveChunk returns the next frame from r.source, to which it connects if necessary.
 func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) {
-	request, timeout := r.request, streamTimeout
-	if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
-		timeout = min(entryTimeout+entryTimeoutRoundTrips*r.source.GetRoundTrip(), streamTimeout)
-		request.Interval = 2 * r.source.GetCoalescingInterval().Microseconds()
-	}
-	timeout <<= min(r.failureCount, maxTimeoutDoublings)
-	start := time.Now()
+	request, timeout, start := r.request, r.getTimeout(), time.Now()
 	if r.stream == nil {
-		r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, r.source.Address, 2*timeout, transport.TypeStream, request)
+		err = r.openStream(ctx)
 	}
 	chunk = &pb.Chunk{}
 	if err == nil {

@@ -12,34 +12,26 @@ import (
 // maxReadAheadChunks limits the chunks of batches that are read but not applied.
 const maxReadAheadChunks = 16
 
-// consumer applies the changes of committed batches to the engine.
-type consumer struct {
-	*Store
-	joiner *feed.Joiner
-}
-
 // consumeBatches returns txn.ErrTruncated if the log no longer has what the engine needs.
 func (d *Store) consumeBatches() error {
-	c := &consumer{Store: d, joiner: d.config.Feed.NewJoiner()}
-	defer c.joiner.Close()
 	reader := d.config.Feed.NewBatchReader(d.applied.GetValue())
 	defer reader.Close()
 	for !d.config.Cluster.GetView().IsSharded {
 		batches, err := reader.ReadBatches(d.ctx)
 		if err == nil {
-			err = c.applyBatches(batches)
+			err = d.applyBatches(batches)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return c.consumeWithFilters(reader)
+	return d.consumeWithFilters(reader)
 }
 
 // consumeWithFilters reads batches on a second goroutine, so that speculative reads get their
 // filters without waiting for storage.
-func (c *consumer) consumeWithFilters(reader *feed.Reader) error {
-	ctx, cancel := context.WithCancel(c.ctx)
+func (d *Store) consumeWithFilters(reader *feed.Reader) error {
+	ctx, cancel := context.WithCancel(d.ctx)
 	chunks := make(chan []pb.Batch, maxReadAheadChunks)
 	var readErr error
 	var task sync.WaitGroup
@@ -53,7 +45,7 @@ func (c *consumer) consumeWithFilters(reader *feed.Reader) error {
 				return
 			}
 			for index := range batches {
-				c.filters.Add(&batches[index])
+				d.filters.Add(&batches[index])
 			}
 			select {
 			case chunks <- batches:
@@ -64,17 +56,17 @@ func (c *consumer) consumeWithFilters(reader *feed.Reader) error {
 		}
 	})
 	for batches := range chunks {
-		if err := c.applyBatches(batches); err != nil {
+		if err := d.applyBatches(batches); err != nil {
 			return err
 		}
 	}
 	return readErr
 }
 
-func (c *consumer) applyBatches(batches []pb.Batch) error {
-	c.engine.SetCaughtUp(len(batches) == 1)
+func (d *Store) applyBatches(batches []pb.Batch) error {
+	d.engine.SetCaughtUp(len(batches) == 1)
 	for len(batches) > 0 {
-		count, err := c.applyGroup(batches)
+		count, err := d.applyGroup(batches)
 		if err != nil {
 			return err
 		}
@@ -84,27 +76,27 @@ func (c *consumer) applyBatches(batches []pb.Batch) error {
 }
 
 // applyGroup applies one or more leading elements of batches, and returns their number.
-func (c *consumer) applyGroup(batches []pb.Batch) (int, error) {
-	c.applyMutex.Lock()
-	defer c.applyMutex.Unlock()
-	group, err := c.joiner.JoinBatches(c.ctx, batches, c.copies.Load().applied)
+func (d *Store) applyGroup(batches []pb.Batch) (int, error) {
+	d.applyMutex.Lock()
+	defer d.applyMutex.Unlock()
+	group, err := d.joiner.JoinBatches(d.ctx, batches, d.copies.Load().applied)
 	if err != nil {
 		return 0, err
 	}
 	for _, changes := range group {
-		c.sampler.addWrites(changes.Writes)
-		if c.recentWrites != nil {
-			c.recentWrites.add(changes.Writes)
+		d.sampler.addWrites(changes.Writes)
+		if d.recentWrites != nil {
+			d.recentWrites.add(changes.Writes)
 		}
 		if batch := changes.Batch; batch.Restore != nil && !batch.Restore.Last {
-			c.completeSequence.Store(math.MaxUint64)
-		} else if c.completeSequence.Load() == math.MaxUint64 {
-			c.completeSequence.Store(batch.Sequence)
+			d.completeSequence.Store(math.MaxUint64)
+		} else if d.completeSequence.Load() == math.MaxUint64 {
+			d.completeSequence.Store(batch.Sequence)
 		}
 	}
-	if err := c.engine.ApplyGroup(c.ctx, group); err != nil {
+	if err := d.engine.ApplyGroup(d.ctx, group); err != nil {
 		return 0, err
 	}
-	c.applied.Advance(batches[len(group)-1].Sequence)
+	d.applied.Advance(batches[len(group)-1].Sequence)
 	return len(group), nil
 }

@@ -119,10 +119,7 @@ func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
 		if err := d.engine.SetMetadata(encodeMetadata(kept, d.loss.Load(), nil)); err != nil {
 			return err
 		}
-		// After a split or a merge alone, the streams of entries stay open.
-		if !containsExtents(kept, before.served) {
-			d.setCopySet(newCopySet(kept))
-		}
+		d.setCopySet(newCopySet(kept))
 	}
 	for _, extent := range dropped {
 		if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {

@@ -135,7 +135,8 @@ func (m *Manager) getEngineOptions() engine.Options {
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and
 // starts at the head of the log.
 func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
-	d := &Store{config: &m.config}
+	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner()}
+	defer d.joiner.Close()
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.cancel(waitlist.ErrClosed)
 	options := m.getEngineOptions()

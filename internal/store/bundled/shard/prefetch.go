@@ -18,7 +18,6 @@ const maxPrefetchedExtents = 256
 // outcomePrefetch is the missing shards whose batches are applied before their copy has begun. It belongs
 // to reconcileCopies.
 type outcomePrefetch struct {
-	// applied is also read under Store.applyMutex, and written under it.
 	applied topology.ExtentSet
 	// complete is the part of applied that has all of its outcomes.
 	complete topology.ExtentSet
@@ -34,9 +33,7 @@ func (c *copySet) includePrefetched(prefetched topology.ExtentSet) *copySet {
 }
 
 func (d *Store) setPrefetchedExtents(applied topology.ExtentSet, copies *copySet) {
-	d.applyMutex.Lock()
 	d.prefetch.applied = applied
-	d.applyMutex.Unlock()
 	d.setCopySet(copies)
 }
 

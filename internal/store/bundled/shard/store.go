@@ -54,8 +54,9 @@ type Store struct {
 
 	pins pinSet
 
-	// applyMutex orders batches with imports and with changes of copies.
+	// applyMutex orders batches with changes of copies, and guards joiner.
 	applyMutex sync.Mutex
+	joiner     *feed.Joiner
 	// recentWrites is not nil while rows are imported.
 	recentWrites *writeSet
 	prefetch     outcomePrefetch
@@ -188,10 +189,23 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, txn.ErrDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// setCopySet must be called by the goroutine of reconcileCopies. Batches are applied while it opens new streams.
 func (d *Store) setCopySet(next *copySet) {
+	next = next.includePrefetched(d.prefetch.applied)
+	applied := d.copies.Load().applied
+	if containsExtents(applied, next.applied) && containsExtents(next.applied, applied) {
+		next.applied = applied
+		d.copies.Store(next)
+		return
+	}
+	d.applyMutex.Lock()
+	handover := d.joiner.NewHandover(d.ctx, next.applied)
+	d.applyMutex.Unlock()
+	handover.Connect()
 	d.applyMutex.Lock()
 	defer d.applyMutex.Unlock()
-	d.copies.Store(next.includePrefetched(d.prefetch.applied))
+	d.joiner.CompleteHandover(handover)
+	d.copies.Store(next)
 }
 
 // forceCheckpoints makes a checkpoint ahead of the engine's own schedule when some process waits for one
