@@ -75,7 +75,7 @@ func holdSequencerBatches(
 // TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
 func TestBacklogOutlastsLease(t *testing.T) {
 	skipWithRaceDetector(t)
-	runOnPlacements(t, harness.Options{EmbeddedCount: 4}, testBacklogOutlastsLease)
+	runOnPlacements(t, harness.Options{EmbeddedCount: 4, IsDirect: true}, testBacklogOutlastsLease)
 }
 
 func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
@@ -87,7 +87,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 		readKeys = append(readKeys, fmt.Sprint(strings.Repeat("k", 1000), index))
 	}
 	version := read(t, embedded[0], readKeys...).Version
-	before := getStatus(t, cluster)
+	roles := watchRoles(t, cluster)
 	require.NoError(t, cluster.SetSyncDelay(250*time.Millisecond, cluster.Stores...))
 
 	verdictTimes := make([]time.Duration, backlog)
@@ -103,7 +103,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 	group.Wait()
 	require.NoError(t, cluster.SetSyncDelay(0, cluster.Stores...))
 	require.Greater(t, slices.Max(verdictTimes)-slices.Min(verdictTimes), leaseDuration, "the drain must outlast the lease")
-	require.Equal(t, before.epoch, getStatus(t, cluster).epoch)
+	roles.requireNoFailover(func(after clusterStatus) bool { return after.epoch == roles.epoch })
 	checkHistory(t, cluster, withFaults)
 }
 
@@ -199,14 +199,15 @@ const pausedNodeCount = 10
 // TestPausedFollowerAndNodesBlockNobody sends more bytes than the socket buffers of the paused
 // processes hold. A sender that waited for one of them would make a commit time out.
 func TestPausedFollowerAndNodesBlockNobody(t *testing.T) {
-	runOnPlacements(t, harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}}, testPausedProcesses)
+	options := harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}, IsDirect: true}
+	runOnPlacements(t, options, testPausedProcesses)
 }
 
 func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 	const commitsPerClient = 200
 	stop := startWorkload(t, cluster.Clients, 1)
 	time.Sleep(500 * time.Millisecond)
-	before := getStatus(t, cluster)
+	before := watchRoles(t, cluster)
 	without := func(processes []*devcluster.Process, leader *devcluster.Process) []*devcluster.Process {
 		return slices.DeleteFunc(slices.Clone(processes), func(process *devcluster.Process) bool { return process == leader })
 	}
@@ -231,7 +232,7 @@ func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 		})
 	}
 	group.Wait()
-	require.Equal(t, before, getStatus(t, cluster), "a leader changed")
+	before.requireNoFailover(func(after clusterStatus) bool { return after == before.clusterStatus })
 	for _, process := range paused {
 		require.NoError(t, process.Signal(syscall.SIGCONT))
 	}
