@@ -248,6 +248,35 @@ func TestClientReturnsToFirstNode(t *testing.T) {
 	})
 }
 
+// A loaded machine can silence the first node for 500 ms, so one trial without a resend is enough.
+func TestSlowCallIsNotResentWhileNodeAnswersOthers(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.name == "python" {
+			t.Skip("each call has its own connection")
+		}
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			first, second := &frontendtest.Database{}, &frontendtest.Database{}
+			first.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+				time.Sleep(time.Second)
+				return &txn.Outcome{ID: transaction.ID, Status: txn.StatusCommitted}, nil
+			}
+			run := tested.start(t, clientConfig{endpoints: []string{
+				serve(t, tested, security.Policy{}, first), serve(t, tested, security.Policy{}, second),
+			}})
+			finished := make(chan result, 1)
+			go func() { finished <- run(newPlan(newAdd("n"))) }()
+			for ticks := time.Tick(10 * time.Millisecond); len(finished) == 0; <-ticks {
+				requireStatus(t, history.Committed, run(newPlan(newGet("n"))))
+			}
+			if requireStatus(t, history.Committed, <-finished); len(second.GetTransactions()) > 0 {
+				return errors.New("the second node got the commit")
+			}
+			return nil
+		}))
+	})
+}
+
 func generateCertificates(t *testing.T) string {
 	directory := t.TempDir()
 	_, err := security.GenerateCertificates(directory, nil, time.Hour)

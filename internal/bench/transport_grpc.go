@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -58,13 +57,15 @@ func newStockLink(address string, config client.Config) client.Link {
 }
 
 func (l *stockLink) Call(
-	ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message,
+	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
 	if l.err != nil {
 		return l.err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	return deadline.Run(ctx, func(ctx context.Context) error { return l.invoke(ctx, method, request, response) })
+}
+
+func (l *stockLink) invoke(ctx context.Context, method frontend.Method, request, response convert.Message) error {
 	if l.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+l.token)
 	}

@@ -76,8 +76,8 @@ var respCallPool = sync.Pool{New: func() any {
 }}
 
 func (l *respLink) Call(
-	ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message,
-) (err error) {
+	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
+) error {
 	call := respCallPool.Get().(*respCall)
 	defer respCallPool.Put(call)
 	call.response = response
@@ -86,18 +86,12 @@ func (l *respLink) Call(
 	}
 	connection := l.getConnection()
 	tag := connection.startCall(call)
-	call.timer.Reset(timeout)
-	defer call.timer.Stop()
-	select {
-	case err = <-call.done:
-		if err == nil {
+	answerErr, err := frontend.Wait(ctx, deadline, call.timer, call.done)
+	if err == nil {
+		if answerErr == nil {
 			copyReadKeys(request, response)
 		}
-		return err
-	case <-call.timer.C:
-		err = txn.ErrDeadlineExceeded.Withf("no answer within %s", timeout.Round(time.Millisecond))
-	case <-ctx.Done():
-		err = ctx.Err()
+		return answerErr
 	}
 	if connection.takeCall(tag) == nil {
 		// The reply is being decoded into response. Closing the connection bounds the wait for it.

@@ -68,16 +68,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool IsClosed() const { return is_closed_; }
 
-  void Send(const Command& command, Clock::duration timeout, ResponseCallback on_response) {
+  void Send(const Command& command, Clock::duration timeout, Clock::time_point deadline, ResponseCallback on_response) {
     std::int64_t tag = ++last_tag_;
     command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
-    Call& call = calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_, timeout)}).first->second;
-    call.timer.async_wait([this, self = shared_from_this(), tag](asio::error_code error) {
-      if (error || calls_.count(tag) == 0) return;
-      if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
-      // A command that waits for the connection will still be sent.
-      Finish(tag, {{}, NewError("DEADLINE_EXCEEDED", "no answer"), true});
-    });
+    calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline});
+    StartTimer(tag, Clock::now() + timeout);
     if (is_ready_ && !std::exchange(is_writing_, true)) {
       // The commands of the other ready handlers share this write.
       asio::post(context_, [self = shared_from_this()] { self->WritePending(); });
@@ -96,7 +91,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Call {
     ResponseCallback on_response;
     asio::steady_timer timer;
+    Clock::duration timeout;
+    Clock::time_point deadline;
   };
+
+  void StartTimer(std::int64_t tag, Clock::time_point expiry) {
+    asio::steady_timer& timer = calls_.at(tag).timer;
+    timer.expires_at(expiry);
+    timer.async_wait([this, self = shared_from_this(), tag](asio::error_code error) {
+      if (error || calls_.count(tag) == 0) return;
+      const Call& call = calls_.at(tag);
+      Clock::time_point next_expiry = std::min(last_answer_time_ + call.timeout, call.deadline);
+      if (next_expiry > Clock::now()) return StartTimer(tag, next_expiry);
+      if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
+      // A command that waits for the connection will still be sent.
+      Finish(tag, {{}, NewError("DEADLINE_EXCEEDED", "no answer"), true});
+    });
+  }
 
   Error NewError(const char* reason, const std::string& message) const {
     return {reason, "endpoint " + endpoint_.address + ": " + message, {}};
@@ -163,6 +174,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (response.reply.marker == '-') {
       response.error = DecodeError(response.reply);
       response.may_have_run = response.error->IsOutcomeUnknown() || response.error->reason == "ID_EXPIRED";
+    } else {
+      last_answer_time_ = last_input_time_;
     }
     Finish(std::strtoll(reply.elements[0].text.c_str(), nullptr, 10), std::move(response));
   }
@@ -182,7 +195,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string pending_, writing_;
   std::array<char, kReadBufferBytes> input_{};
   ReplyParser parser_;
-  Clock::time_point last_input_time_ = Clock::now();
+  // An error counts as input, but not as an answer.
+  Clock::time_point last_input_time_ = Clock::now(), last_answer_time_ = last_input_time_;
   std::unordered_map<std::int64_t, Call> calls_;
   std::int64_t last_tag_ = 0;
 };
@@ -214,7 +228,7 @@ class AsioTransport final : public Transport {
     timer->async_wait([timer, task = std::move(task)](asio::error_code) { task(); });
   }
 
-  void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout,
+  void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout, Clock::time_point deadline,
             ResponseCallback on_response) override {
     if (is_stopped_) return on_response({{}, closed_error_, false});
     std::shared_ptr<Connection>& connection = connections_[endpoint_index];
@@ -222,7 +236,7 @@ class AsioTransport final : public Transport {
       connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
       connection->Connect(tls_ ? &*tls_ : nullptr);
     }
-    connection->Send(command, timeout, std::move(on_response));
+    connection->Send(command, timeout, deadline, std::move(on_response));
   }
 
   void Stop() override {

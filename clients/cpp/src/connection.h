@@ -26,9 +26,10 @@ class Transport {
 
   virtual void Post(std::function<void()> task) = 0;
   virtual void PostAfter(Clock::duration delay, std::function<void()> task) = 0;
-  // Sends command to one endpoint, connecting first if necessary.
+  // Sends command to one endpoint, connecting first if necessary. It fails at deadline, or once the endpoint has
+  // answered no command for timeout. Leaving a node that is only slow would add resends to the load.
   virtual void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout,
-                    ResponseCallback on_response) = 0;
+                    Clock::time_point deadline, ResponseCallback on_response) = 0;
   // Fails all commands, now and later, with "CLOSED", and waits until no task is left.
   virtual void Stop() = 0;
 };

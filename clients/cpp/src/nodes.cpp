@@ -74,13 +74,14 @@ void NodeSet::Start(Command command, bool is_resolving, Clock::duration first_ti
 
 void NodeSet::ProbeFirstNode() {
   next_probe_time_ = Clock::now() + kProbeInterval;
-  transport_->Send(0, Command().Add("SEQKV.READ", "0"), kFirstAttemptTimeout, [this](const Response& response) {
-    if (!response.error) preferred_index_ = 0;
-  });
+  transport_->Send(0, Command().Add("SEQKV.READ", "0"), kFirstAttemptTimeout, Clock::now(),
+                   [this](const Response& response) {
+                     if (!response.error) preferred_index_ = 0;
+                   });
 }
 
 void NodeSet::SendAttempt(const std::shared_ptr<Request>& request) {
-  transport_->Send(request->node_index, request->command, request->attempt_timeout,
+  transport_->Send(request->node_index, request->command, request->attempt_timeout, request->deadline,
                    [this, request](Response response) { HandleResponse(request, std::move(response)); });
 }
 

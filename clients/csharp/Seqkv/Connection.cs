@@ -40,7 +40,8 @@ namespace Seqkv
 
         // calls is also the lock of the fields below it.
         private readonly Dictionary<long, TaskCompletionSource<Response>> calls = new();
-        private readonly Stopwatch silence = Stopwatch.StartNew();
+        // An error restarts silence, but not answerAge.
+        private readonly Stopwatch silence = Stopwatch.StartNew(), answerAge = Stopwatch.StartNew();
         private ArrayBufferWriter<byte> pending = new(), writing = new();
         // stream is set once commands may be sent.
         private Stream? stream;
@@ -58,7 +59,12 @@ namespace Seqkv
 
         public void Dispose() => Close(NewError("UNAVAILABLE", "connection was closed"));
 
-        public async Task<Response> SendAsync(Command command, TimeSpan timeout, CancellationToken cancellation)
+        /// <summary>
+        /// Fails once the node has answered no command for timeout, or once getRemaining is not positive then.
+        /// Leaving a node that is only slow would add resends to the load.
+        /// </summary>
+        public async Task<Response> SendAsync(
+            Command command, TimeSpan timeout, Func<TimeSpan> getRemaining, CancellationToken cancellation)
         {
             var call = new TaskCompletionSource<Response>(TaskCreationOptions.RunContinuationsAsynchronously);
             long tag;
@@ -69,13 +75,25 @@ namespace Seqkv
                 command.Encode(new Command().Add("SEQKV.ASYNC").Add(tag), pending);
                 StartWriting();
             }
-            using var timer = new Timer(_ => Expire(tag), null, timeout, Timeout.InfiniteTimeSpan);
+            using var timer = new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, getRemaining()));
+            timer.Change(timeout, Timeout.InfiniteTimeSpan);
             using var registration = cancellation.Register(() => Expire(tag));
             return await call.Task.ConfigureAwait(false);
         }
 
         private SeqkvException NewError(string reason, string message, Exception? cause = null) =>
             new SeqkvException(reason, $"endpoint {address.Authority}: {message}", cause);
+
+        private void ExpireIfSilent(long tag, Timer timer, TimeSpan timeout, TimeSpan remaining)
+        {
+            lock (calls)
+            {
+                var delay = TimeSpan.FromTicks(Math.Min((timeout - answerAge.Elapsed).Ticks, remaining.Ticks));
+                // The timer is not disposed while its call is pending.
+                if (delay > TimeSpan.Zero && calls.ContainsKey(tag)) timer.Change(delay, Timeout.InfiniteTimeSpan);
+                else Expire(tag);
+            }
+        }
 
         private void Expire(long tag)
         {
@@ -173,6 +191,7 @@ namespace Seqkv
             lock (calls)
             {
                 silence.Restart();
+                if (error == null) answerAge.Restart();
                 Finish(long.Parse(tagged[0].Text, CultureInfo.InvariantCulture), error == null
                     ? new Response(tagged[1]) : new Response(error, error.Reason is "OUTCOME_UNKNOWN" or "ID_EXPIRED"));
             }

@@ -97,7 +97,7 @@ namespace Seqkv
             if (connection == null) return;
             TimeSpan timeout = TimeSpan.FromSeconds(FirstAttemptTimeoutSeconds);
             Response response = await connection
-                .SendAsync(new Command().Add("SEQKV.READ").Add(0), timeout, CancellationToken.None)
+                .SendAsync(new Command().Add("SEQKV.READ").Add(0), timeout, () => TimeSpan.Zero, CancellationToken.None)
                 .ConfigureAwait(false);
             if (response.Error == null) Volatile.Write(ref preferredIndex, 0);
         }
@@ -111,6 +111,8 @@ namespace Seqkv
             double minTimeoutSeconds = FirstAttemptTimeoutSeconds)
         {
             var elapsed = Stopwatch.StartNew();
+            TimeSpan GetRemaining() =>
+                TimeSpan.FromSeconds(isResolving ? ResolveTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed;
             double timeoutSeconds = addresses.Length > 1 ? minTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
             SeqkvException? lastError = null;
@@ -122,7 +124,8 @@ namespace Seqkv
                     return new Response(new SeqkvException("CANCELED", "call canceled or client disposed"), mayHaveRun);
                 }
                 Response response = await connection
-                    .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), cancellation).ConfigureAwait(false);
+                    .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), GetRemaining, cancellation)
+                    .ConfigureAwait(false);
                 if (response.Error == null) return response;
                 // A refusal speaks only for the request that it answers, not for an earlier one.
                 mayHaveRun |= response.MayHaveRun;
@@ -141,8 +144,7 @@ namespace Seqkv
                     await Task.Delay(GetRandomDelay(MaxRoundDelaySeconds), CancellationToken.None)
                         .ConfigureAwait(false);
                 }
-                double remainingSeconds =
-                    (isResolving ? ResolveTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed.TotalSeconds;
+                double remainingSeconds = GetRemaining().TotalSeconds;
                 timeoutSeconds = Math.Min(Math.Min(2 * timeoutSeconds, CallTimeoutSeconds), remainingSeconds);
                 if (timeoutSeconds <= 0) return new Response(lastError, mayHaveRun);
             }

@@ -15,8 +15,9 @@ import (
 
 // Client has the same methods as an embedded node. It is safe for concurrent use.
 type Client struct {
-	addresses []string
-	links     []Link
+	addresses  []string
+	links      []Link
+	activities []frontend.Activity
 	// preferredIndex is the endpoint that the next call tries first.
 	preferredIndex atomic.Int64
 	// nextProbeTime is in nanoseconds since startTime.
@@ -44,6 +45,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.activities = make([]frontend.Activity, len(c.addresses))
 	for _, address := range c.addresses {
 		c.links = append(c.links, config.NewLink(address, config))
 	}

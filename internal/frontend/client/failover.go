@@ -20,7 +20,7 @@ const (
 	callTimeout = 4970 * time.Millisecond
 	// minAttemptTimeout is the least time for which another attempt is started.
 	minAttemptTimeout = 100 * time.Millisecond
-	// firstAttemptTimeout is how long a silent endpoint delays a call when there is another one.
+	// firstAttemptTimeout is how long an endpoint that answers no call delays one when there is another.
 	// It doubles after every timeout, so that a slow, large request can still finish.
 	firstAttemptTimeout = 500 * time.Millisecond
 	// dialRetryTimeout is how long Dial retries endpoints that all fail at once.
@@ -49,7 +49,8 @@ func (c *Client) selectEndpoint() int64 {
 // admission and a store.
 func (c *Client) probeFirstEndpoint() {
 	request, response := &seqkvv1.ReadRequest{}, &seqkvv1.ReadResponse{}
-	if c.links[0].Call(c.ctx, firstAttemptTimeout, frontend.MethodRead, request, response) == nil {
+	deadline := c.activities[0].NewDeadline(firstAttemptTimeout, firstAttemptTimeout)
+	if c.links[0].Call(c.ctx, deadline, frontend.MethodRead, request, response) == nil {
 		c.preferredIndex.Store(0)
 	}
 }
@@ -82,14 +83,10 @@ func call[Response any, ResponsePointer interface {
 		}
 		index := (firstIndex + attempt) % endpointCount
 		response, attemptStart := new(Response), time.Since(startTime)
-		err := c.links[index].Call(
-			ctx,
-			min(attemptTimeout, callTimeout-attemptStart),
-			method,
-			request,
-			ResponsePointer(response),
-		)
+		deadline := c.activities[index].NewDeadline(attemptTimeout, callTimeout-attemptStart)
+		err := c.links[index].Call(ctx, deadline, method, request, ResponsePointer(response))
 		if err == nil {
+			c.activities[index].RecordAnswer()
 			return response, nil
 		}
 		elapsed := time.Since(startTime)

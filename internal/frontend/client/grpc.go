@@ -87,10 +87,12 @@ func newTransport(ctx context.Context, address string, config Config) *http.Tran
 func (l *grpcLink) Close() { l.cancel() }
 
 func (l *grpcLink) Call(
-	ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message,
+	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	return deadline.Run(ctx, func(ctx context.Context) error { return l.call(ctx, method, request, response) })
+}
+
+func (l *grpcLink) call(ctx context.Context, method frontend.Method, request, response convert.Message) error {
 	connection := l.selectConnection()
 	connection.callCount.Add(1)
 	defer connection.callCount.Add(-1)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"strings"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
@@ -29,9 +28,11 @@ type Config struct {
 
 // Link carries calls to one node. It connects on demand, and is safe for concurrent use.
 type Link interface {
-	// Call sends request and fills response within timeout. It does not refer to either afterwards. The
+	// Call sends request and fills response by deadline. It does not refer to either afterwards. The
 	// error has a *txn.Error if it is the node's answer, and a *ConnectError if nothing was sent.
-	Call(ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message) error
+	Call(
+		ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
+	) error
 	// Close fails the calls in progress.
 	Close()
 }

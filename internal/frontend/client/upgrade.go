@@ -78,31 +78,25 @@ func (l *upgradingLink) Close() {
 }
 
 func (l *upgradingLink) Call(
-	ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message,
+	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
 	if request.SizeVT() > frames.MaxRequestBytes {
-		return l.fallback.Call(ctx, timeout, method, request, response)
+		return l.fallback.Call(ctx, deadline, method, request, response)
 	}
 	attempt := l.getAttempt()
 	if !attempt.isDone() {
 		if attempt.followsRefusal {
-			return l.fallback.Call(ctx, timeout, method, request, response)
+			return l.fallback.Call(ctx, deadline, method, request, response)
 		}
-		deadline := time.Now().Add(timeout)
-		select {
-		case <-attempt.done:
-		case <-time.After(timeout):
-			return &ConnectError{context.DeadlineExceeded}
-		case <-ctx.Done():
-			return &ConnectError{ctx.Err()}
+		if _, err := frontend.Wait(ctx, deadline, time.NewTimer(callTimeout), attempt.done); err != nil {
+			return &ConnectError{err}
 		}
-		timeout = time.Until(deadline)
 	}
 	switch {
 	case attempt.client != nil:
-		return attempt.client.Call(ctx, timeout, method, request, response)
+		return attempt.client.Call(ctx, deadline, method, request, response)
 	case attempt.isRefused():
-		return l.fallback.Call(ctx, timeout, method, request, response)
+		return l.fallback.Call(ctx, deadline, method, request, response)
 	default:
 		return &ConnectError{attempt.err}
 	}

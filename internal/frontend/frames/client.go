@@ -13,7 +13,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -85,30 +84,23 @@ var pendingCalls = sync.Pool{New: func() any {
 	return call
 }}
 
-// Call sends request, which has at most MaxRequestBytes, and fills response within timeout.
+// Call sends request, which has at most MaxRequestBytes, and fills response by deadline.
 func (c *Client) Call(
-	ctx context.Context, timeout time.Duration, method frontend.Method, request, response convert.Message,
-) (err error) {
+	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
+) error {
 	c.callCount.Add(1)
 	defer c.callCount.Add(-1)
 	call := pendingCalls.Get().(*pendingCall)
-	call.timer.Reset(timeout)
 	requestID := c.Start(wire.Frame{Type: wire.FirstServiceType + wire.Type(method)}, request, call.deliver)
 	c.flush(c.Conn)
-	select {
-	case answer := <-call.answers:
-		// Only here is it certain that no callback is pending, so the other cases drop the call.
-		call.timer.Stop()
+	answer, err := frontend.Wait(ctx, deadline, call.timer, call.answers)
+	if err == nil {
+		// Only here is it certain that no callback is pending, so the call is otherwise dropped.
 		pendingCalls.Put(call)
 		if answer.err != nil {
 			return answer.err
 		}
 		return response.UnmarshalVTUnsafe(answer.body)
-	case <-call.timer.C:
-		err = txn.ErrDeadlineExceeded.Withf("no answer within %s", timeout.Round(time.Millisecond))
-	case <-ctx.Done():
-		call.timer.Stop()
-		err = ctx.Err()
 	}
 	c.Forget(requestID)
 	if !c.isPinging.Swap(true) {

@@ -116,7 +116,7 @@ func TestFramedCallsAreAuthorized(t *testing.T) {
 	call := func(method frontend.Method, key string) error {
 		return conn.Call(
 			t.Context(),
-			time.Minute,
+			new(frontend.Activity).NewDeadline(time.Minute, time.Minute),
 			method,
 			&seqkvv1.ReadRequest{Keys: [][]byte{[]byte(key)}},
 			&seqkvv1.ReadResponse{},
