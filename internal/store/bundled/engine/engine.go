@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -80,6 +81,7 @@ type Engine struct {
 	pebbleOptions *pebble.Options
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
+	missLimiter   *semaphore.Weighted
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
 	// isExcising is set while a repair removes a span.
@@ -142,7 +144,7 @@ func Open(options Options) (*Engine, error) {
 		options: options, poolBytes: max(options.MemoryBytes*poolPercent/100, minPoolBytes),
 		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1),
 		metricsSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
-		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints),
+		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints), missLimiter: newMissLimiter(),
 	}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(); err != nil {

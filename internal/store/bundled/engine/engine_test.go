@@ -257,24 +257,27 @@ func TestFrequentlyReadRowsStayCached(t *testing.T) {
 }
 
 // TestSlowLoadDoesNotCacheOverwrittenRow delays a load past a write, its checkpoint and its eviction.
+// writeAndEvict stores repetitions of value, and removes the row from the cache.
+func writeAndEvict(t *testing.T, e *Engine, key []byte, value string) {
+	t.Helper()
+	applyWrites(t, e, makePut(key, bytes.Repeat([]byte(value), rowcache.PageBytes)))
+	makeCheckpoint(t, e)
+	ageSnapshots(e, 0)
+	waitUntil(t, func() bool {
+		e.expireSnapshots(time.Now(), 1)
+		return e.rows.NewSweeper().SweepSegment(rowcache.EvictAll, 0) > 0
+	})
+}
+
 func TestSlowLoadDoesNotCacheOverwrittenRow(t *testing.T) {
 	e, key := openEngine(t, Options{}), []byte("key")
-	writeAndEvict := func(value string) {
-		applyWrites(t, e, makePut(key, bytes.Repeat([]byte(value), rowcache.PageBytes)))
-		makeCheckpoint(t, e)
-		ageSnapshots(e, 0)
-		waitUntil(t, func() bool {
-			e.expireSnapshots(time.Now(), 1)
-			return e.rows.NewSweeper().SweepSegment(rowcache.EvictAll, 0) > 0
-		})
-	}
-	writeAndEvict("old")
+	writeAndEvict(t, e, key, "old")
 	stored, err := e.openBase(rowKeyspace)
 	require.NoError(t, err)
 	var loaded rowcache.Window
 	require.NoError(t, stored.readWindow(&loaded, nil, rowcache.MaxKey, false, 1, 1))
 	stored.close()
-	writeAndEvict("new")
+	writeAndEvict(t, e, key, "new")
 	e.populateRow(stored.base, key, loaded.GetVersion(0), loaded.GetValue(0))
 	e.populateWindow(stored.base, &loaded, true)
 	_, value := readKey(t, e, key, nil)

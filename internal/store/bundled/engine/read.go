@@ -201,6 +201,10 @@ func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byt
 // loadMisses reads the missing keys from the base in key order. It caches rows, but not outcomes,
 // which are rarely read twice.
 func (r *reader) loadMisses(t table) error {
+	// The sequencer, which reads summaries and outcomes, must not wait behind clients.
+	if t.keyspace == rowKeyspace && !r.summarize {
+		defer r.engine.finishMiss(r.engine.admitMiss())
+	}
 	stored, err := r.engine.openBase(t.keyspace)
 	if err != nil {
 		return err

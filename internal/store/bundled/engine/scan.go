@@ -75,6 +75,9 @@ func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
 }
 
 func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
+	if s.IsCached {
+		defer e.finishMiss(e.admitMiss())
+	}
 	for {
 		reader, err := e.openBase(s.keyspace)
 		if err != nil {
