@@ -51,6 +51,27 @@ func (d *Driver) Read(backend store.Backend, request *pb.ReadRequest) *pb.ReadRe
 	return result
 }
 
+// runStream calls open with emit, and again while it fails as unavailable before its first message.
+func runStream[T any](d *Driver, open func(emit func(T) error) error, emit func(T) error) (err error) {
+	d.retry(func() error {
+		hasEmitted := false
+		err = open(func(message T) error {
+			hasEmitted = true
+			return emit(message)
+		})
+		if hasEmitted {
+			return nil
+		}
+		return err
+	})
+	return err
+}
+
+// Backup is backend.Backup, which it repeats until the stream opens.
+func (d *Driver) Backup(backend store.Backend, emit func(*pb.Dump) error) error {
+	return runStream(d, func(emit func(*pb.Dump) error) error { return backend.Backup(d.NewContext(), emit) }, emit)
+}
+
 // DecodeValues returns one row per key of request.
 func (d *Driver) DecodeValues(request *pb.ReadRequest, result *pb.ReadResult) []Row {
 	reader := txn.NewReader(result.Values)

@@ -135,7 +135,7 @@ func testDeadlines(t *testing.T, d *Driver) {
 	require.Len(t, deadlines, 252)
 	d.CheckDeadlines(deadlines)
 	var rows []*pb.Row
-	require.NoError(t, d.Backends[0].Backup(d.NewContext(), func(dump *pb.Dump) error {
+	require.NoError(t, d.Backup(d.Backends[0], func(dump *pb.Dump) error {
 		rows = append(rows, dump.Rows...)
 		return nil
 	}))

@@ -50,7 +50,8 @@ func testDrainOrder(t *testing.T, d *Driver) {
 				continue
 			}
 			request := &pb.DrainRequest{Partition: chunk.Partition, Start: uint64(count / 2)}
-			require.ErrorIs(t, backend.Drain(d.NewContext(), request, func(suffix *pb.Chunk) error {
+			open := func(emit func(*pb.Chunk) error) error { return backend.Drain(d.NewContext(), request, emit) }
+			require.ErrorIs(t, runStream(d, open, func(suffix *pb.Chunk) error {
 				require.Equal(t, request.Start, suffix.Start)
 				require.Equal(t, chunk.Entries[request.Start], suffix.Entries[0])
 				return errStop

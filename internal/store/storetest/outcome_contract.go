@@ -80,7 +80,7 @@ func testBackup(t *testing.T, d *Driver) {
 		expectedState, expectedRows, expectedRecords := d.State.CloneVT(), d.GetModel(), maps.Clone(d.Records)
 		rows, records := Model{}, map[txn.ID]txn.Record{}
 		var last *pb.Dump
-		require.NoError(t, backend.Backup(d.NewContext(), func(dump *pb.Dump) error {
+		require.NoError(t, d.Backup(backend, func(dump *pb.Dump) error {
 			require.False(t, last.GetLast(), "a chunk follows the last one")
 			if last == nil {
 				d.Apply(d.NewWinner(Put("a/new", fmt.Sprint(index)), Put("z/new", fmt.Sprint(index)), DeleteRange("y", "z")))
@@ -102,7 +102,7 @@ func testBackup(t *testing.T, d *Driver) {
 		require.True(t, maps.Equal(expectedRows, rows), "backup has %d rows that differ from the %d of the model", len(rows), len(expectedRows))
 		require.Equal(t, expectedRecords, records)
 	}
-	require.ErrorIs(t, d.Backends[0].Backup(d.NewContext(), func(*pb.Dump) error { return errStop }), errStop)
+	require.ErrorIs(t, d.Backup(d.Backends[0], func(*pb.Dump) error { return errStop }), errStop)
 }
 
 // testRestore sends the batches as internal/archive does: the first one moves the version.
@@ -149,7 +149,7 @@ func testRestore(t *testing.T, d *Driver) {
 	require.Equal(t, uint64(baseVersion+1), d.Apply(d.NewWinner(Put("a", "new"), Delete("z"))).LastVersion)
 	d.CheckContent("z")
 	checkSnapshot(t, d, baseVersion, slices.Collect(maps.Keys(model))...)
-	require.NoError(t, d.Backends[0].Backup(d.NewContext(), func(dump *pb.Dump) error {
+	require.NoError(t, d.Backup(d.Backends[0], func(dump *pb.Dump) error {
 		if dump.Last {
 			require.Equal(t, restoreTime, dump.RestoreTime)
 		}

@@ -32,7 +32,10 @@ func testPages(t *testing.T, d *Driver) {
 	rows, records := Model{}, map[txn.ID]txn.Record{}
 	for index := 0; index < len(pending); index++ {
 		request := pending[index]
-		err := d.GetBackend(index).ReadPages(d.NewContext(), request, func(page *pb.Dump) error {
+		open := func(emit func(*pb.Dump) error) error {
+			return d.GetBackend(index).ReadPages(d.NewContext(), request, emit)
+		}
+		err := runStream(d, open, func(page *pb.Dump) error {
 			require.Equal(t, d.State.Version, page.Version)
 			for _, row := range ConvertRows(page.Rows) {
 				require.Empty(t, rows[row.Key].Key, "a row is repeated")

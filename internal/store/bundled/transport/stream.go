@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -31,7 +32,10 @@ func OpenStream(
 	request wire.Message,
 ) (*Stream, error) {
 	conn, err := Dial(ctx, endpoint, address, timeout)
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		// The caller's own deadline has not passed, so it may try again.
+		return nil, txn.ErrUnavailable.Withf("no connection to %s within %s: %v", address, timeout, err)
+	} else if err != nil {
 		return nil, err
 	}
 	conn.Send(wire.Frame{Type: frameType}, request)
