@@ -16,7 +16,7 @@ const (
 	DefaultLeaseDuration     = 2 * time.Second
 	DefaultOutcomeRetention  = 72 * time.Hour
 	DefaultLogRetentionBytes = 8 << 30
-	DefaultCopyRate          = 32 << 20
+	DefaultCopyRate          = 64 << 20
 	DefaultRebuildDelay      = time.Minute
 	DefaultScrubInterval     = 24 * time.Hour
 	DefaultBalanceInterval   = time.Second

@@ -79,6 +79,8 @@ type Importer struct {
 	// usesTables is set once chunks go to tables.
 	usesTables bool
 	tables     importedTables
+	// changes is the reusable memory of a chunk.
+	changes store.Changes
 }
 
 // IsWrittenFunc reports whether a batch has written key since the imported row was requested. It must report a write
@@ -109,12 +111,11 @@ func (e *Engine) isImporting(start, end []byte) bool {
 // Add imports one chunk of an export, without the rows that isWritten selects. Between two calls of Flush, the rows
 // ascend, and so do the outcomes. Add blocks while imported rows have their share of memory.
 func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFunc) error {
-	e := i.engine
-	var changes store.Changes
+	e, changes := i.engine, &i.changes
 	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
 		return err
 	}
-	if err := validateChanges(&changes); err != nil {
+	if err := validateChanges(changes); err != nil {
 		return err
 	}
 	if !i.usesTables && e.importer.Load() == i && e.base.Load().stamp >= i.startStamp {
@@ -122,9 +123,9 @@ func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFu
 	}
 	var err error
 	if i.usesTables {
-		err = i.addToTables(ctx, &changes, isWritten)
+		err = i.addToTables(ctx, changes, isWritten)
 	} else {
-		err = i.addToCache(ctx, &changes, isWritten)
+		err = i.addToCache(ctx, changes, isWritten)
 	}
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -33,11 +34,6 @@ var (
 		10,
 		"BenchmarkScale divides the sizes of tables, memory and checkpoints by this",
 	)
-	scaleDirectory = flag.String(
-		"directory",
-		"",
-		"if set, BenchmarkScale keeps its generated stores here and reuses them",
-	)
 	scaleCheckpoints = flag.Int("checkpoints", 32, "checkpoints of BenchmarkScale")
 )
 
@@ -47,7 +43,9 @@ const (
 	modelRowsPerCheckpoint         = 60_000 * 25 * 6 * replicaCount / 12
 	modelOutcomesPerCheckpoint     = 60_000 * 25 * replicaCount / 12
 	storedBytesPerPlayer           = 650
-	coldReaderCount, coldReadCount = 8, 40_000
+	coldReaderCount, coldReadCount = 8, 20_000
+	// scaleRepeatCount is how often the store is opened and read.
+	scaleRepeatCount = 3
 )
 
 // countingFS counts the reads of table files.
@@ -167,25 +165,6 @@ func evictTables(b *testing.B, directory string) {
 	}
 }
 
-// cloneStore links the tables of source into a new directory beside it.
-func cloneStore(b *testing.B, source string) string {
-	target := source + "-run"
-	require.NoError(b, os.RemoveAll(target))
-	require.NoError(b, os.Mkdir(target, 0o700))
-	b.Cleanup(func() { require.NoError(b, os.RemoveAll(target)) })
-	entries, err := os.ReadDir(source)
-	require.NoError(b, err)
-	for _, entry := range entries {
-		from, to := filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())
-		if strings.HasSuffix(from, tableFileSuffix) {
-			require.NoError(b, os.Link(from, to))
-		} else if !entry.IsDir() {
-			require.NoError(b, vfs.Copy(vfs.Default, from, to))
-		}
-	}
-	return target
-}
-
 // measureColdReads reads keyCount keys of random players, and returns the sorted latencies.
 func measureColdReads(b *testing.B, e *Engine, playerCount, keyCount int) []time.Duration {
 	latencies := make([]time.Duration, coldReadCount)
@@ -251,32 +230,25 @@ func BenchmarkScale(b *testing.B) {
 		b.Run(size+"GB", func(b *testing.B) {
 			gigabytes, err := strconv.ParseFloat(size, 64)
 			require.NoError(b, err)
-			fs, directory := &countingFS{FS: vfs.Default}, *scaleDirectory
-			if directory == "" {
-				directory = b.TempDir()
-			}
+			fs := &countingFS{FS: vfs.Default}
 			options := Options{
-				Dir: filepath.Join(
-					directory,
-					fmt.Sprintf("%s-%d", size, *scaleDivisor),
-				),
-				FS:                 fs,
-				CheckpointInterval: time.Hour,
-				MemoryBytes:        modelMemoryBytes / *scaleDivisor,
-				tableBytes:         uint64(defaultTableBytes / *scaleDivisor),
-				isUnpaced:          true,
+				Dir: b.TempDir(), FS: fs, CheckpointInterval: time.Hour, MemoryBytes: modelMemoryBytes / *scaleDivisor,
+				tableBytes: uint64(defaultTableBytes / *scaleDivisor), isUnpaced: true,
 			}
 			playerCount := int(0.85 * gigabytes * 1e9 / storedBytesPerPlayer)
-			if _, err := os.Stat(options.Dir); err != nil {
-				generateStore(b, options, playerCount)
+			generateStore(b, options, playerCount)
+			for range scaleRepeatCount {
+				b.Run("reads", func(b *testing.B) { measureReads(b, options, fs, playerCount) })
 			}
-			options.Dir = cloneStore(b, options.Dir)
-			measureStore(b, options, fs, playerCount)
+			b.Run("writes", func(b *testing.B) {
+				b.ReportMetric(measureWriteAmplification(b, openEngine(b, options), playerCount), "write-amplification")
+				b.ReportMetric(0, "ns/op")
+			})
 		})
 	}
 }
 
-func measureStore(b *testing.B, options Options, fs *countingFS, playerCount int) {
+func measureReads(b *testing.B, options Options, fs *countingFS, playerCount int) {
 	evictTables(b, options.Dir)
 	runtime.GC()
 	start := time.Now()
@@ -299,6 +271,7 @@ func measureStore(b *testing.B, options Options, fs *countingFS, playerCount int
 		evictTables(b, options.Dir)
 		openCount, readCount, readBytes := fs.openCount.Load(), fs.readCount.Load(), fs.readBytes.Load()
 		latencies, name := measureColdReads(b, e, playerCount, keyCount), fmt.Sprintf("%dkey-", keyCount)
+		b.ReportMetric(float64(latencies[coldReadCount/2].Microseconds()), name+"p50-µs")
 		b.ReportMetric(float64(latencies[coldReadCount*99/100].Microseconds()), name+"p99-µs")
 		b.ReportMetric(float64(fs.openCount.Load()-openCount)/coldReadCount, name+"opens")
 		b.ReportMetric(float64(fs.readCount.Load()-readCount)/coldReadCount, name+"reads")
@@ -306,8 +279,51 @@ func measureStore(b *testing.B, options Options, fs *countingFS, playerCount int
 	}
 	// Without cgo, the heap includes the block cache.
 	b.ReportMetric(float64(getUsedBytes(e)-e.cache.GetUsedBytes())/(1<<20), "heap-MiB")
-	if *scaleCheckpoints > 0 {
-		b.ReportMetric(measureWriteAmplification(b, e, playerCount), "write-amplification")
-	}
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkImport imports -players players without a rate limit into an engine with -memory, through the cache and
+// into tables. It ends when the rows are readable and compactions have stopped. Run it with -benchtime 1x.
+func BenchmarkImport(b *testing.B) {
+	const playersPerPage, pagesPerFlush = 200, 400
+	for _, name := range []string{"cache", "tables"} {
+		b.Run(name, func(b *testing.B) {
+			e := openEngine(b, Options{Dir: b.TempDir(), FS: vfs.Default, MemoryBytes: *memoryMiB << 20})
+			applyWrites(b, e)
+			importer := e.NewCachedImporter()
+			if name == "tables" {
+				importer = e.NewImporter(txn.Range{})
+			}
+			getWrittenBytes := func() float64 {
+				return getMetric(b, "checkpoint_bytes_total") + getMetric(b, "compaction_bytes_total")
+			}
+			w, byteCount := newWorkload(Position{Version: 1}), 0
+			start, startBytes := time.Now(), getWrittenBytes()
+			startCPU, _ := getResourceUsage()
+			rows, dump := make([]pb.Row, playersPerPage*itemsPerPlayer), &pb.Dump{}
+			for page := range *playerCount / playersPerPage {
+				w.buffer, w.changes.Writes = w.buffer[:0], w.changes.Writes[:0]
+				dump.Rows = dump.Rows[:0]
+				for index := range rows {
+					w.addPut(page*playersPerPage+index/itemsPerPlayer, index%itemsPerPlayer)
+					rows[index].Key, rows[index].Value = w.changes.Writes[index].Key, w.changes.Writes[index].Value
+					rows[index].Version, dump.Rows = 1, append(dump.Rows, &rows[index])
+				}
+				byteCount += len(w.buffer)
+				require.NoError(b, importer.Add(b.Context(), dump, isNeverWritten))
+				if page%pagesPerFlush == 0 {
+					require.NoError(b, importer.Flush())
+				}
+			}
+			require.NoError(b, importer.Flush())
+			makeCheckpoint(b, e)
+			require.NoError(b, importer.Close(b.Context()))
+			b.ReportMetric(float64(byteCount)/1e6/time.Since(start).Seconds(), "MB/s")
+			waitForCompactions(b, e)
+			endCPU, _ := getResourceUsage()
+			b.ReportMetric((endCPU-startCPU).Seconds()*1e9/float64(byteCount), "CPU-s/GB")
+			b.ReportMetric((getWrittenBytes()-startBytes)/1e6, "written-MB")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
 }

@@ -97,14 +97,22 @@ func (d *Store) selectNextCopy(missing topology.ExtentSet) (selected *clusterpb.
 
 // isCopyBlocking reports whether a shard other than extent waits for its import and has a source.
 func (d *Store) isCopyBlocking(extent *clusterpb.Extent) bool {
-	return slices.ContainsFunc(d.config.Cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
-		return topology.IsMember(shard.Placement, d.config.Name) && !shard.Extent.EqualVT(extent) &&
-			topology.FindExtent(d.GetExtents(), shard.Extent) == nil && d.hasSource(shard.Extent)
+	return d.isAnyMissing(func(missing *clusterpb.Extent) bool {
+		return !missing.EqualVT(extent) && len(d.config.findSources(missing)) > 0
 	})
 }
 
-func (d *Store) hasSource(extent *clusterpb.Extent) bool {
-	return len(d.config.findSources(extent)) > 0
+// needsRebuild reports whether extent has fewer sources than replicas.
+func (d *Store) needsRebuild(extent *clusterpb.Extent) bool {
+	return len(d.config.findSources(extent)) < int(d.config.Cluster.GetTopology().ReplicaCount)
+}
+
+// isAnyMissing reports whether a shard that this process has yet to import satisfies matches.
+func (d *Store) isAnyMissing(matches func(*clusterpb.Extent) bool) bool {
+	return slices.ContainsFunc(d.config.Cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
+		return topology.IsMember(shard.Placement, d.config.Name) &&
+			topology.FindExtent(d.GetExtents(), shard.Extent) == nil && matches(shard.Extent)
+	})
 }
 
 // dropCopies makes kept the served extents and deletes the rows of dropped. Outcomes stay until
@@ -143,7 +151,7 @@ type importer struct {
 	copiedBytes uint64
 	// maxVersion, if set, is the version above which the log has supplied all rows.
 	maxVersion *uint64
-	// isRebuild reports that the extent had fewer sources than replicas at the last pass.
+	// isRebuild reports that the extent, or one that waits for it, had too few copies at the last pass.
 	isRebuild bool
 }
 
@@ -237,7 +245,7 @@ func (j *importer) importPass() error {
 	if len(sources) == 0 {
 		return ErrNoSource
 	}
-	j.isRebuild = len(sources) < int(j.config.Cluster.GetTopology().ReplicaCount)
+	j.isRebuild = j.needsRebuild(j.extent) || j.isAnyMissing(j.needsRebuild)
 	hasPendingRows := len(j.pending.Rows) > 0
 	pending, skipped, getLost := &j.pending.Outcomes, &j.skipped.Outcomes, (*clusterpb.Loss).GetOutcomes
 	if hasPendingRows {

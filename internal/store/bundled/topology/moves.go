@@ -12,6 +12,8 @@ import (
 const (
 	// A move must relieve a process above 1+tolerance, or fill one below 1-tolerance.
 	tolerance = 0.15
+	// Shards are split, which costs little, before a move is needed.
+	splitTolerance = 0.1
 	// minDifference is by how much the source of a move must then still exceed what the target had.
 	minDifference = 0.04
 	// groupTolerance replaces tolerance for a move that leaves a read group without a copy.
@@ -55,7 +57,7 @@ type round struct {
 	byName    map[string]*processState
 	// splitWeight is the weight above which a shard is too heavy.
 	splitWeight weight
-	// isUneven has the dimensions in which a process is outside the tolerance.
+	// isUneven has the dimensions in which a process is outside splitTolerance.
 	isUneven [dimensionCount]bool
 	// isInUse reports that the cluster has more bytes or load than one smallest shard.
 	isInUse bool
@@ -111,7 +113,8 @@ func (p *Planner) newRound(
 	for dimension := range r.isUneven {
 		getShare := func(a, b *processState) int { return cmp.Compare(a.share[dimension], b.share[dimension]) }
 		highest, lowest := slices.MaxFunc(r.processes, getShare), slices.MinFunc(r.processes, getShare)
-		r.isUneven[dimension] = isDifferenceSignificant(highest.share[dimension], lowest.share[dimension], tolerance)
+		high, low := highest.share[dimension], lowest.share[dimension]
+		r.isUneven[dimension] = isDifferenceSignificant(high, low, splitTolerance)
 	}
 	if p.unevenLoadRounds++; !r.isUneven[dimensionLoad] {
 		p.unevenLoadRounds = 0
