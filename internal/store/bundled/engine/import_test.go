@@ -113,3 +113,23 @@ func TestImportLeavesOtherRowsCached(t *testing.T) {
 	version, _ := readKey(t, e, makeKey(2*cachedCount+rowsPerChunk), nil)
 	require.EqualValues(t, 1, version)
 }
+
+func TestMergeOfTombstonesKeepsImportedTables(t *testing.T) {
+	const rowCount = 1000
+	e := openEngine(t, Options{})
+	writes := makePuts(0, rowCount, 10)
+	applyWrites(t, e, writes...)
+	importer := newTableImporter(t, e, txn.Range{Start: makeKey(rowCount)})
+	require.NoError(t, importer.Add(t.Context(), makeDump(rowCount, rowCount), isNeverWritten))
+	require.NoError(t, importer.Flush())
+	for index := range writes {
+		writes[index].Kind, writes[index].Value = txn.MutationDelete, nil
+	}
+	applyWrites(t, e, writes...)
+	// The base has no row after the deleted ones.
+	require.NoError(t, e.mergeTombstones(tombstoneHint{key: makeKey(1), location: tombstonesInMemory}))
+	closeImporter(t, importer)
+	page, err := e.ReadRowPage(txn.Range{}, 1<<20)
+	require.NoError(t, err)
+	require.Equal(t, rowCount, len(page.Rows))
+}
