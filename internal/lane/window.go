@@ -43,13 +43,15 @@ type Window struct {
 	lastIdle, nextSend time.Time
 	// acknowledged, if not nil, is closed by the next acknowledgement.
 	acknowledged chan struct{}
+	// These serve TryReserve. isNearTarget says that the last delay was above half of the tolerated one.
+	isProbing, isNearTarget bool
 }
 
 // Fragment is bytes in flight.
 type Fragment struct {
-	byteCount  int
-	start      time.Time
-	queueShare time.Duration
+	byteCount                  int
+	start                      time.Time
+	queueShare, toleratedDelay time.Duration
 	// isAlone says that the window was empty, and isLimited that it was at least half full.
 	isAlone, isLimited bool
 }
@@ -89,12 +91,33 @@ func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity)
 	}
 }
 
-// TryReserve is Reserve for a caller that cannot block. It does not pace, and lets w add queueDelay to its
-// path. After a failure, the caller tries again when it has acknowledged a fragment.
-func (w *Window) TryReserve(byteCount int, queueDelay time.Duration) (fragment Fragment, isReserved bool) {
-	fragment, acknowledged := w.tryReserve(byteCount)
-	fragment.queueShare = queueDelay
-	return fragment, acknowledged == nil
+// TryReserve is Reserve for a caller that cannot block, and that may send several fragments as one message.
+// It does not pace, and a delay of up to toleratedDelay does not shrink w. After a failure, the caller tries
+// again when it has acknowledged a fragment. A Window serves either Reserve or TryReserve.
+func (w *Window) TryReserve(byteCount int, toleratedDelay time.Duration) (fragment Fragment, isReserved bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	isProbeDue := w.isProbeDue(now) && w.isNearTarget
+	if w.inFlightBytes > 0 && (w.isProbing || isProbeDue || w.inFlightBytes+byteCount > w.getLimit()) {
+		return Fragment{}, false
+	}
+	// Fragments that follow a probe could share its message, so they wait for its acknowledgement.
+	if w.isProbing = isProbeDue; isProbeDue || !w.isNearTarget {
+		w.lastIdle = now
+	}
+	fragment = w.addFragment(byteCount, now, isProbeDue)
+	fragment.queueShare, fragment.toleratedDelay = targetQueueDelay, toleratedDelay
+	return fragment, true
+}
+
+func (w *Window) isProbeDue(now time.Time) bool {
+	return now.Sub(w.lastIdle) > probeRoundTrips*(w.idleDelay+targetQueueDelay)
+}
+
+func (w *Window) addFragment(byteCount int, now time.Time, isAlone bool) Fragment {
+	w.inFlightBytes += byteCount
+	return Fragment{byteCount: byteCount, start: now, isAlone: isAlone, isLimited: 2*w.inFlightBytes >= w.getLimit()}
 }
 
 // advancePace returns the time until it is the turn of byteCount more bytes.
@@ -112,17 +135,15 @@ func (w *Window) tryReserve(byteCount int) (Fragment, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, isAlone := time.Now(), w.inFlightBytes == 0
-	isProbeDue := now.Sub(w.lastIdle) > probeRoundTrips*(w.idleDelay+targetQueueDelay)
 	if isAlone {
 		w.lastIdle = now
-	} else if isProbeDue || w.inFlightBytes+byteCount > w.getLimit() {
+	} else if w.isProbeDue(now) || w.inFlightBytes+byteCount > w.getLimit() {
 		if w.acknowledged == nil {
 			w.acknowledged = make(chan struct{})
 		}
 		return Fragment{}, w.acknowledged
 	}
-	w.inFlightBytes += byteCount
-	return Fragment{byteCount: byteCount, start: now, isAlone: isAlone, isLimited: 2*w.inFlightBytes >= w.getLimit()}, nil
+	return w.addFragment(byteCount, now, isAlone), nil
 }
 
 // Acknowledge reports that fragment has left the path.
@@ -145,7 +166,8 @@ func (w *Window) Acknowledge(fragment Fragment) {
 		// One stall must not raise the target for long.
 		w.idleDelay += (min(delay, 2*w.idleDelay+margin) - w.idleDelay) / idleSampleCount
 	}
-	adjustment := adjustmentGain * (1 - float64(delay)/float64(w.idleDelay+margin))
+	w.isNearTarget = 2*delay > fragment.toleratedDelay
+	adjustment := adjustmentGain * (1 - float64(delay)/float64(max(w.idleDelay+margin, fragment.toleratedDelay)))
 	if adjustment < 0 || fragment.isLimited {
 		change := int(min(max(adjustment, -maxAdjustment), maxAdjustment) * float64(fragment.byteCount))
 		w.limitBytes = min(max(w.limitBytes+change, minFragmentBytes), maxWindowBytes)

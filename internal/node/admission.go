@@ -163,10 +163,12 @@ func (c *admissionController) releaseAnswered(t ticket, observed stage, latency 
 	defer c.mutex.Unlock()
 	if w := t.window; w.latency != nil {
 		now := t.start.Add(latency)
-		switch isSlow, growth := w.latency.observe(observed, latency, now); {
-		case growth > 0:
-			w.limitBytes = min(int(growth*float64(w.limitBytes)), maxWindowBytes)
-		case isSlow:
+		if latency > minTargetLatency {
+			// The first slow answer may be seconds away, and an unused limit would admit a backlog until then.
+			w.limitBytes = min(w.limitBytes, max(2*w.usedBytes, 2*t.usedBytes, minWindowBytes))
+		}
+		switch {
+		case w.latency.observe(observed, latency, now):
 			w.narrow(t)
 		case !w.latency.isAnyStageSlow(now):
 			// Weighting by latency makes the growth per second independent of how fast answers come. Fast

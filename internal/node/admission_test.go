@@ -192,7 +192,7 @@ func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(busyClusterRate)
 		require.NoError(t, cluster.runTransaction(t.Context()))
-		for _, latency := range []time.Duration{time.Millisecond, time.Second} {
+		for _, latency := range []time.Duration{time.Millisecond, maxCommitTimeout} {
 			admitted, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
 			require.NoError(t, err)
 			cluster.releaseAnswered(admitted, stageCommit, latency)
@@ -208,8 +208,8 @@ func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
 	})
 }
 
-// A cluster this slow cannot be told from one with a slow disk, so its latency becomes the base.
-func TestNewBaseLatencyDoesNotAdmitTheBacklog(t *testing.T) {
+// A cluster this slow cannot be told from one with a slow disk.
+func TestOverloadOfSlowClusterCausesNoTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 200
 		cluster := newTestCluster(capacity)
@@ -237,4 +237,35 @@ func TestTimeoutsNarrowTheWindow(t *testing.T) {
 		cluster.releaseFailed(admitted, txn.ErrDeadlineExceeded)
 		require.Equal(t, minWindowBytes, cluster.small.limitBytes)
 	})
+}
+
+// Large messages of other nodes, for example, cause such a latency. Some answers are fast, so the base stays.
+func TestModerateLatencyOfLightlyLoadedClusterRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(2000)
+		var commitCount atomic.Int64
+		cluster.serve[stageCommit] = func() {
+			if commitCount.Add(1)%100 != 1 {
+				time.Sleep(2 * minTargetLatency)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		result := cluster.offerLoad(t.Context(), 500, 10*time.Second)
+		result.callers.Wait()
+		require.Zero(t, result.refusalCount.Load())
+		require.Less(t, result.lastLatency, 3*minTargetLatency)
+	})
+}
+
+// A node without CPU gets no views, so the cluster seems idle while every answer is slow.
+func TestStaleViewsDoNotRaiseTheTargetForGood(t *testing.T) {
+	var consumedCount uint64
+	tracker, now := latencyTracker{getConsumedCount: func() uint64 { return consumedCount }}, time.Now()
+	require.False(t, tracker.observe(stageCommit, time.Millisecond, now))
+	for range 10 {
+		now = now.Add(time.Second)
+		tracker.observe(stageCommit, time.Second, now)
+	}
+	consumedCount += busyClusterRate
+	require.True(t, tracker.observe(stageCommit, time.Second, now.Add(rateInterval)))
 }

@@ -2,20 +2,26 @@ package node
 
 import "time"
 
+// An answer is slow if it exceeds minTargetLatency, baseLatencyFactor times the base latency, and the time in
+// which the cluster decides minQueueingCount entries. See journal/congestion.md.
 const (
-	// An answer is slow above minTargetLatency and above baseLatencyFactor times the base latency.
 	minTargetLatency  = 50 * time.Millisecond
 	baseLatencyFactor = 3
-	// rebaseDelay is the time without a fast answer after which the base latency may rise. The rate of
-	// the cluster is measured over it, from views that can be 750 ms old.
-	rebaseDelay = 2 * time.Second
 	// minQueueingCount is the number of commits in flight in the whole cluster from which they can be
 	// the cause of their latency. Fewer fit into one batch.
 	minQueueingCount = 2048
-	// maxRebaseGrowth limits the factor by which a new base latency widens the window. A slow cluster looks
-	// like a slow disk, and admitting the whole backlog at once would make its requests time out.
-	maxRebaseGrowth = 8
+	// rateInterval is the period over which the rate of the cluster is measured, from views that can be 750 ms old.
+	rateInterval = 2 * time.Second
+	// After rebaseDelay without an answer within the base's target, the base latency may rise to at most
+	// maxRebasedLatency. It falls only with the latency, so a higher one could keep the queue that it measured.
+	rebaseDelay       = 2 * time.Second
+	maxRebasedLatency = 100 * time.Millisecond
 )
+
+// maxQueueingLatencies limit the latency of each stage that a low rate of the cluster excuses.
+var maxQueueingLatencies = [stageCount]time.Duration{
+	stageRead: 250 * time.Millisecond, stageCommit: 1500 * time.Millisecond,
+}
 
 type stage int
 
@@ -30,42 +36,54 @@ type latencyTracker struct {
 	// getConsumedCount returns the number of queue entries that the whole cluster has decided.
 	getConsumedCount func() uint64
 	stages           [stageCount]stageLatency
+	// clusterRate is in entries per second, up to sampleTime, when the cluster had consumed sampleCount.
+	clusterRate float64
+	sampleTime  time.Time
+	sampleCount uint64
 }
 
 type stageLatency struct {
 	// base is the latency without queueing.
 	base time.Duration
-	// The other fields are zero after a fast answer. Otherwise every answer since slowStart, when the
-	// cluster had consumed startCount entries, took at least minLatency. The last one counts until slowEnd.
+	// The other fields are zero after an answer within the base's target. Otherwise every answer since
+	// slowStart took at least minLatency. The last slow one counts until slowEnd.
 	slowStart, slowEnd time.Time
-	startCount         uint64
 	minLatency         time.Duration
 }
 
-// observe records an answer at now. growth is zero unless load was not the cause of the slow ones. It is
-// then the factor by which all nodes can multiply their requests in flight without causing a queue.
-func (t *latencyTracker) observe(observed stage, latency time.Duration, now time.Time) (isSlow bool, growth float64) {
+// observe records an answer at now, and reports whether it is a sign of congestion.
+func (t *latencyTracker) observe(observed stage, latency time.Duration, now time.Time) (isSlow bool) {
 	s := &t.stages[observed]
 	if s.base == 0 || latency < s.base {
 		s.base = latency
 	}
+	t.updateClusterRate(now)
 	if latency <= max(minTargetLatency, baseLatencyFactor*s.base) {
 		*s = stageLatency{base: s.base}
-		return false, 0
+		return false
 	}
-	elapsed := now.Sub(s.slowStart)
-	if s.minLatency == 0 || elapsed >= rebaseDelay {
-		// The window has been narrowing all this time. Unless other nodes keep a queue, load is not the cause.
-		count := t.getConsumedCount()
-		inFlightCount := float64(count-s.startCount) * s.minLatency.Seconds() / elapsed.Seconds()
-		if s.minLatency > 0 && inFlightCount < minQueueingCount {
-			*s = stageLatency{base: min(s.minLatency, latency)}
-			return false, min(minQueueingCount/max(inFlightCount, 1), maxRebaseGrowth)
+	queueingLatency := time.Duration(minQueueingCount / max(t.clusterRate, 1) * float64(time.Second))
+	if s.minLatency == 0 || now.Sub(s.slowStart) >= rebaseDelay {
+		// Unless the nodes keep a queue, load is not the cause of this latency.
+		if s.minLatency > 0 && s.minLatency < queueingLatency {
+			s.base = max(s.base, min(s.minLatency, maxRebasedLatency))
 		}
-		s.slowStart, s.startCount, s.minLatency = now, count, latency
+		s.slowStart, s.minLatency = now, latency
 	}
-	s.minLatency, s.slowEnd = min(s.minLatency, latency), now.Add(latency)
-	return true, 0
+	s.minLatency = min(s.minLatency, latency)
+	if latency <= min(queueingLatency, maxQueueingLatencies[observed]) {
+		return false
+	}
+	s.slowEnd = now.Add(latency)
+	return true
+}
+
+func (t *latencyTracker) updateClusterRate(now time.Time) {
+	if elapsed := now.Sub(t.sampleTime); elapsed >= rateInterval {
+		count := t.getConsumedCount()
+		t.clusterRate = float64(count-min(t.sampleCount, count)) / elapsed.Seconds()
+		t.sampleTime, t.sampleCount = now, count
+	}
 }
 
 // isAnyStageSlow keeps fast reads from hiding slow commits, and the reverse.

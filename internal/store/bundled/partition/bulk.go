@@ -12,10 +12,8 @@ import (
 // the log, where nothing does. See journal/lanes.md.
 
 const (
-	// bulkQueueDelay is the delay that the bulk entries of one process may add to the log.
-	bulkQueueDelay = 5 * time.Millisecond
-	// minFloodWait is the wait from which the window counts as full. Each of its probes causes shorter ones.
-	minFloodWait = 4 * bulkQueueDelay
+	// toleratedLogDelay is the time to commit a block up to which the window does not shrink.
+	toleratedLogDelay = 20 * time.Millisecond
 	// maxBulkWait leaves proposalTimeout of a call's 5 s.
 	maxBulkWait = time.Second
 )
@@ -53,9 +51,9 @@ func (q *bulkQueue) takeOldest() bulkEntry {
 // releaseBulkEntries moves the entries for which the window has capacity into blocks. It requires e.mutex.
 func (e *Enqueuer) releaseBulkEntries() {
 	for q := &e.bulk; len(q.waiting) > 0; {
-		fragment, isReserved := q.window.TryReserve(len(q.waiting[0].entry), bulkQueueDelay)
+		fragment, isReserved := q.window.TryReserve(len(q.waiting[0].entry), toleratedLogDelay)
 		if !isReserved {
-			if time.Since(q.waiting[0].arrival) > minFloodWait {
+			if time.Since(q.waiting[0].arrival) > toleratedLogDelay {
 				e.endpoint.LaneActivity.MarkFull()
 			}
 			return

@@ -62,6 +62,32 @@ func TestSmallEntryPassesFloodOfBulkEntries(t *testing.T) {
 	})
 }
 
+func TestBulkWindowHoldsTheToleratedDelayOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, start := newLeaderlessEnqueuer(t), time.Now()
+		// repeatEntry enqueues an entry again whenever it has committed.
+		var repeatEntry func(valueBytes int, observeLatency func(time.Duration))
+		repeatEntry = func(valueBytes int, observeLatency func(time.Duration)) {
+			sent := time.Now()
+			e.Enqueue(newSizedEntry(valueBytes), func(err error) {
+				if err == nil {
+					observeLatency(time.Since(sent))
+					repeatEntry(valueBytes, observeLatency)
+				}
+			})
+		}
+		for range 100 {
+			repeatEntry(lane.MaxSmallBytes-100, func(time.Duration) {})
+		}
+		var longest time.Duration
+		repeatEntry(100, func(latency time.Duration) { longest = max(longest, latency) })
+		for time.Since(start) < 5*time.Second {
+			commitOldestRecord(e)
+		}
+		require.Less(t, longest, 2*toleratedLogDelay)
+	})
+}
+
 func TestWaitingBulkEntriesAreRefusedAfterTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bulkCount = 20
