@@ -5,7 +5,7 @@
 set -uo pipefail
 binary=$1 seconds=${2:-60}
 shift $(($# < 2 ? $# : 2))
-flood="--nodes 6 --node-cores 0 --players 100000 --store-memory-mib 2048 --rate 2000 --duration 10s"
+flood="--nodes 6 --node-cores 0 --players 100000 --rate 2000 --duration 10s"
 busy="--nodes 400 --players 1000000 --duration ${seconds}s"
 declare -A flags_by_case=(
   [trade]="$busy --rate 60000"
