@@ -28,6 +28,7 @@ var (
 	cacheMissCounter         = newCounter("cache_misses_total", "Keys and scans that read Pebble.")
 	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints and imports.")
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
+	importTableCounter       = newCounter("import_tables_total", "Tables that imports wrote, bypassing memory.")
 	checkpointFailureCounter = newCounter("checkpoint_failures_total", "Checkpoints that failed.")
 	forcedCompactionCounter  = newCounter("forced_compactions_total", "Compactions that the engine requested.")
 	tombstoneMergeCounter    = newCounter("tombstone_merges_total", "Runs of deleted keys replaced by a range delete.")
