@@ -29,3 +29,25 @@ recur. 53,997,551 transactions committed, none was refused, 53 were given up on 
 passed with its scan. p50 was 31 ms and p99 75 ms. Per three minutes, the median second's p50 was 28 to 33 ms, and
 38 ms in the last three, which had 43 of the failures. Resident memory was 4.0 to 4.6 GB. Both the code and the
 neighbours differ from the first run, so this does not show which of them mattered.
+
+## 2,000,000 players, commit `630c42d`: cache misses starve compactions
+
+Twice the players were meant to halve the most popular player's rate, and so remove the give-ups. That was a wrong
+guess: the rows no longer fitted the default cache, 29% of keys missed it, and misses took half of each store's CPU.
+Failures began in minute 10, and the run was stopped in minute 26.
+
+| Store | CPU busy | Stolen | Level-0 sublevels, minute 1 to 21 | Compactions |
+|---|---|---|---|---|
+| 0, on a slower processor | 88% | 1 to 6% | 2, rising steadily to 23 | 11 MB/s, 0.19 cores |
+| 1 | 72% | 0 to 1% | 3 to 5 | 44 MB/s |
+| 2 | 70% | 30% from minute 17 | 3 to 4 | 48 MB/s |
+
+Store 0 had about 1,300 goroutines in Pebble, most of them waiting for the block cache's locks. The scheduler gave a
+compaction the share of one of them. Each new sublevel made a miss dearer (1,900 µs of CPU per 8 keys against 320 on
+store 1), so the store could not recover, which breaks invariant 11. Its pings were normal and its storage did not
+lag, so its nodes stayed. This may also be what happened to the follower in the first run.
+
+The engine now admits four clients' misses per CPU, and one per two CPUs from 12 sublevels (`engine/misses.go`). The
+sequencer's reads are exempt. Store 0 was restarted with that change under the same load: it had 11 sublevels after a
+minute and 10 for the next three, at 87% CPU. The restart also ended its backlog of reads, so only the level figure
+afterwards is the change's. The cluster still refused work, because two stores had no CPU left for this many misses.
