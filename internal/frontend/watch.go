@@ -9,7 +9,7 @@ import (
 )
 
 // WatchHeartbeatInterval is the longest silence of a watch in the network API. It exceeds
-// txn.ProgressInterval, so that only an idle cluster needs heartbeats.
+// txn.ProgressInterval, so that a node with few watches needs heartbeats only while the cluster is idle.
 const WatchHeartbeatInterval = txn.ProgressInterval * 3 / 2
 
 // Watch implements Database. The whole range must be within the token's prefixes, for as long as the watch

@@ -33,6 +33,9 @@ type Cluster struct {
 	// clients[i] calls nodes[i].
 	clients  []*workload.Client
 	recorder *workload.Recorder
+	// archivers write to objects. Both are nil unless the layout has an archive.
+	archivers []*Machine
+	objects   *objectStore
 
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func()
@@ -85,6 +88,12 @@ func (c *Cluster) listStoreAddresses() (addresses []string) {
 func (c *Cluster) startCluster() {
 	// The overlay of package wire reads this variable.
 	_ = os.Setenv("SIMULATED_CLUSTER_VERSION", strconv.Itoa(cmp.Or(c.layout.clusterVersion, wire.MaxVersion)))
+	c.initializeCluster()
+	c.waitForRecovery()
+}
+
+// initializeCluster starts all machines, whose disks must be empty, and runs 'seqkv init'.
+func (c *Cluster) initializeCluster() {
 	for _, m := range c.listMachines() {
 		c.start(m)
 	}
@@ -92,7 +101,6 @@ func (c *Cluster) startCluster() {
 		"init", "--replicas", strconv.Itoa(c.layout.replicaCount),
 		"--queue-partitions", strconv.Itoa(c.layout.partitionCount),
 	}, c.layout.initFlags...)...)
-	c.waitForRecovery()
 }
 
 // runOperatorCommand runs the seqkv command against the current stores until it succeeds. A store

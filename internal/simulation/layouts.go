@@ -25,10 +25,15 @@ type layout struct {
 	extraFaults []Fault
 	// hasDeadlines gives TTLs to the workload. The log must then retain the change feed.
 	hasDeadlines bool
+	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
+	hasArchive bool
 }
 
 // shortLogFlags make a store that falls behind copy its shards, slowly enough for faults to hit the copy.
 var shortLogFlags = []string{"--log-retention", "64KiB", "--copy-rate", "256KiB"}
+
+// longFeedFlags let an archiver resume after any fault. Without them its log can have gaps.
+var longFeedFlags = []string{"--feed-retention", maxRunDuration.String()}
 
 // nodeSequencerFlags leave the lease to the nodes. In any layout, a node with priority 2 also takes it.
 var nodeSequencerFlags = []string{"--sequencer-priority", "0"}
@@ -50,6 +55,15 @@ var layouts = map[string]layout{
 		storeCount: 6, replicaCount: 3, partitionCount: 2, hasDeadlines: true,
 		initFlags:   []string{"--split-keys", splitKeys},
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, restartUnderFastClocks},
+	},
+	"archive": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, hasArchive: true, storeFlags: longFeedFlags,
+		extraFaults: []Fault{crashArchiver, crashArchiver, failObjectStore},
+	},
+	"archive-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, hasArchive: true,
+		initFlags:   []string{"--split-keys", splitKeys},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, crashArchiver, failObjectStore},
 	},
 	"upgraded": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,

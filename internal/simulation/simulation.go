@@ -96,14 +96,23 @@ func (c *Cluster) runScenario(faults []Fault) {
 		// In a cluster that is almost idle, no later request completes what an earlier one left undone.
 		MeanPause:   pickOne[time.Duration](5, 10, 10, 20, 500) * time.Millisecond,
 		HasOnlyPuts: rand.N(putsOnlyInterval) == 0, HasDeadlines: c.layout.hasDeadlines,
+		HasLongSnapshots: c.layout.hasArchive,
 	})
+	if c.layout.hasArchive {
+		c.startArchivers()
+	}
 	for range roundCount {
 		c.runRound(c.pickFaults(faults))
 	}
 	stopWorkload()
 	process.SetPreemption(0, 0)
+	c.completeHistory()
 	c.checkHistory()
 	c.checkLatency(idleLatency)
+	if c.layout.hasArchive {
+		c.recordRestoredState()
+		c.checkHistory()
+	}
 }
 
 func (c *Cluster) watchLimits() {
@@ -113,12 +122,15 @@ func (c *Cluster) watchLimits() {
 	c.failf("progress: the run has not ended after %s and %d MiB of traffic", c.recorder.Now(), c.network.SentBytes>>20)
 }
 
-func (c *Cluster) checkHistory() {
+func (c *Cluster) completeHistory() {
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
 	if err := workload.Complete(ctx, c.clients, history.Range{}); err != nil {
 		c.failf("progress: cannot complete the history: %v", err)
 	}
+}
+
+func (c *Cluster) checkHistory() {
 	operations := c.recorder.GetOperations()
 	for _, operation := range operations {
 		c.trace.Record("call", operation.ID, fmt.Append(nil, operation.Start, operation.End, operation.ErrorText))

@@ -8,7 +8,7 @@ import (
 const (
 	// MaxWatches limits the watches of one node.
 	MaxWatches = 1 << 16
-	// ProgressInterval is the period of progress marks.
+	// ProgressInterval is the period of progress marks on a node with few watches.
 	ProgressInterval = time.Second
 )
 

@@ -37,6 +37,8 @@ type Options struct {
 	HasOnlyPuts bool
 	// HasDeadlines gives TTLs to most puts and idempotency keys. It needs the change feed of the whole run.
 	HasDeadlines bool
+	// HasLongSnapshots adds a reader of long snapshots to each client.
+	HasLongSnapshots bool
 }
 
 // Start runs workers and a watch on each of clients. The returned function stops them and waits for their calls.
@@ -69,6 +71,11 @@ func Start(clients []*Client, options Options) (stop func()) {
 	for index, client := range clients {
 		w := &worker{generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, ^uint64(index)))}, home: client}
 		group.Go(func() { w.runWatches(watchContext) })
+		if options.HasLongSnapshots {
+			reader := &worker{generator: generator{Rand: rand.New(rand.NewPCG(^options.Seed, uint64(index)))}}
+			reader.home, reader.clients = client, clients
+			group.Go(func() { reader.runLongSnapshots(watchContext) })
+		}
 	}
 	return func() {
 		isStopped.Store(true)

@@ -33,6 +33,9 @@ const (
 	progressGroups = 20
 	// watchesPerGroup consecutive watches of a connection share a group, and so a frame.
 	watchesPerGroup = 64
+	// maxProgressRounds limits the intervals between two marks. Each mark wakes a consumer, so a connection
+	// with more than watchesPerGroup watches gets them less often.
+	maxProgressRounds = 4
 	// idleTimeout is how long a cursor without watches keeps its position for one that regains credit.
 	idleTimeout = 5 * time.Second
 )
@@ -76,10 +79,13 @@ func NewHub(history store.History) *Hub {
 
 // Run sends progress marks until ctx ends, and then stops the cursors.
 func (h *Hub) Run(ctx context.Context) {
-	for group := 0; wakeup.Sleep(ctx, txn.ProgressInterval/progressGroups); group = (group + 1) % progressGroups {
+	for tick := uint64(0); wakeup.Sleep(ctx, txn.ProgressInterval/progressGroups); tick++ {
+		group := tick % progressGroups
 		h.mutex.Lock()
 		for w := range h.groups[group] {
-			w.subscriber.addProgressMark(w)
+			if w.subscriber.isProgressDue(w, tick/progressGroups) {
+				w.subscriber.addProgressMark(w)
+			}
 		}
 		if group == 0 {
 			for _, c := range slices.Clone(h.cursors) {

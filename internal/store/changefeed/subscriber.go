@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -48,6 +49,7 @@ type Subscriber struct {
 	buffer []byte
 	// isUnsent says that s is in Hub.unsent.
 	isUnsent bool
+	hasSent  atomic.Bool
 }
 
 // NewSubscriber returns the Subscriber of conn. The caller closes it after conn.
@@ -89,6 +91,15 @@ func (s *Subscriber) HandleFrame(frame wire.Frame) error {
 		}
 	}
 	return nil
+}
+
+// TakeHasSent reports whether s has written events since the last call.
+func (s *Subscriber) TakeHasSent() bool { return s.hasSent.Swap(false) }
+
+// isProgressDue reports whether w gets a mark in round, which counts txn.ProgressInterval.
+func (s *Subscriber) isProgressDue(w *watch, round uint64) bool {
+	period := min(uint64(len(s.watches)+watchesPerGroup-1)/watchesPerGroup, maxProgressRounds)
+	return (round+w.id/watchesPerGroup)%period == 0
 }
 
 // Close ends the watches.
@@ -203,6 +214,7 @@ func (s *Subscriber) markUnsent() {
 func (s *Subscriber) writeEvents() {
 	if len(s.buffer) > 0 {
 		s.conn.Write(wire.Frame{Type: store.TypeEvents, Body: s.buffer}, nil)
+		s.hasSent.Store(true)
 	}
 	if s.buffer, s.isUnsent = s.buffer[:0], false; cap(s.buffer) > maxRetainedBufferBytes {
 		s.buffer = nil

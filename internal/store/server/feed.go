@@ -25,7 +25,7 @@ func (s *session) handleChanges(frame wire.Frame) error {
 func (s *session) handleWatch(frame wire.Frame) error {
 	if s.watches == nil {
 		s.watches = s.server.hub.NewSubscriber(s.conn)
-		s.tasks.Go(func() { s.sendKeepalives(s.conn.Context()) })
+		s.tasks.Go(func() { s.sendKeepalives(s.conn.Context(), s.watches.TakeHasSent) })
 	}
 	return s.watches.HandleFrame(frame)
 }

@@ -324,7 +324,7 @@ func startStream[M wire.Message](s *session, request wire.Frame, run func(contex
 	return s.startTask(func() {
 		ctx, cancel := context.WithCancel(s.conn.Context())
 		defer cancel()
-		s.tasks.Go(func() { s.sendKeepalives(ctx) })
+		s.tasks.Go(func() { s.sendKeepalives(ctx, func() bool { return false }) })
 		err := run(ctx, func(message M) error {
 			s.conn.Reply(request, message, nil)
 			return s.conn.WaitWritable(ctx)
@@ -335,7 +335,8 @@ func startStream[M wire.Message](s *session, request wire.Frame, run func(contex
 	})
 }
 
-func (s *session) sendKeepalives(ctx context.Context) {
+// sendKeepalives skips an interval in which other frames were sent, as hasSent reports.
+func (s *session) sendKeepalives(ctx context.Context, hasSent func() bool) {
 	ticker := time.NewTicker(store.KeepaliveInterval)
 	defer ticker.Stop()
 	for {
@@ -345,7 +346,7 @@ func (s *session) sendKeepalives(ctx context.Context) {
 		case <-ticker.C:
 			// A process that is cut off from the log gets no new entries. Its silence makes the
 			// client resume the stream on another process.
-			if !s.server.isCutOff.Load() {
+			if !hasSent() && !s.server.isCutOff.Load() {
 				s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
 			}
 		}

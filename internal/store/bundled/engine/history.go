@@ -22,7 +22,7 @@ const minExpiryInterval = 100 * time.Millisecond
 type snapshot struct {
 	Position
 	stamp rowcache.Stamp
-	// batchTime is the highest Batch.Time applied so far.
+	// batchTime is the highest store.GetClusterTime applied so far.
 	batchTime int64
 	// expiredThrough is that of the last batch, or 0 if none has been applied since Open.
 	expiredThrough int64

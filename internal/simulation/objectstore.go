@@ -1,0 +1,70 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+const maxObjectLatency = 50 * time.Millisecond
+
+var errObjectStore = errors.New("simulated failure of the object store")
+
+// objectStore implements objectstore.Store in memory.
+type objectStore struct {
+	objects map[string][]byte
+	// isFailing makes half of the calls fail, before or after their effect.
+	isFailing bool
+}
+
+func (s *objectStore) runCall(call func() error) error {
+	sleepUpTo(maxObjectLatency)
+	if s.isFailing && rand.N(4) == 0 {
+		return errObjectStore
+	}
+	err := call()
+	if sleepUpTo(maxObjectLatency); s.isFailing && rand.N(3) == 0 {
+		return errObjectStore
+	}
+	return err
+}
+
+func (s *objectStore) Put(_ context.Context, name string, data []byte) error {
+	return s.runCall(func() error {
+		s.objects[name] = bytes.Clone(data)
+		return nil
+	})
+}
+
+func (s *objectStore) Get(_ context.Context, name string) (data []byte, err error) {
+	err = s.runCall(func() error {
+		stored, exists := s.objects[name]
+		if data = bytes.Clone(stored); !exists {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+	return data, err
+}
+
+func (s *objectStore) List(_ context.Context, directory string) (names []string, err error) {
+	err = s.runCall(func() error {
+		isInDirectory := func(name string) bool { return strings.HasPrefix(name, directory+"/") }
+		names = selectElements(slices.Sorted(maps.Keys(s.objects)), isInDirectory)
+		return nil
+	})
+	return names, err
+}
+
+func (s *objectStore) Delete(_ context.Context, name string) error {
+	return s.runCall(func() error {
+		delete(s.objects, name)
+		return nil
+	})
+}
