@@ -33,8 +33,6 @@ const (
 	// A segment is written segmentInterval after its first batch, or once it has segmentBytes.
 	segmentInterval = time.Second
 	segmentBytes    = 16 << 20
-	// maxQueuedBatches are received while a segment is written. Further ones wait in the stores.
-	maxQueuedBatches = 256
 	// pollInterval separates two checks of how far the log has been archived.
 	pollInterval = 50 * time.Millisecond
 	retryDelay   = time.Second
@@ -195,65 +193,6 @@ func (a *Archiver) claimDestination(ctx context.Context) (Position, error) {
 		return a.fetchHead(ctx)
 	}
 	return slices.MaxFunc(ends, func(a, b Position) int { return cmp.Compare(a.Sequence, b.Sequence) }), nil
-}
-
-func (a *Archiver) archiveLog(ctx context.Context) error {
-	batches := make(chan *pb.ChangeBatch, maxQueuedBatches)
-	start := *a.archived.Load()
-	group, ctx := errgroup.WithContext(ctx)
-	var followErr error
-	group.Go(func() error {
-		defer close(batches)
-		followErr = a.cluster.FollowChanges(ctx, start.Sequence, func(batch *pb.ChangeBatch) error {
-			select {
-			case batches <- batch:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-		return nil
-	})
-	group.Go(func() error { return a.writeSegments(ctx, start, batches) })
-	return errors.Join(group.Wait(), followErr)
-}
-
-// writeSegments writes the batches after start until the channel closes.
-func (a *Archiver) writeSegments(ctx context.Context, start Position, batches <-chan *pb.ChangeBatch) (err error) {
-	var records []byte
-	var due <-chan time.Time
-	for current, isOpen := (segment{start: start, end: start}), true; isOpen; {
-		var batch *pb.ChangeBatch
-		select {
-		case batch, isOpen = <-batches:
-		case <-due:
-		}
-		if batch != nil {
-			if err := checkContinuity(current.end, batch); err != nil {
-				return txn.ErrHistoryTruncated.Withf("%w", err)
-			}
-			if len(records) == 0 {
-				due = time.After(segmentInterval)
-			}
-			if records, err = appendMessage(records, batch); err != nil {
-				return err
-			}
-			current.end = getPositionAfter(batch)
-		}
-		if len(records) == 0 || (batch != nil && len(records) < segmentBytes) {
-			continue
-		}
-		// An archiver that is stopped still makes one attempt to write what it has received.
-		err := retry(ctx, "write a segment", func() error {
-			return a.putRecords(context.WithoutCancel(ctx), current.getName(), records)
-		})
-		if err != nil {
-			return err
-		}
-		a.archived.Store(new(current.end))
-		current.start, records, due = current.end, records[:0], nil
-	}
-	return nil
 }
 
 func (a *Archiver) waitUntilArchived(ctx context.Context, sequence uint64) error {

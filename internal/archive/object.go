@@ -3,16 +3,19 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // An object of an archive is objectPreamble and one zstd frame with a checksum. The frame has
@@ -48,14 +51,23 @@ type repository struct {
 func (r *repository) getLabel(name string) []byte { return []byte(r.clusterID + "/" + name) }
 
 // appendMessage appends message as one record.
-func appendMessage(records []byte, message interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
-	encoded, err := message.MarshalVT()
-	return txn.AppendBytes(records, encoded), err
+func appendMessage(records []byte, message wire.Message) ([]byte, error) {
+	size := message.SizeVT()
+	records = slices.Grow(binary.AppendUvarint(records, uint64(size)), size)
+	_, err := message.MarshalToSizedBufferVT(records[len(records) : len(records)+size])
+	return records[:len(records)+size], err
+}
+
+func (r *repository) encodeObject(name string, records []byte) []byte {
+	content := slices.Concat(txn.AppendBytes(nil, r.getLabel(name)), records)
+	return getCompressor().EncodeAll(content, append(make([]byte, 0, len(content)*2/3), objectPreamble...))
 }
 
 func (r *repository) putRecords(ctx context.Context, name string, records []byte) error {
-	content := append(txn.AppendBytes(nil, r.getLabel(name)), records...)
-	data := getCompressor().EncodeAll(content, []byte(objectPreamble))
+	return r.putObject(ctx, name, r.encodeObject(name, records))
+}
+
+func (r *repository) putObject(ctx context.Context, name string, data []byte) error {
 	if err := r.objects.Put(ctx, name, data); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}

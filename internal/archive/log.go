@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// The log passes through a pipeline: it is received, cut into segments, compressed by one goroutine
+// per segment, and written. Segments are written in order, so a crash leaves no gap.
+const (
+	maxQueuedBatches = 256
+	// maxQueuedSegments are compressed or waiting while one is written. Further batches wait in the stores.
+	maxQueuedSegments = 4
+)
+
+// queuedSegment is a segment whose object arrives on data.
+type queuedSegment struct {
+	segment
+	data chan []byte
+}
+
+func (a *Archiver) archiveLog(ctx context.Context) error {
+	batches, segments := make(chan *pb.ChangeBatch, maxQueuedBatches), make(chan queuedSegment, maxQueuedSegments)
+	start := *a.archived.Load()
+	group, ctx := errgroup.WithContext(ctx)
+	// An error of these two stages leaves the later ones running, so what was received is written.
+	followContext, stopFollowing := context.WithCancel(ctx)
+	var followErr, cutErr error
+	group.Go(func() error {
+		defer close(batches)
+		followErr = a.cluster.FollowChanges(followContext, start.Sequence, func(batch *pb.ChangeBatch) error {
+			select {
+			case batches <- batch:
+				return nil
+			case <-followContext.Done():
+				return followContext.Err()
+			}
+		})
+		return nil
+	})
+	group.Go(func() error {
+		defer close(segments)
+		defer stopFollowing()
+		cutErr = a.cutSegments(start, batches, segments)
+		return nil
+	})
+	group.Go(func() error { return a.writeSegments(ctx, segments, stopFollowing) })
+	err := group.Wait()
+	return errors.Join(err, cutErr, followErr)
+}
+
+// cutSegments sends the batches after start to segments, until batches closes.
+func (a *Archiver) cutSegments(
+	start Position, batches <-chan *pb.ChangeBatch, segments chan<- queuedSegment,
+) (err error) {
+	var records []byte
+	var due <-chan time.Time
+	for current, isOpen := (segment{start: start, end: start}), true; isOpen; {
+		var batch *pb.ChangeBatch
+		select {
+		case batch, isOpen = <-batches:
+		case <-due:
+		}
+		if batch != nil {
+			if err := checkContinuity(current.end, batch); err != nil {
+				return txn.ErrHistoryTruncated.Withf("%w", err)
+			}
+			if len(records) == 0 {
+				due = time.After(segmentInterval)
+			}
+			if records, err = appendMessage(records, batch); err != nil {
+				return err
+			}
+			current.end = getPositionAfter(batch)
+		}
+		if len(records) == 0 || (batch != nil && len(records) < segmentBytes) {
+			continue
+		}
+		queued, content := queuedSegment{segment: current, data: make(chan []byte, 1)}, records
+		go func() { queued.data <- a.encodeObject(queued.getName(), content) }()
+		segments <- queued
+		current.start, records, due = current.end, make([]byte, 0, len(records)*9/8), nil
+	}
+	return nil
+}
+
+// writeSegments writes segments until that closes. After a failure it calls stop and discards the rest.
+func (a *Archiver) writeSegments(ctx context.Context, segments <-chan queuedSegment, stop func()) (err error) {
+	for queued := range segments {
+		if err != nil {
+			continue
+		}
+		data := <-queued.data
+		// An archiver that is stopped still makes one attempt to write what it has received.
+		err = retry(ctx, "write a segment", func() error {
+			return a.putObject(context.WithoutCancel(ctx), queued.getName(), data)
+		})
+		if err != nil {
+			stop()
+		} else {
+			a.archived.Store(&queued.end)
+		}
+	}
+	return err
+}
