@@ -251,3 +251,22 @@ func TestLateWatchesShareAReplay(t *testing.T) {
 		}
 	}
 }
+
+// The marks of a connection with many watches are spread over several intervals.
+func TestEachOfManyWatchesGetsTheLastMark(t *testing.T) {
+	const watchCount, batchCount = 300, 10
+	ctx, c := connect(t, &generatedLog{batchSize: 1}, batchCount)
+	var watchers []txn.Watcher
+	for range watchCount {
+		watcher, err := c.Watch(ctx, txn.WatchRequest{Prefix: []byte("quiet/"), HasAfterVersion: true})
+		require.NoError(t, err)
+		watchers = append(watchers, watcher)
+	}
+	for _, watcher := range watchers {
+		for version := uint64(0); version < batchCount; {
+			event, err := watcher.Next(ctx)
+			require.NoError(t, err)
+			version = event.Version
+		}
+	}
+}

@@ -28,6 +28,8 @@ type watch struct {
 	// The node has every event through version, and through that of cursor if that is not nil.
 	version uint64
 	cursor  *cursor
+	// sentVersion is the last one that the node has been told.
+	sentVersion uint64
 	// credit is the number of bytes of events that the node has room for.
 	credit int64
 	// matchIndex is the watch's element of cursor.matches, if it has one.
@@ -119,7 +121,7 @@ func (s *Subscriber) addWatch(frame wire.Frame) error {
 	}
 	w := &watch{
 		subscriber: s, id: frame.RequestID, keyRange: txn.Range{Start: request.Start, End: request.End},
-		version: request.AfterVersion, credit: request.Credit,
+		version: request.AfterVersion, sentVersion: request.AfterVersion, credit: request.Credit,
 	}
 	if err := w.keyRange.Validate(); err != nil {
 		return err
@@ -192,15 +194,19 @@ func (s *Subscriber) isCongested() bool {
 }
 
 func (s *Subscriber) addEvent(w *watch, version uint64, encoded []byte) {
-	w.version, s.buffer = version, txn.AppendBytes(binary.AppendUvarint(s.buffer, w.id), encoded)
+	w.version, w.sentVersion = version, version
+	s.buffer = txn.AppendBytes(binary.AppendUvarint(s.buffer, w.id), encoded)
 	s.markUnsent()
 }
 
 // addProgressMark tells the node the version that w has reached, unless it knows that.
 func (s *Subscriber) addProgressMark(w *watch) {
-	if c := w.cursor; c != nil && c.version > w.version && !s.isCongested() {
+	if w.cursor == nil {
+		return
+	}
+	if version := max(w.version, w.cursor.version); version > w.sentVersion && !s.isCongested() {
 		var scratch [binary.MaxVarintLen64]byte
-		s.addEvent(w, c.version, txn.AppendEvent(scratch[:0], &txn.Event{Version: c.version}))
+		s.addEvent(w, version, txn.AppendEvent(scratch[:0], &txn.Event{Version: version}))
 	}
 }
 
