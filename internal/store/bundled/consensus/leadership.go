@@ -15,6 +15,12 @@ const (
 	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it
 	// ignores candidates. It covers a heartbeat interval and one TCP retransmission timeout of 200 ms.
 	leaderTimeoutTicks = 26
+	// streamingTimeoutTicks replaces it for a leader whose messages have been at most maxStreamGapTicks apart for
+	// minStreamTicks. Those are appends and heartbeats on two connections, whose lost packets the following ones
+	// reveal without a retransmission timeout. See journal/restarts.md.
+	streamingTimeoutTicks = 13
+	maxStreamGapTicks     = 3
+	minStreamTicks        = 100
 	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down.
 	quorumTimeoutTicks = 2 * leaderTimeoutTicks
 	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
@@ -39,9 +45,10 @@ type leadership struct {
 	role           raft.StateType
 	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
 	resignedTerm uint64
-	// leaderTick is when the leader was last heard from.
-	leaderTick   int64
-	campaignTick int64
+	// leaderTick is when the leader was last heard from, and streamTick when its last silence of more than
+	// maxStreamGapTicks ended.
+	leaderTick, streamTick int64
+	campaignTick           int64
 	// electionTerm is the last term whose election has been given time, and electionCount the
 	// number of elections since a leader was known.
 	electionTerm  uint64
@@ -76,7 +83,7 @@ func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
 	r.leaderID, r.role, r.isTransferring = leaderID, role, false
 	switch {
 	case leaderID != raft.None:
-		r.formerLeaderID, r.leaderTick, r.electionCount = leaderID, r.now, 0
+		r.formerLeaderID, r.leaderTick, r.streamTick, r.electionCount = leaderID, r.now, r.now, 0
 		for _, known := range r.peers {
 			known.responseTick = r.now
 		}
@@ -97,6 +104,9 @@ func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
 	}
 	switch raftType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if r.now-r.leaderTick > maxStreamGapTicks {
+			r.streamTick = r.now
+		}
 		r.leaderTick = r.now
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if known != nil {
@@ -158,12 +168,19 @@ func (r *replica) forgetLeader(address string) {
 	r.campaignIfDue()
 }
 
+func (r *replica) getLeaderTimeoutTicks() int64 {
+	if r.leaderTick-r.streamTick >= minStreamTicks {
+		return streamingTimeoutTicks
+	}
+	return leaderTimeoutTicks
+}
+
 func (r *replica) tickLeadership() {
 	if r.isLeader() {
 		r.tickLeader()
 		return
 	}
-	if r.now-r.leaderTick >= leaderTimeoutTicks {
+	if r.now-r.leaderTick >= r.getLeaderTimeoutTicks() {
 		r.forgetLeader(r.addresses[r.leaderID])
 	}
 	r.campaignIfDue()
