@@ -65,6 +65,16 @@ func TestPenaltyOfSlowHolderDoublesWithEachHandoff(t *testing.T) {
 	}
 }
 
+// The new leader's candidate can displace the standby before that has acted on the election.
+func TestNewStandbySeesThatTheHolderWasDeposed(t *testing.T) {
+	for leader, isDeposed := range map[string]bool{"other": true, "holder": false} {
+		holder := &pb.Candidate{Address: "holder", Placement: pb.Candidate_PLACEMENT_LOG_LEADER}
+		m := newMachineWithSlots(&pb.Slot{Candidate: holder, Renewal: 7}, nil)
+		m.observeLogLeader(&pb.View{LeaderAddresses: []string{leader}})
+		require.Equal(t, isDeposed, m.isHolderDeposed(), "leader %s", leader)
+	}
+}
+
 func TestHolderIsDeposedWithTheLeadershipOfItsProcess(t *testing.T) {
 	for name, test := range map[string]struct {
 		leaders   []string
