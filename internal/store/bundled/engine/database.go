@@ -52,8 +52,10 @@ func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.D
 
 // openDatabase opens Pebble. All data reaches it by ingestion, so it needs no log and no memtable.
 func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
-	paced := &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
-	e.fs = paced
+	if err := probeSpace(e.options.FS, e.options.Dir); isDiskFull(err) {
+		return err
+	}
+	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
 	options := &pebble.Options{
 		FS:                         e.fs,
 		Logger:                     pebbleLogger{e.options.Logger},
@@ -115,7 +117,6 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		}
 		return err
 	}
-	paced.isOpen.Store(true)
 	e.pebbleOptions = options
 	if err = e.fs.RemoveAll(e.getStagingDirectory()); err == nil {
 		err = e.fs.MkdirAll(e.getStagingDirectory(), 0o700)

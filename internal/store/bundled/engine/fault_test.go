@@ -74,6 +74,35 @@ func TestManifestWriteWaitsForSpace(t *testing.T) {
 	}
 }
 
+// The disk fills up at each write of Open in turn, and has space again after one failure.
+func TestOpenOnFullDiskFailsOrWaits(t *testing.T) {
+	disk := vfs.NewMem()
+	e := openEngine(t, Options{FS: disk})
+	applyWrites(t, e, makePuts(0, 10, 100)...)
+	makeCheckpoint(t, e)
+	require.NoError(t, e.Close())
+	var remainingWrites atomic.Int64
+	options := e.options
+	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		needsSpace := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate
+		if needsSpace && remainingWrites.Add(-1) == -1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for writeCount, hasFailedWrite := int64(0), true; hasFailedWrite; writeCount++ {
+		remainingWrites.Store(writeCount)
+		reopened, err := Open(options)
+		hasFailedWrite = remainingWrites.Swap(-1) < 0
+		if writeCount == 0 || err != nil {
+			require.ErrorIs(t, err, txn.ErrDiskFull)
+			continue
+		}
+		require.Len(t, reopened.Read(&pb.ReadRequest{Scan: &pb.ScanRange{Limit: 100}}).Rows, 10)
+		require.NoError(t, reopened.Close())
+	}
+}
+
 // TestCheckpointIsAtomicAtEveryFileOperation cuts the power before each write of a checkpoint.
 func TestCheckpointIsAtomicAtEveryFileOperation(t *testing.T) {
 	disk := vfs.NewCrashableMem()

@@ -2,12 +2,43 @@ package engine
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits.
+// Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits. That includes
+// the new manifest of pebble.Open, whose wait nothing can cancel, so probeSpace precedes it.
+
+const (
+	probeFileName = "space-probe"
+	// probeMarginBytes covers the other files that pebble.Open writes.
+	probeMarginBytes = 16 << 10
+)
+
+// probeSpace writes and deletes a file that is larger than the manifest in directory, which need not exist.
+func probeSpace(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if err != nil {
+		directory = fs.PathDir(directory)
+	}
+	var manifestBytes int64
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
+				manifestBytes = max(manifestBytes, info.Size())
+			}
+		}
+	}
+	path := fs.PathJoin(directory, probeFileName)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, manifestBytes+probeMarginBytes))
+	return errors.Join(err, file.Close(), fs.Remove(path))
+}
 
 // isDiskFull reports whether err means that the file system or the user's quota has no space.
 func isDiskFull(err error) bool {
@@ -16,7 +47,7 @@ func isDiskFull(err error) bool {
 
 // waitForSpace reports whether the operation that returned err should be repeated.
 func (f *pacedFS) waitForSpace(err error) bool {
-	if !isDiskFull(err) || !f.isOpen.Load() {
+	if !isDiskFull(err) {
 		return false
 	}
 	f.engine.sleep(writeErrorDelay)

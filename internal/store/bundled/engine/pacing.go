@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,8 +45,6 @@ type pacedFS struct {
 	vfs.FS
 	engine  *Engine
 	limiter *rate.Limiter
-	// isOpen is set once pebble.Open, which reports a full disk as an error, has returned.
-	isOpen atomic.Bool
 }
 
 func (f *pacedFS) Unwrap() vfs.FS { return f.FS }

@@ -68,6 +68,9 @@ func (t *Tracker) DescribeHealth(
 		return "not a member of the cluster: run 'seqkv cluster add'"
 	case process.Address != t.config.Address:
 		return fmt.Sprintf("advertises %s, but the cluster knows it as %s", t.config.Address, process.Address)
+	case report.IsDiskFull:
+		// Recovery and storage both wait for space.
+		return "disk is full"
 	case logProblem != "":
 		return logProblem
 	case t.GetState() == nil || !t.config.Clock.IsRunning() || t.GetView().GetLeader(0).Name == "":
@@ -92,8 +95,6 @@ func (t *Tracker) DescribeHealth(
 			len(report.Loss.Rows), report.Loss.Rows[0].Start)
 	case report.Loss != nil:
 		return "storage lost outcomes to disk damage, and imports them from its peers"
-	case report.IsDiskFull:
-		return "disk is full"
 	case report.Lag > maxReadyLag.Microseconds():
 		return fmt.Sprintf("storage is more than %s behind the log", maxReadyLag)
 	case isWarming:
