@@ -139,7 +139,8 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 		c.Writes = append(c.Writes, write)
 	}
 	if addResults.Failed() || addResults.Len() > 0 {
-		// ValidateBatch cannot see the entries. Leaving the writes out would lose a reported commit.
+		// Not every leader has the entries for ValidateAddResults. Leaving the writes out would lose a
+		// reported commit.
 		return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", t.ID)
 	}
 	if len(t.IdempotencyKey) > 0 {

@@ -70,6 +70,21 @@ func validateResults(batch *pb.Batch) error {
 	return nil
 }
 
+// ValidateAddResults returns a definite error unless detail, from the result of a winner, has one result for each
+// add of t and no other.
+func ValidateAddResults(t *txn.Transaction, detail []byte) error {
+	results, isValid := txn.NewReader(detail), true
+	for index := range t.Mutations {
+		if t.Mutations[index].Kind == txn.MutationAdd {
+			isValid = isValid && results.ReadAddResult().Index == index
+		}
+	}
+	if !isValid || results.Failed() || results.Len() > 0 {
+		return txn.ErrInvalidArgument.Withf("add results of transaction %s do not match its mutations", t.ID)
+	}
+	return nil
+}
+
 func validateRestore(batch *pb.Batch) error {
 	for index, row := range batch.Restore.Rows {
 		if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {

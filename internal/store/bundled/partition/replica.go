@@ -284,6 +284,9 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		if err := store.ValidateBatch(batch); err != nil {
 			return err
 		}
+		if err := r.checkAddResults(batch); err != nil {
+			return err
+		}
 	}
 	if expanded.getKind() == recordEntries {
 		propose = r.Log.Propose
