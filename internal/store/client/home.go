@@ -32,8 +32,10 @@ const (
 	rebalanceHeartbeats = 4
 	// proberCount is the number of store processes that are tried concurrently.
 	proberCount = 3
-	// probeTimeout limits the attempt on one store process.
-	probeTimeout = 500 * time.Millisecond
+	// probeTimeout limits the connection to one store process, and probeDuration the time in which its
+	// failed heartbeats are repeated.
+	probeTimeout  = 500 * time.Millisecond
+	probeDuration = 2 * probeTimeout
 	// maxRetryDelay limits the backoff between failed attempts.
 	maxRetryDelay = 200 * time.Millisecond
 	// retireDelay is how long a healthy former home link stays open for its pending requests.
@@ -226,6 +228,7 @@ type search struct {
 	client    *Client
 	ctx       context.Context
 	finish    context.CancelCauseFunc
+	start     time.Time
 	addresses []string
 	next      atomic.Uint64
 	// failures lets the next prober start early.
@@ -241,7 +244,7 @@ type search struct {
 // first and is never closed here. It fails only when ctx ends or, for the first connection, when
 // a store refuses the handshake.
 func (c *Client) findHome(ctx context.Context, current *link) (*link, *pb.View, error) {
-	s := &search{client: c, addresses: c.listAddresses(), failures: make(chan struct{}, 1)}
+	s := &search{client: c, start: time.Now(), addresses: c.listAddresses(), failures: make(chan struct{}, 1)}
 	s.ctx, s.finish = context.WithCancelCause(ctx)
 	defer s.finish(nil)
 	if current != nil {
@@ -291,12 +294,12 @@ func (s *search) runProber(existing *link) {
 
 // probeLink sends heartbeats until one succeeds, and reports whether l became the result.
 func (s *search) probeLink(l *link) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, 2*probeTimeout)
-	defer cancel()
-	view, err := s.client.sendHeartbeat(ctx, l)
-	for ; err != nil; view, err = s.client.sendHeartbeat(ctx, l) {
+	start := time.Now()
+	view, err := s.sendHeartbeat(l)
+	for ; err != nil; view, err = s.sendHeartbeat(l) {
 		s.recordFailure(err)
-		if l.Context().Err() != nil || l.isLeaving.Load() || !wakeup.Sleep(ctx, CheckInterval) {
+		if l.Context().Err() != nil || l.isLeaving.Load() || time.Since(start) >= probeDuration ||
+			!wakeup.Sleep(s.ctx, CheckInterval) {
 			return false
 		}
 	}
@@ -312,6 +315,18 @@ func (s *search) probeLink(l *link) bool {
 		s.finish(nil)
 	}
 	return s.home == l
+}
+
+// sendHeartbeat gives up a new link early only at the start of the search, when a better one is likely. Otherwise a
+// node for which every store is late, as in an overload, would replace its connections for as long as that lasts.
+func (s *search) sendHeartbeat(l *link) (*pb.View, error) {
+	timeout := CallTimeout
+	if l != s.client.home.Load() && time.Since(s.start) < probeDuration {
+		timeout = probeDuration
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	return s.client.sendHeartbeat(ctx, l)
 }
 
 func (s *search) recordFailure(err error) {

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// dialLateStore returns a link to a store process that answers every request after latency.
+func dialLateStore(latency time.Duration, address, service string) *wire.Conn {
+	nodeEnd, storeEnd := net.Pipe()
+	go func() {
+		conn := wire.Adopt(storeEnd, service, "node")
+		defer conn.Close()
+		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
+			if frame.RequestID != 0 {
+				time.AfterFunc(latency, func() { conn.Reply(frame, &pb.View{State: &pb.State{}}, nil) })
+			}
+		}
+	}()
+	conn := wire.Adopt(nodeEnd, service, address)
+	conn.Peer.ClusterId = "cluster"
+	return conn
+}
+
+func TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The clock stops when this function returns, so the stores must have ended by then.
+		defer time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		client, err := Open(ctx, Config{
+			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b", "c"},
+			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+				return dialLateStore(probeDuration+probeTimeout, address, service), nil
+			},
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		home := client.home.Load()
+		for range 10 {
+			require.Nil(t, client.RefreshClock(t.Context()))
+			require.NoError(t, client.CheckConnected())
+		}
+		require.Same(t, home, client.home.Load())
+	})
+}
