@@ -50,9 +50,9 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
-	b.cluster.AddLatencyToReport(report, now)
 	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
+	b.cluster.AddLatencyToReport(report, now)
 	report.Health = b.cluster.DescribeHealth(report, layout, logProblem, isWarming)
 	return report
 }

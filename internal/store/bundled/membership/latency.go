@@ -12,7 +12,8 @@ import (
 // Each process pings its peers, and adds a delay for lost packets. A slow machine, whether by its CPU or its
 // network, has a long round trip to most of them, and a healthy one only to the slow ones. So a process
 // compares its median with that of the whole cluster and reports a penalty, which nodes, reads and roles all
-// follow. If every machine is slow, none has a penalty. See journal/slow-machines.md.
+// follow. Storage that lags or reads slowly adds to the same penalty (readdelay.go). If every machine is slow, none
+// has a penalty. See journal/slow-machines.md.
 
 const (
 	pingInterval = 100 * time.Millisecond
@@ -41,7 +42,7 @@ const (
 )
 
 var penaltyGauge = metrics.NewGauge("seqkv_store_slowness_percent",
-	"Share of its nodes that this store sheds because its round trip to its peers exceeds theirs.")
+	"Share of its nodes that this store sheds because its round trip or its read delay exceeds its peers'.")
 
 // IsSlow reports whether work should go to other processes than the sender of report, which may be nil.
 func IsSlow(report *clusterpb.Report) bool { return report.GetPenalty() >= slowPenalty }
@@ -80,11 +81,16 @@ type penalty struct {
 	lastUpdate time.Time
 }
 
-// update moves p by the difference between this process's latency and the cluster's.
-func (p *penalty) update(now time.Time, local, cluster time.Duration) {
+// getLatencyExcess returns how far this process's latency exceeds the cluster's, in units of the tolerated difference.
+func getLatencyExcess(local, cluster time.Duration) float64 {
+	return float64(local-cluster) / float64(cluster/4+latencyTolerance)
+}
+
+// update raises p while excess is above 1, and lowers it while excess is below half of that.
+func (p *penalty) update(now time.Time, excess float64) {
 	elapsed := min(now.Sub(p.lastUpdate), 2*TickInterval).Seconds()
 	p.lastUpdate = now
-	switch excess := float64(local-cluster) / float64(cluster/4+latencyTolerance); {
+	switch {
 	case excess > 1:
 		p.value = min(p.value+min(excess-1, 1)*elapsed/penaltyRiseTime.Seconds(), 1)
 	case excess < 0.5:
@@ -92,7 +98,8 @@ func (p *penalty) update(now time.Time, local, cluster time.Duration) {
 	}
 }
 
-// AddLatencyToReport sets the latency and the penalty of report. The goroutine of BuildView calls it.
+// AddLatencyToReport sets the latency and the penalty of report, which has its lag and its read latency. The
+// goroutine of BuildView calls it.
 func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	var measured, reported []int64
 	report.QueueDelay = t.config.Endpoint.LaneActivity.GetQueueDelay().Microseconds()
@@ -110,7 +117,8 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	report.Latency = getLowerMedian(measured)
 	cluster := getLowerMedian(append(reported, report.Latency))
 	local := time.Duration(report.Latency-queueDelay) * time.Microsecond
-	t.penalty.update(now, local, time.Duration(cluster)*time.Microsecond)
+	excess := getLatencyExcess(local, time.Duration(cluster)*time.Microsecond)
+	t.penalty.update(now, max(excess, t.readDelays.measureExcess(now, report, t.GetView())))
 	report.Penalty = uint32(t.penalty.value * MaxPenalty)
 	penaltyGauge.Set(float64(report.Penalty))
 }

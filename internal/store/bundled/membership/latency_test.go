@@ -11,7 +11,7 @@ func TestPenaltyFollowsOnlyALastingDifference(t *testing.T) {
 	p, now := &penalty{}, time.Now()
 	runFor := func(duration, local, cluster time.Duration) float64 {
 		for end := now.Add(duration); now.Before(end); now = now.Add(TickInterval) {
-			p.update(now, local, cluster)
+			p.update(now, getLatencyExcess(local, cluster))
 		}
 		return p.value
 	}

@@ -51,6 +51,7 @@ type Tracker struct {
 	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
 	lastQueueLeaderTime time.Time
 	penalty             penalty
+	readDelays          readDelays
 }
 
 // NewTracker returns a tracker without a topology or peers.
