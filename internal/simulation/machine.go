@@ -133,7 +133,9 @@ func (c *Cluster) start(m *Machine) {
 	c.trace.Logf("start %s", m.name)
 	c.network.SetPower(m.name, true)
 	m.process = process.Start(m.name, m.main, func(err error) {
-		hasDiskFault := m.disk != nil && (m.disk.FailsSyncs || m.disk.IsFull || m == c.damagedStore)
+		// Pebble panics if a shutdown ends its wait for space.
+		hasDiskFault := m.disk != nil &&
+			(m.disk.FailsSyncs || m == c.damagedStore || (m.disk.IsFull && m.process.IsTerminated()))
 		if !hasDiskFault && (err != nil || !m.process.IsTerminated()) {
 			c.failf("exit: %s exited without cause: %v", m.name, err)
 		}

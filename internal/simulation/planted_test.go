@@ -106,6 +106,11 @@ var plantedBugs = []plantedBug{
 		layout: "node-sequencer", faults: "slow-sequencer", expected: `progress: .* is still the sequencer`,
 	},
 	{
+		name: "read-delay-ignored", directory: "internal/store",
+		original: "max(excess, t.readDelays.", replacement: "max(excess, 0*t.readDelays.",
+		layout: "three", faults: "slow-storage", expected: `progress: expected that the former latency returns`,
+	},
+	{
 		name: "zones-ignored", directory: "internal/store",
 		original: "Zone: b.config.Zone,", replacement: "",
 		layout: "automatic", faults: "lose-zone", expected: `progress: expected that \S+ commits`,

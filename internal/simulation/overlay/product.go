@@ -12,6 +12,8 @@ var (
 	bindSource string
 	//go:embed testdata/wire.go
 	wireSource string
+	//go:embed testdata/shard.go
+	shardSource string
 )
 
 // replacedFiles, in internal/wire, give way to wireSource.
@@ -20,6 +22,11 @@ var replacedFiles = []string{"poller_linux.go", "poller_other.go", "rawio_linux.
 // initialVersionPatch lets a layout start at an earlier cluster version, as after an upgrade.
 var initialVersionPatch = Patch{
 	"internal/store/bundled", "ClusterVersion: wire.MaxVersion", "ClusterVersion: wire.GetSimulatedClusterVersion()",
+}
+
+// storageDelayPatch stands in for the CPU time of storage, which is not simulated.
+var storageDelayPatch = Patch{
+	"internal/store/bundled/shard", "c.engine.SetCaughtUp(", "simulateStorageDelay()\nc.engine.SetCaughtUp(",
 }
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and
@@ -52,6 +59,7 @@ func (o *Overlay) setConstant(constant Patch) error {
 func (o *Overlay) patchProduct() error {
 	o.files[filepath.Join(o.moduleRoot, "internal/simulation/process/bind.go")] = bindSource
 	o.files[filepath.Join(o.moduleRoot, "internal/wire/simulation.go")] = wireSource
+	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/shard/simulation.go")] = shardSource
 	for _, name := range replacedFiles {
 		o.files[filepath.Join(o.moduleRoot, "internal/wire", name)] = ""
 	}
@@ -60,5 +68,5 @@ func (o *Overlay) patchProduct() error {
 			return err
 		}
 	}
-	return o.applyPatches(o.moduleRoot, []Patch{initialVersionPatch})
+	return o.applyPatches(o.moduleRoot, []Patch{initialVersionPatch, storageDelayPatch})
 }

@@ -47,6 +47,8 @@ var processes = []*Process{{Name: "driver", exited: make(chan struct{})}}
 type Process struct {
 	// Name is that of the machine, and so is the same after a restart.
 	Name string
+	// StorageDelay is the time that the storage of a store takes for the batches that it has read.
+	StorageDelay time.Duration
 
 	id           int32
 	terminate    context.CancelFunc

@@ -76,7 +76,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 4
 		case membership.GetHealth(report) == membership.HealthWarming:
 			return 3
-		case report.Import != nil:
+		case report.Import != nil || (membership.IsSlow(report) && report.Lag > 0):
 			return 2
 		case name == r.Local.Name:
 			return 0

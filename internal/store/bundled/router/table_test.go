@@ -42,6 +42,15 @@ func TestReadsPreferReadGroupUnlessItImports(t *testing.T) {
 	require.Equal(t, "d", r.orderCopies(assignment)[2].Address)
 }
 
+func TestReadsLeaveSlowLocalStorageWhileItLags(t *testing.T) {
+	r, assignment := newTestTable()
+	assignment.Placement.Members[0], r.Local.Penalty = r.Local.Name, membership.MaxPenalty
+	delete(r.Peers, r.Local.Name)
+	require.Nil(t, r.orderCopies(assignment)[0])
+	r.Local.Lag = membership.TickInterval.Microseconds()
+	require.Nil(t, r.orderCopies(assignment)[2])
+}
+
 func TestImportedCopyGetsReadsGradually(t *testing.T) {
 	r, assignment := newTestTable()
 	copies, report := r.orderCopies(assignment), r.Reports["d"]
