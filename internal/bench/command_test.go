@@ -150,8 +150,8 @@ const nodeSequencerFlag = "--store-flag=--sequencer-priority=0"
 const takeoverMilliseconds = 300.0
 
 // electionMilliseconds is the least time after which followers replace a silent store leader, and with it the
-// sequencer in its process: the leader timeout less a heartbeat interval and a tick.
-const electionMilliseconds = 200.0
+// sequencer in its process: the shorter leader timeout less a heartbeat interval and a tick.
+const electionMilliseconds = 70.0
 
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
@@ -176,6 +176,13 @@ func TestSequencerNodeIsAVictimOfItsOwn(t *testing.T) {
 	report := runBench(t, "--event=kill-both", "--event-duration=1s", "--sequencer-nodes=1")
 	require.Len(t, report.Events[0].Trials[0].Victims, 2)
 	require.Contains(t, report.Events[0].Trials[0].Victims, "node-1")
+}
+
+func TestCheckStaysExactWithBusySequencer(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--event=busy-sequencer", "--event-duration=1s", nodeSequencerFlag)
+	require.Equal(t, "lasting", report.Events[0].Trials[0].Phases[1].Name)
+	require.Positive(t, report.ExcludedCount)
 }
 
 func requireNamespaces(t *testing.T) {

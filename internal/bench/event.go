@@ -23,7 +23,7 @@ const (
 
 // EventSyntax describes the names of events.
 const EventSyntax = "rolling-restart, rolling-upgrade, overload, or ACTION-TARGET[+ACTION-TARGET] with ACTION " +
-	"kill, restart, pause, partition or drop and TARGET sequencer, standby, store-leader, store-follower or both"
+	"kill, restart, pause, partition, drop or busy and TARGET sequencer, standby, store-leader, store-follower or both"
 
 const (
 	// A cluster has recovered when no transaction has been in flight for recoveredAge.
@@ -31,8 +31,10 @@ const (
 	recoveryTimeout = 15 * time.Second
 	// settleTime is the load that a trial includes after the cluster is stable again.
 	settleTime = time.Second
-	// roleMoveTime is the time that roles get to leave a machine that loses packets.
-	roleMoveTime = 5 * time.Second
+	// roleMoveTime is the time that roles should take to leave a slow machine, and roleMoveTimeout the longest
+	// wait for that.
+	roleMoveTime    = 5 * time.Second
+	roleMoveTimeout = 30 * time.Second
 )
 
 // PhaseResult describes the transactions of surviving nodes that finished in one phase of a trial.
@@ -52,6 +54,10 @@ type TrialResult struct {
 	Second  int           `json:"second"`
 	Victims []string      `json:"victims,omitempty"`
 	Phases  []PhaseResult `json:"phases"`
+	// RoleMoveSeconds is the time until no slow victim was the sequencer or the store leader, or zero if that did
+	// not happen. ReadySeconds is the time that the stopped victims took from their start to readiness.
+	RoleMoveSeconds float64 `json:"role_move_s,omitempty"`
+	ReadySeconds    float64 `json:"ready_s,omitempty"`
 	// RecoverySeconds is how long after an overload p99 stayed at or above 50 ms.
 	RecoverySeconds *int `json:"recovery_s,omitempty"`
 }
@@ -237,6 +243,12 @@ func (t *TrialResult) getSummary() string {
 	for _, phase := range t.Phases {
 		parts = append(parts, fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s, failed %d",
 			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry, loadgen.FormatLatency(phase.P99), phase.FailedCount))
+	}
+	if t.RoleMoveSeconds > 0 {
+		parts = append(parts, fmt.Sprintf("roles moved after %.2f s", t.RoleMoveSeconds))
+	}
+	if t.ReadySeconds > 0 {
+		parts = append(parts, fmt.Sprintf("ready after %.2f s", t.ReadySeconds))
 	}
 	if t.RecoverySeconds != nil {
 		parts = append(parts, fmt.Sprintf("p99 recovered within %d s", *t.RecoverySeconds))

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +23,8 @@ const (
 	// actionDrop loses dropShare of the packets from and to its target.
 	actionDrop = "drop"
 	dropShare  = 0.02
+	// actionBusy gives a worker other work that takes all its CPU.
+	actionBusy = "busy"
 
 	targetSequencer     = "sequencer"
 	targetStandby       = "standby"
@@ -30,7 +34,12 @@ const (
 	targetBoth = "both"
 )
 
+var actions = []string{actionKill, actionRestart, actionPause, actionPartition, actionDrop, actionBusy}
+
 type fault struct{ action, target string }
+
+func (f fault) isSlowing() bool  { return f.action == actionDrop || f.action == actionBusy }
+func (f fault) isStopping() bool { return f.action == actionKill || f.action == actionRestart }
 
 // parseFaults parses ACTION-TARGET[+ACTION-TARGET...], in which no target repeats.
 func parseFaults(name string) (faults []fault, ok bool) {
@@ -41,7 +50,7 @@ func parseFaults(name string) (faults []fault, ok bool) {
 			targets = []string{targetSequencer, targetStoreLeader}
 		}
 		for _, target := range targets {
-			if !slices.Contains([]string{actionKill, actionRestart, actionPause, actionPartition, actionDrop}, action) ||
+			if !slices.Contains(actions, action) ||
 				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower}, target) ||
 				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
 				return nil, false
@@ -98,6 +107,10 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 		if err != nil {
 			return err
 		}
+		if _, isWorker := victim.(*loadgen.Worker); fault.action == actionBusy && !isWorker {
+			return fmt.Errorf("action %s needs a node that embeds the library, but the %s is %q; "+
+				"add --store-flag=--sequencer-priority=0", actionBusy, fault.target, name)
+		}
 		if slices.Contains(t.result.Victims, name) {
 			// The sequencer is in the store leader's process.
 			continue
@@ -110,8 +123,8 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 	if err := runConcurrently(injections); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(faults, func(f fault) bool { return f.action == actionDrop }) {
-		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(roleMoveTime)); err != nil {
+	if slices.ContainsFunc(faults, fault.isSlowing) {
+		if err := t.awaitRoleMove(ctx); err != nil {
 			return err
 		}
 		t.beginPhase("lasting")
@@ -120,7 +133,29 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 		return err
 	}
 	t.beginPhase("return")
-	return runConcurrently(repairs)
+	start := time.Now()
+	err := runConcurrently(repairs)
+	if slices.ContainsFunc(faults, fault.isStopping) {
+		t.result.ReadySeconds = time.Since(start).Seconds()
+	}
+	return err
+}
+
+// awaitRoleMove waits until no victim is the sequencer or the store leader, and for at least roleMoveTime.
+func (t *trial) awaitRoleMove(ctx context.Context) error {
+	start := loadgen.Now()
+	for loadgen.Now().Sub(start) < roleMoveTimeout {
+		status, err := t.getStatus(ctx)
+		if err = cmp.Or(err, loadgen.SleepUntil(ctx, loadgen.Now().Add(pollInterval))); err != nil {
+			return err
+		}
+		hasRole := func(name string) bool { return name == status.GetSequencer() || name == status.GetStoreLeader() }
+		if !slices.ContainsFunc(t.result.Victims, hasRole) {
+			t.result.RoleMoveSeconds = loadgen.Now().Sub(start).Seconds()
+			break
+		}
+	}
+	return loadgen.SleepUntil(ctx, start.Add(roleMoveTime))
 }
 
 // prepareFault returns the functions that inject and repair a fault.
@@ -141,6 +176,9 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 	case actionDrop:
 		inject = func() error { return t.network.SetLoss(name, dropShare) }
 		repair = func() error { return t.network.SetLoss(name, 0) }
+	case actionBusy:
+		setBusy := func(isBusy bool) error { return t.fleet.FindWorker(name).Call(ctx, loadgen.Request{IsBusy: &isBusy}) }
+		inject, repair = func() error { return setBusy(true) }, func() error { return setBusy(false) }
 	}
 	excludeAndInject := func() error {
 		victim.ExcludeUntil(loadgen.Never)

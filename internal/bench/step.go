@@ -70,6 +70,8 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		// The logs of a failed run are kept, and need the timeline most.
+		r.fleet.Update(func(measurement *loadgen.Measurement) { _ = measurement.WriteTimeline(r.timeline) })
 		return nil, err
 	}
 	if err := step.Measurement.WriteTimeline(r.timeline); err != nil {

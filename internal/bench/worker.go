@@ -84,6 +84,7 @@ type workerConfig struct {
 func ServeWorker(ctx context.Context) error { return loadgen.ServeWorker(ctx, openWorker) }
 
 type worker struct {
+	*busyWork
 	db       *seqkv.DB
 	workload *workload.Workload
 	// isDirect selects runDirectly.
@@ -105,13 +106,14 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	if nodeProcs == 1 && !config.Connection.isRemote() {
 		nodeGCPercent = singleThreadGCPercent
 	}
+	busy := &busyWork{}
 	configureRuntime := func(isSequencing bool) {
 		if isSequencing {
 			devcluster.SetAffinity(config.SequencerCPUs)
-			runtime.GOMAXPROCS(max(nodeProcs, min(max(runtime.NumCPU(), len(config.SequencerCPUs)), maxSequencerProcs)))
+			busy.setProcs(max(nodeProcs, min(max(runtime.NumCPU(), len(config.SequencerCPUs)), maxSequencerProcs)))
 			debug.SetGCPercent(sequencerGCPercent)
 		} else {
-			runtime.GOMAXPROCS(nodeProcs)
+			busy.setProcs(nodeProcs)
 			debug.SetGCPercent(nodeGCPercent)
 			devcluster.SetAffinity(config.NodeCPUs)
 		}
@@ -125,7 +127,7 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 		err = startPlayerWatches(db, config.Workload, config.WatchCount)
 	}
 	return &worker{
-		db: db, workload: selected, isDirect: config.Workload.Name == workload.Market,
+		busyWork: busy, db: db, workload: selected, isDirect: config.Workload.Name == workload.Market,
 		refusalRetryTimeout: config.RefusalRetryTimeout,
 	}, err
 }

@@ -36,6 +36,8 @@ type Request struct {
 	StopProfile  bool   `json:"stop_profile,omitempty"`
 	// HeapProfile is the path of an allocation profile to write.
 	HeapProfile string `json:"heap_profile,omitempty"`
+	// IsBusy starts or ends other work that takes all the CPU of a Target with a method SetBusy(bool).
+	IsBusy *bool `json:"is_busy,omitempty"`
 	// Report asks for Reply.Counters and Reply.Errors.
 	Report bool `json:"report,omitempty"`
 }
@@ -127,6 +129,9 @@ func (s *workerServer) handle(request *Request) Reply {
 	var reply Reply
 	if request.Schedule != nil {
 		s.generator.setSchedule(*request.Schedule)
+	}
+	if target, ok := s.target.(interface{ SetBusy(bool) }); ok && request.IsBusy != nil {
+		target.SetBusy(*request.IsBusy)
 	}
 	if request.Report {
 		reply.Counters, reply.Errors = s.target.GetCounters(), s.generator.takeErrors()

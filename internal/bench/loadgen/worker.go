@@ -19,8 +19,9 @@ import (
 const (
 	// callTimeout bounds one control request, including a worker's connection to its target.
 	callTimeout = 60 * time.Second
-	// stopTimeout is how long a worker may take to finish its transactions after SIGTERM.
-	stopTimeout = 30 * time.Second
+	// stopTimeout is how long a worker may take to finish its transactions after SIGTERM. One transaction may
+	// query its outcome for 30 s after its read and its commit have timed out.
+	stopTimeout = time.Minute
 )
 
 // Worker is the coordinator's handle of one worker process, across restarts. Start, Stop and Kill
