@@ -21,6 +21,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/storeprocess"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -110,7 +111,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")
 	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
 		"priority of this store for the sequencer lease, which it wins over a node of equal --priority; 0 excludes it")
-	nice := flags.Int("nice", defaultStoreNice, "nice value that the store takes if it may and was started without one")
+	nice := flags.Int("nice", defaultStoreNice,
+		"nice value that the store takes once it has caught up, if it may and was started without one")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
@@ -145,13 +147,15 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return err
 		}
 		if app.ownsProcess {
-			platform.SetDefaultNice(*nice)
 			// The threads are governed during the shutdown too.
 			go platform.GovernProcs(context.WithoutCancel(command.Context()))
 		}
 		backend, err := openers[*backendName](command.Context(), settings)
 		if err != nil {
 			return err
+		}
+		if app.ownsProcess {
+			go setNiceAfterCatchUp(command.Context(), backend, *nice)
 		}
 		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version", buildinfo.GetVersion())
 		stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
@@ -165,6 +169,17 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		return errors.Join(err, backend.Close())
 	}
 	return command
+}
+
+// setNiceAfterCatchUp keeps the replay of a store, which uses many cores, below the stores that serve on its machine.
+func setNiceAfterCatchUp(ctx context.Context, backend store.Backend, nice int) {
+	const pollInterval = 20 * time.Millisecond
+	for replaying, ok := backend.(interface{ IsAvoided() bool }); ok && replaying.IsAvoided(); {
+		if !wakeup.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+	platform.SetDefaultNice(nice)
 }
 
 func selectAdvertisedAddress(advertised, listenAddress string, bound net.Addr) (string, error) {

@@ -26,7 +26,7 @@ var initialVersionPatch = Patch{
 
 // storageDelayPatch stands in for the CPU time of storage, which is not simulated.
 var storageDelayPatch = Patch{
-	"internal/store/bundled/shard", "c.engine.SetCaughtUp(", "simulateStorageDelay()\nc.engine.SetCaughtUp(",
+	"internal/store/bundled/shard", "d.engine.SetCaughtUp(", "simulateStorageDelay()\nd.engine.SetCaughtUp(",
 }
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and

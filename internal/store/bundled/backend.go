@@ -72,13 +72,14 @@ func Open(config Config) (*Backend, error) {
 		b.cluster.OfferTopology(stored)
 		b.cluster.AdoptTopology(stored)
 	}
+	// Storage loads its cache while the logs are verified. It reads no batch before the monitor runs.
+	b.tasks.Go(func() { b.cancel(b.shards.Run(b.ctx)) })
 	if err := b.replicas.Place(b.ctx, stored); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	config.Endpoint.Handle(transport.ServiceName, b.serveConnection)
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
-	b.tasks.Go(func() { b.cancel(b.shards.Run(b.ctx)) })
 	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx, &b.retention) })
 	b.tasks.Go(func() { b.controller.Run(b.ctx) })
 	return b, nil

@@ -9,8 +9,8 @@ import (
 
 const (
 	latencyWindow = 500 * time.Millisecond
-	// maxLatencySample keeps one pause from dominating a window.
-	maxLatencySample = 100 * time.Millisecond
+	// maxLatencySample keeps one pause from dominating a window, but tells a slow process from busy ones.
+	maxLatencySample = 400 * time.Millisecond
 )
 
 // latencyMeter measures the mean duration of the reads in each window.
