@@ -56,7 +56,7 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 }
 
 // orderCopies puts this process first and then the copy in its read group. Copies that are
-// cold, behind or incomplete, or whose process is importing, stopping or slow, go last.
+// cold, behind or incomplete, or whose process is stopping or slow, go last.
 func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
 	names := slices.DeleteFunc(
 		topology.GetHolders(assignment.Placement),
@@ -76,7 +76,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 4
 		case membership.GetHealth(report) == membership.HealthWarming:
 			return 3
-		case report.Import != nil || (membership.IsSlow(report) && report.Lag > 0):
+		case membership.IsSlow(report) && report.Lag > 0:
 			return 2
 		case name == r.Local.Name:
 			return 0

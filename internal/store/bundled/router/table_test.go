@@ -35,10 +35,12 @@ func newTestTable() (*routingTable, *clusterpb.Shard) {
 	return &routingTable{View: r}, assignment
 }
 
-func TestReadsPreferReadGroupUnlessItImports(t *testing.T) {
+func TestReadsPreferReadGroupUnlessItIsSlow(t *testing.T) {
 	r, assignment := newTestTable()
 	require.Equal(t, "d", r.orderCopies(assignment)[0].Address)
 	r.Reports["d"].Import = &clusterpb.ImportReport{}
+	require.Equal(t, "d", r.orderCopies(assignment)[0].Address)
+	r.Reports["d"].Penalty = membership.MaxPenalty
 	require.Equal(t, "d", r.orderCopies(assignment)[2].Address)
 }
 
