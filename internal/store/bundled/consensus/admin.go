@@ -126,8 +126,9 @@ func (r *replica) stepForceRecovery() error {
 	return r.describeRecovery()
 }
 
-// PrepareShutdown waits until no peer is recovering and then hands leadership over, within ctx.
-func (l *Log) PrepareShutdown(ctx context.Context) error {
+// PrepareShutdown waits until no peer is recovering and then hands leadership over, within ctx. The
+// successor is the member with preferredName, if there is a healthy one.
+func (l *Log) PrepareShutdown(ctx context.Context, preferredName string) error {
 	return l.retryUntilDone(ctx, func(r *replica) error {
 		r.isStopping = true
 		r.advance()
@@ -135,7 +136,9 @@ func (l *Log) PrepareShutdown(ctx context.Context) error {
 			return err
 		}
 		// Without a healthy successor there is nothing to wait for.
-		if r.transferLeadership("") == nil {
+		if r.startHandoff(preferredName) == nil {
+			// If this transfer times out, the next goes to the most current voter.
+			preferredName = ""
 			return txn.ErrUnavailable.Withf("the successor has not taken over in term %d", r.term)
 		}
 		// The successor may need this replica's vote.
@@ -144,4 +147,12 @@ func (l *Log) PrepareShutdown(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// startHandoff transfers leadership to the voter with preferredName, or else to the most current one.
+func (r *replica) startHandoff(preferredName string) error {
+	if r.transferLeadership(preferredName) == nil {
+		return nil
+	}
+	return r.transferLeadership("")
 }

@@ -339,11 +339,23 @@ func TestTransferAndRollingRestart(t *testing.T) {
 	for _, replica := range c.replicas {
 		require.NoError(t, c.waitForLeader().TransferLeadership(c.ctx, replica.config.Name))
 		last := c.commitEntries(3, 10)
-		require.NoError(t, replica.PrepareShutdown(c.ctx))
+		require.NoError(t, replica.PrepareShutdown(c.ctx, ""))
 		require.False(t, replica.GetLeader().IsLocal)
 		c.stopReplica(replica)
 		c.startReplica(replica)
 		c.requireEntry(last, c.replicas...)
+	}
+}
+
+func TestShutdownPrefersTheNamedSuccessor(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		s, leader, followers := startGroup(1, 3, "")
+		require.NoError(t, leader.startHandoff(followers[index].name))
+		s.processOutput(leader)
+		s.runFor(20 * time.Millisecond)
+		require.Same(t, followers[index], s.findLeader())
+		require.NoError(t, followers[index].startHandoff("absent"), "any voter replaces a name that is no member")
 	}
 }
 
@@ -362,9 +374,9 @@ func TestShutdownWaitsForRecoveringPeer(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
 	defer cancel()
-	assert.ErrorContains(t, leader.PrepareShutdown(ctx), recovering.config.Name)
+	assert.ErrorContains(t, leader.PrepareShutdown(ctx, ""), recovering.config.Name)
 	recovering.faults.syncGate.Unlock()
-	require.NoError(t, leader.PrepareShutdown(c.ctx))
+	require.NoError(t, leader.PrepareShutdown(c.ctx, ""))
 }
 
 // runOnLeader repeats an administrative call until it reaches the leader.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -218,10 +219,17 @@ func (s *Set) PrepareShutdown(ctx context.Context) error {
 	errs := make([]error, len(replicas))
 	var handoffs sync.WaitGroup
 	for index, local := range replicas {
-		handoffs.Go(func() { errs[index] = local.Log.PrepareShutdown(ctx) })
+		handoffs.Go(func() { errs[index] = local.Log.PrepareShutdown(ctx, local.findSequencerName()) })
 	}
 	handoffs.Wait()
 	return errors.Join(errs...)
+}
+
+// findSequencerName returns the holder of the lease, or else its standby, if r is the commit log. The lease follows
+// the leadership, so any other successor would cause a second handoff.
+func (r *Replica) findSequencerName() string {
+	state, _ := r.GetState()
+	return cmp.Or(state.GetHolder(), state.GetStandby()).GetCandidate().GetName()
 }
 
 // Close closes all replicas. The contexts given to Place must have ended.
