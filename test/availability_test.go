@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +35,14 @@ func waitForError(t *testing.T, expected string, call func(context.Context) erro
 		}
 		return nil
 	}))
+}
+
+// timeCommits waits until every client commits, and logs how long that took after event.
+func timeCommits(t *testing.T, cluster *harness.Cluster, event string) {
+	t.Helper()
+	start := time.Now()
+	require.NoError(t, harness.WaitForCommits(newTimeoutContext(t, harness.RecoveryTimeout), cluster.Clients))
+	t.Logf("every client committed %s after %s", time.Since(start).Round(time.Millisecond), event)
 }
 
 // TestRestartWhileStoreIsGone sends SIGTERM at once, so the store must wait for the demotion of the lost one.
@@ -62,10 +71,10 @@ func TestRestartWhileStoreIsGone(t *testing.T) {
 				return err
 			})
 			require.NoError(t, errors.Join(restarted.Stop(), restarted.Start()))
-			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			timeCommits(t, cluster, "the start that followed SIGTERM")
 			cluster.Stores[2].Kill()
 			require.NoError(t, cluster.Stores[2].Start())
-			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			timeCommits(t, cluster, "the start that followed SIGKILL")
 
 			require.NoError(t, cluster.WaitForRecovery(t.Context()))
 			stop()
@@ -113,7 +122,7 @@ func TestQueueStoreDoesNotReturnFromCrashOfAll(t *testing.T) {
 			require.NoError(t, store.Start())
 		}
 	}
-	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	timeCommits(t, cluster, "the start of the other stores")
 
 	remedy := regexp.MustCompile(
 		`partitions \[1\] await stores \["` + lost.Name + `"\].* run: seqkv (cluster recover \S+ \S+)`)

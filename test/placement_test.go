@@ -67,7 +67,7 @@ func TestAutomaticPlacement(t *testing.T) {
 	})
 	for zone := range slices.Chunk(cluster.Stores, len(cluster.Stores)/automaticOptions.ZoneCount) {
 		killAll(zone)
-		require.NoError(t, harness.WaitForCommits(newTimeoutContext(t, harness.RecoveryTimeout), cluster.Clients))
+		timeCommits(t, cluster, "the loss of a zone")
 		for _, store := range zone {
 			// Beside this size all shards are small, whatever the workload has written.
 			store.Command = append(store.Command, "--min-shard-size", "1GiB")
