@@ -40,6 +40,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Catch-up of a returning store](catch-up.md)
 - [Restarts while a store is gone](demotion.md)
 - [Restarts and failovers](restarts.md)
+- [Replay after a kill](replay.md)
+- [A full disk at the start, and mismatched add results](invalid-input-to-storage.md)
 - [Moving work off slow stores](slow-machines.md)
 - [Moving roles off slow machines](slow-roles.md)
 - [Stores on a machine that is shared with nodes](shared-machine.md)

@@ -26,8 +26,21 @@ Of three runs of `--event rolling-restart,kill-store-leader,pause-store-leader` 
 with 82 s of load. The first was stopped by a timeout of 125 s, just after a store had restarted. The third exited
 with code 1 after about two minutes. Its last messages were `no store process can serve`, with
 `handshake with ...: context deadline exceeded`, and `transaction was aborted`. Neither printed the result of its
-answer check, and their logs were not kept. It is not known whether the fault is in the stores or in the benchmark.
-To investigate, repeat the command with `--dir`.
+answer check, and their logs were not kept.
+
+The first was probably no hang: with 82 s of load, the load of the players and the final scan, the finished run needed
+almost as long, mostly for stores to become ready ([replay.md](replay.md)).
+
+The last messages of the third are those of a node's log, whose end the benchmark prints when a node fails to stop or to
+connect. The same command on an overloaded machine wrote both into the logs of the nodes, while commits fell to 700 per
+second. Two faults can then end a run, and which one did is not known:
+
+- A node gave up each heartbeat after 1 s and tried another connection. While every store was later than that, a
+  restarted node could not connect within its 20 s, and a running one kept replacing its connections and never resent a
+  failed request. `TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate` reproduces this. A late heartbeat now stays pending.
+- The benchmark gave a node 30 s to stop, but one transaction may take 40 s to learn its outcome.
+
+What overloaded that run is not known either. The benchmark now also writes its timeline when it fails.
 
 ## Stalls on earlier commits
 

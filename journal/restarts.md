@@ -168,5 +168,25 @@ touch of the row cache's pages, and another quarter to a compaction.
 
 Joining the next batches on a second goroutine was built and dropped. The replay took 1.7 to 2.8 s without
 it and 1.7 to 2.9 s with it (three alternating runs, on a loaded machine), so the join was not what it waited
-for. Not tried: touching the cache's pages on several threads at the start, holding compactions until the
-store is ready, and applying many old batches as one snapshot.
+for. [replay.md](replay.md) continues this.
+
+## A shorter timeout for a streaming leader
+
+A kill of the leader at 30,000 tx/s stalled for 386 ms; 672 ms. The timeline had 255 ms until the election, 3 ms for it,
+and 79 ms until the standby held the lease. The rest was retries: the most popular player's queue takes about as long to
+drain as it took to build. So each millisecond of detection costs two.
+
+| Option | Verdict |
+|---|---|
+| Notice the closed connections sooner | They close 200 to 480 ms after SIGKILL of a store with 4 GB, and a pause closes none. |
+| 130 ms always | An idle link needs 200 ms to repeat one lost heartbeat. |
+| **130 ms after a second in which the leader was never silent for over 30 ms** | Chosen. A stream of appends repairs a loss at once, and heartbeats have another connection. A leader that is irregular, such as one short of CPU, keeps 260 ms. |
+
+The cost is an election and a takeover, about 80 ms, when a regular leader stalls for 130 to 260 ms.
+
+The same run showed a pause of the leader at 812 ms; 1.2 s. The new leader's candidate had displaced the standby 4 ms
+after the election, before that one acted. The new standby had never seen the holder lead, and timed it for another
+400 ms. It now compares the rank in the holder's slot with its first view.
+
+On SIGTERM the lease went to the standby and the leadership to the most current follower. When those differed, the lease
+moved again 280 ms later. The leadership now follows the lease. Neither change was measured alone.

@@ -68,7 +68,7 @@ Simulated time then passed so slowly that the run seemed to hang. Runs now end a
 - `Commit` could take twice its timeout: the read that checks a duplicate had its own. Fixed.
 - For about 200 ms after a partition, a ready store refuses `set-replicas 5` with "too few reachable
   store processes". Nothing promises otherwise, so the simulation repeats operator commands.
-- A store that starts on a full disk exits with Pebble's panic instead of an error. Left as it is.
+- A store that starts on a full disk exited with Pebble's panic instead of an error. [Fixed](invalid-input-to-storage.md).
 - No lost commit or wrong answer in about 2,000 seeds, over several commits. Preemption around
   mutexes, idle workloads and load bursts were added to widen the search, and have found nothing yet.
 

@@ -17,7 +17,25 @@ within minutes. Their nodes are more than 1% of the load, so they set the p99.
 Nodes choose by weighted rendezvous hashing, so a change of one penalty moves only the nodes that it must.
 The lower median makes one slow peer of two harmless. PostgreSQL gateways have no penalty.
 
-## Gain
+## Lagging storage and slow reads
+
+In two soaks a store kept its nodes although it made them fail: once its storage lagged by up to a second, and once its
+reads took seconds with no lag ([soak.md](soak.md)). Answering a ping needs neither storage nor much CPU.
+
+The penalty now also follows the sum of the lag and the mean read time, which the reports already had. Each alone fails:
+reads are fast again once they go to another copy, and a slow disk causes no lag. The objections in the table apply less
+than expected. A store without nodes still reads for its own barrier, and so sheds its penalty over 20 s and settles at
+the share that it can carry. A store that is slow from scans should lose its other nodes too.
+
+- The lag comes in steps of 50 ms. Compared raw, each of three equally lagging stores would be above the median a third of
+  the time, and all would gain a penalty. So each store averages every report over a second.
+- That average alone would let a pause of 0.5 s raise the penalty for seconds afterwards, so the current sample caps it.
+- The sequencer reads from its own store wherever the nodes are. So a slow store also forwards its reads while it lags.
+
+In the simulation, `slow-storage` delays one store's storage by 40 ms and requires the former latency to return. It does
+not return with the planted bug `read-delay-ignored`.
+
+## Gain of the round trip
 
 12 stores at 60,000 tx/s, single runs of 8 s on the same VMs: p50 57 and p99 206 ms without penalties, and 56
 and 167 with them. That is within the variation between runs. One to four stores had a penalty at the end of a
