@@ -134,6 +134,7 @@ func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 		conn, err := l.config.Endpoint.Dial(dialContext, k.address, getServiceName(l.config.Group))
 		cancel()
 		if err == nil {
+			connectTime := time.Now()
 			conn.Send(wire.Frame{Type: typeLinkHello}, k.hello)
 			k.setConn(conn)
 			var watcher sync.WaitGroup
@@ -142,7 +143,10 @@ func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 			watcher.Wait()
 			// Whatever broke the control link has probably broken the bulk link too.
 			links.bulk.closeConn()
-			delay = minRedialDelay
+			// A process whose replica is closed accepts a link and ends it at once.
+			if time.Since(connectTime) > maxRedialDelay {
+				delay = minRedialDelay
+			}
 		} else {
 			l.logger.Debug("cannot connect to replica", "address", k.address, "error", err)
 		}

@@ -1,0 +1,25 @@
+package consensus
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+func TestLinkBacksOffFromPeerThatClosesAtOnce(t *testing.T) {
+	t.Parallel()
+	const linkCount, attemptCount = 2, 12
+	c := startCluster(t, 2, nil)
+	var acceptCount atomic.Int32
+	closed := c.replicas[1]
+	require.NoError(t, closed.Log.Close())
+	start := time.Now()
+	closed.Log.config.Endpoint.Handle(getServiceName(closed.config.Group), func(*wire.Conn) { acceptCount.Add(1) })
+	require.Eventually(t, func() bool { return acceptCount.Load() >= linkCount*attemptCount }, testTimeout, minRedialDelay)
+	// One link has made attemptCount attempts, of which the last six each follow maxRedialDelay.
+	require.Greater(t, time.Since(start), 3*maxRedialDelay)
+}
