@@ -46,8 +46,8 @@ type Endpoint struct {
 	clusterID      atomic.Pointer[string]
 	clusterVersion atomic.Uint32
 	handlers       sync.Map // Service name to func(*Conn).
-	conns          sync.Map // The keys are the open connections.
 	nodeServices   sync.Map // The services of HandleNodes.
+	conns          connIndex
 }
 
 // SetClusterID makes handshakes refuse peers of other clusters. A peer that does not know its
@@ -153,7 +153,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, er
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	e.trackConn(conn)
+	e.conns.add(conn)
 	return conn, nil
 }
 
@@ -203,7 +203,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 				}
 				return
 			}
-			e.trackConn(conn)
+			e.conns.add(conn)
 			handler(conn)
 		})
 	}

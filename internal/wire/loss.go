@@ -3,6 +3,8 @@ package wire
 import (
 	"context"
 	"math"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -20,10 +22,45 @@ const (
 // segmentCounts has the data segments of one direction, and those among them that show a loss.
 type segmentCounts struct{ total, lost uint32 }
 
-// trackConn makes conn known to the LossMeters of e until it closes.
-func (e *Endpoint) trackConn(conn *Conn) {
-	e.conns.Store(conn, nil)
-	context.AfterFunc(conn.ctx, func() { e.conns.Delete(conn) })
+// connIndex has the open connections of an Endpoint. A store has thousands, and a LossMeter for each peer.
+type connIndex struct {
+	mutex sync.Mutex
+	// byPeer has no empty slices.
+	byPeer map[string][]*Conn
+}
+
+// add keeps conn in the index until it closes.
+func (i *connIndex) add(conn *Conn) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.byPeer == nil {
+		i.byPeer = make(map[string][]*Conn)
+	}
+	i.byPeer[conn.Peer.Name] = append(i.byPeer[conn.Peer.Name], conn)
+	context.AfterFunc(conn.ctx, func() { i.remove(conn) })
+}
+
+func (i *connIndex) remove(conn *Conn) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	name := conn.Peer.Name
+	i.byPeer[name] = slices.DeleteFunc(i.byPeer[name], func(other *Conn) bool { return other == conn })
+	if len(i.byPeer[name]) == 0 {
+		delete(i.byPeer, name)
+	}
+}
+
+// listConns returns the connections to the process with peerName, or all for "".
+func (i *connIndex) listConns(peerName string) (conns []*Conn) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if peerName != "" {
+		return slices.Clone(i.byPeer[peerName])
+	}
+	for _, peerConns := range i.byPeer {
+		conns = append(conns, peerConns...)
+	}
+	return conns
 }
 
 // LossMeter estimates the recent packet loss on the connections of an Endpoint, from the kernel's counters.
@@ -51,12 +88,10 @@ func (m *LossMeter) MeasureDelay(now time.Time) time.Duration {
 		m.total[direction], m.lost[direction] = decay*m.total[direction], decay*m.lost[direction]
 	}
 	current := make(map[*Conn][2]segmentCounts, len(m.previous))
-	for key := range m.endpoint.conns.Range {
-		if conn := key.(*Conn); m.peerName == "" || conn.Peer.Name == m.peerName {
-			if counts, err := countSegments(conn.socket.Conn); err == nil {
-				current[conn] = counts
-				m.addSegments(conn, counts)
-			}
+	for _, conn := range m.endpoint.conns.listConns(m.peerName) {
+		if counts, err := countSegments(conn.socket.Conn); err == nil {
+			current[conn] = counts
+			m.addSegments(conn, counts)
 		}
 	}
 	m.previous, m.lastTime = current, now
