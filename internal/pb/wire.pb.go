@@ -286,12 +286,15 @@ func (x *Hello) GetBuild() string {
 
 // Error is the body of an error frame. Its fields are frozen.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          uint32                 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    uint32                 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// Tells the refusal of a read for the size of its result from other errors with its reason.
+	// Protocol version 3 does not set it.
+	IsResultTooLarge bool `protobuf:"varint,4,opt,name=is_result_too_large,json=isResultTooLarge,proto3" json:"is_result_too_large,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -343,6 +346,13 @@ func (x *Error) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Error) GetIsResultTooLarge() bool {
+	if x != nil {
+		return x.IsResultTooLarge
+	}
+	return false
 }
 
 // Candidate is a node that may become the sequencer.
@@ -3029,11 +3039,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"maxVersion\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x14\n" +
-	"\x05build\x18\x06 \x01(\tR\x05build\"M\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\"|\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xa1\x02\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12-\n" +
+	"\x13is_result_too_large\x18\x04 \x01(\bR\x10isResultTooLarge\"\xa1\x02\n" +
 	"\tCandidate\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

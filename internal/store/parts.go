@@ -21,7 +21,7 @@ type ReadFunc func(context.Context, *pb.ReadRequest) (*pb.ReadResult, error)
 func ReadInParts(ctx context.Context, read ReadFunc, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	result, err := read(ctx, request)
 	ids := request.OutcomeIds
-	// ErrReadTooLarge has no reason of its own. Any other invalid request fails in its first part.
+	// Protocol version 3 does not mark ErrReadTooLarge. Any other invalid request fails in its first part.
 	if !errors.Is(err, txn.ErrInvalidArgument) || len(ids) < 2 || len(request.Keys) > 0 || request.Scan != nil {
 		return result, err
 	}

@@ -28,7 +28,8 @@ func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
 }
 
 // ErrReadTooLarge is the error of a read whose values exceed txn.MaxReadBytes, or whose outcomes are too large.
-var ErrReadTooLarge = txn.ErrInvalidArgument.Withf("values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes)
+var ErrReadTooLarge = txn.MarkResultTooLarge(txn.ErrInvalidArgument.Withf(
+	"values of the requested keys exceed the limit of %d bytes per read", txn.MaxReadBytes))
 
 // ErrLargeResult answers a node's read that exceeds its max_bytes. The node sends it again with more.
 var ErrLargeResult = &txn.Error{
@@ -48,7 +49,7 @@ func GetByteLimit(request *pb.ReadRequest, limit int) int {
 // cut by it. The limits of the API do not count.
 func ExceedsMaxBytes(request *pb.ReadRequest, result *pb.ReadResult, resultBytes int) bool {
 	return GetByteLimit(request, txn.MaxScanBytes) < txn.MaxScanBytes && (resultBytes > int(request.MaxBytes) ||
-		result.Error.GetMessage() == ErrReadTooLarge.Message ||
+		result.Error.GetIsResultTooLarge() ||
 		(result.More && len(result.Rows) < int(request.Scan.GetLimit())))
 }
 

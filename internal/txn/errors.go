@@ -92,6 +92,19 @@ func (e *Error) WithID(id ID) *Error {
 	return &clone
 }
 
+// errResultTooLarge is a cause and not a reason, because clients know its errors as ErrInvalidArgument.
+var errResultTooLarge = errors.New("result is too large")
+
+// MarkResultTooLarge returns a copy of err for which IsResultTooLarge is true.
+func MarkResultTooLarge(err *Error) *Error {
+	clone := *err
+	clone.cause = errResultTooLarge
+	return &clone
+}
+
+// IsResultTooLarge reports whether err refuses a read for the size of its result.
+func IsResultTooLarge(err error) bool { return errors.Is(err, errResultTooLarge) }
+
 // AsError converts a non-nil err to an Error. An unclassified error becomes ErrUnavailable,
 // which promises nothing about the outcome.
 func AsError(err error) *Error {

@@ -207,7 +207,10 @@ func EncodeError(err error) *pb.Error {
 		return nil
 	}
 	classified := txn.AsError(err)
-	return &pb.Error{Code: uint32(classified.Code), Reason: classified.Reason, Message: classified.Message}
+	return &pb.Error{
+		Code: uint32(classified.Code), Reason: classified.Reason, Message: classified.Message,
+		IsResultTooLarge: txn.IsResultTooLarge(err),
+	}
 }
 
 // DecodeError is the inverse of EncodeError.
@@ -215,7 +218,11 @@ func DecodeError(encoded *pb.Error) error {
 	if encoded == nil {
 		return nil
 	}
-	return &txn.Error{Code: txn.Code(encoded.Code), Reason: encoded.Reason, Message: encoded.Message}
+	err := &txn.Error{Code: txn.Code(encoded.Code), Reason: encoded.Reason, Message: encoded.Message}
+	if encoded.IsResultTooLarge {
+		return txn.MarkResultTooLarge(err)
+	}
+	return err
 }
 
 // GetError returns the error in a TypeError frame, and nil for other types.
