@@ -15,7 +15,7 @@ copy to read. The freshness barrier was spread over `barrier.go`, `vote.go` and 
 | Move the files and give each package one large interface that `Backend` implements | Rejected: the pointer back remains under another name. |
 | Give each part its own state, and pass the lower parts as small interfaces or functions | Chosen. `Backend.createParts` builds them in dependency order. |
 | Put the barrier in `consensus` | Rejected: two of its three paths need peers and batch positions, which are above Raft. It is the package `barrier`, and its users see a one-method interface. |
-| Send the health as a new enum field | Not done, because this change alters no format. `membership.Health` decodes the two strings of protocol 3 in one place, and a test freezes them. |
+| Send the health as a new enum field | Done afterwards, as `Report.readiness`. The two strings that protocol 3 compares are still sent, and are converted once, when an old peer's report arrives. |
 
 `waitlist`, `codec`, `transport`, `datadir` and `admin` were not planned. The first four are used by several
 packages that must not import each other, and `admin` keeps the controller out of the composition.

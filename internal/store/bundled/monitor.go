@@ -53,7 +53,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
 	b.cluster.AddLatencyToReport(report, now)
-	report.Health = b.cluster.DescribeHealth(report, layout, logProblem, isWarming)
+	b.cluster.AddHealthToReport(report, layout, logProblem, isWarming)
 	return report
 }
 

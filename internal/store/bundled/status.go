@@ -48,7 +48,7 @@ func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
 // depend on peers, during whose absence this process is the one to use.
 func (b *Backend) IsAvoided() bool {
 	local := b.cluster.GetView().Local
-	return membership.GetHealth(local) != membership.HealthReady || local.Lag > router.MaxReadLag.Microseconds()
+	return !membership.IsReady(local) || local.Lag > router.MaxReadLag.Microseconds()
 }
 
 // CheckReady implements store.Backend.
@@ -64,7 +64,7 @@ func (b *Backend) checkServing() error {
 	if b.ctx.Err() != nil {
 		return txn.AsError(context.Cause(b.ctx))
 	}
-	if local := b.cluster.GetView().Local; membership.GetHealth(local) != membership.HealthReady {
+	if local := b.cluster.GetView().Local; !membership.IsReady(local) {
 		return txn.ErrUnavailable.Withf("%s", local.Health)
 	}
 	return nil

@@ -24,6 +24,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Readiness is the part of a process's condition on which other processes act.
+type Readiness int32
+
+const (
+	// The sender has protocol version 3, and only its Report.health tells.
+	Readiness_READINESS_UNSPECIFIED Readiness = 0
+	Readiness_READINESS_UNREADY     Readiness = 1
+	// The process is current, but its reads would miss its cache.
+	Readiness_READINESS_WARMING Readiness = 2
+	Readiness_READINESS_READY   Readiness = 3
+)
+
+// Enum value maps for Readiness.
+var (
+	Readiness_name = map[int32]string{
+		0: "READINESS_UNSPECIFIED",
+		1: "READINESS_UNREADY",
+		2: "READINESS_WARMING",
+		3: "READINESS_READY",
+	}
+	Readiness_value = map[string]int32{
+		"READINESS_UNSPECIFIED": 0,
+		"READINESS_UNREADY":     1,
+		"READINESS_WARMING":     2,
+		"READINESS_READY":       3,
+	}
+)
+
+func (x Readiness) Enum() *Readiness {
+	p := new(Readiness)
+	*p = x
+	return p
+}
+
+func (x Readiness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Readiness) Descriptor() protoreflect.EnumDescriptor {
+	return file_seqkv_cluster_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (Readiness) Type() protoreflect.EnumType {
+	return &file_seqkv_cluster_v1_cluster_proto_enumTypes[0]
+}
+
+func (x Readiness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Readiness.Descriptor instead.
+func (Readiness) EnumDescriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type StreamRequest_Kind int32
 
 const (
@@ -63,11 +118,11 @@ func (x StreamRequest_Kind) String() string {
 }
 
 func (StreamRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_seqkv_cluster_v1_cluster_proto_enumTypes[0].Descriptor()
+	return file_seqkv_cluster_v1_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (StreamRequest_Kind) Type() protoreflect.EnumType {
-	return &file_seqkv_cluster_v1_cluster_proto_enumTypes[0]
+	return &file_seqkv_cluster_v1_cluster_proto_enumTypes[1]
 }
 
 func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
@@ -117,11 +172,11 @@ func (x ExportRequest_Kind) String() string {
 }
 
 func (ExportRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_seqkv_cluster_v1_cluster_proto_enumTypes[1].Descriptor()
+	return file_seqkv_cluster_v1_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (ExportRequest_Kind) Type() protoreflect.EnumType {
-	return &file_seqkv_cluster_v1_cluster_proto_enumTypes[1]
+	return &file_seqkv_cluster_v1_cluster_proto_enumTypes[2]
 }
 
 func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
@@ -1151,12 +1206,13 @@ type Report struct {
 	// Age in microseconds of the oldest committed batch that storage has not applied.
 	Lag    int64         `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	Import *ImportReport `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
-	// "ready", or the reason why the process is not.
-	Health     string `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
-	IsDiskFull bool   `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	IsStopping bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	Build      string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
-	MaxVersion uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// "ready", or the reason why the process is not, for the operator.
+	Health     string    `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	Readiness  Readiness `protobuf:"varint,90,opt,name=readiness,proto3,enum=seqkv.cluster.v1.Readiness" json:"readiness,omitempty"`
+	IsDiskFull bool      `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsStopping bool      `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Build      string    `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
+	MaxVersion uint32    `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// Median round trip to the peers, in microseconds.
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// From 0 to 100. It grows while latency exceeds that of the other processes.
@@ -1303,6 +1359,13 @@ func (x *Report) GetHealth() string {
 		return x.Health
 	}
 	return ""
+}
+
+func (x *Report) GetReadiness() Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return Readiness_READINESS_UNSPECIFIED
 }
 
 func (x *Report) GetIsDiskFull() bool {
@@ -2511,7 +2574,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\x88\b\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xc3\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2526,7 +2589,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x0fdurableSequence\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x03R\x03lag\x126\n" +
 	"\x06import\x18\f \x01(\v2\x1e.seqkv.cluster.v1.ImportReportR\x06import\x12\x16\n" +
-	"\x06health\x18\r \x01(\tR\x06health\x12 \n" +
+	"\x06health\x18\r \x01(\tR\x06health\x129\n" +
+	"\treadiness\x18Z \x01(\x0e2\x1b.seqkv.cluster.v1.ReadinessR\treadiness\x12 \n" +
 	"\fis_disk_full\x18\x0e \x01(\bR\n" +
 	"isDiskFull\x12\x1f\n" +
 	"\vis_stopping\x18\x0f \x01(\bR\n" +
@@ -2633,7 +2697,12 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"_is_manual\"y\n" +
 	"\vDescription\x126\n" +
 	"\btopology\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x122\n" +
-	"\areports\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ReportR\areportsB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
+	"\areports\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ReportR\areports*i\n" +
+	"\tReadiness\x12\x19\n" +
+	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11READINESS_UNREADY\x10\x01\x12\x15\n" +
+	"\x11READINESS_WARMING\x10\x02\x12\x13\n" +
+	"\x0fREADINESS_READY\x10\x03B9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
 
 var (
 	file_seqkv_cluster_v1_cluster_proto_rawDescOnce sync.Once
@@ -2647,93 +2716,95 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_seqkv_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
-	(StreamRequest_Kind)(0), // 0: seqkv.cluster.v1.StreamRequest.Kind
-	(ExportRequest_Kind)(0), // 1: seqkv.cluster.v1.ExportRequest.Kind
-	(*Process)(nil),         // 2: seqkv.cluster.v1.Process
-	(*Placement)(nil),       // 3: seqkv.cluster.v1.Placement
-	(*Partition)(nil),       // 4: seqkv.cluster.v1.Partition
-	(*Extent)(nil),          // 5: seqkv.cluster.v1.Extent
-	(*Shard)(nil),           // 6: seqkv.cluster.v1.Shard
-	(*Topology)(nil),        // 7: seqkv.cluster.v1.Topology
-	(*Identity)(nil),        // 8: seqkv.cluster.v1.Identity
-	(*Snapshot)(nil),        // 9: seqkv.cluster.v1.Snapshot
-	(*Holdings)(nil),        // 10: seqkv.cluster.v1.Holdings
-	(*PartialCopy)(nil),     // 11: seqkv.cluster.v1.PartialCopy
-	(*KeyRange)(nil),        // 12: seqkv.cluster.v1.KeyRange
-	(*Loss)(nil),            // 13: seqkv.cluster.v1.Loss
-	(*ReplicaReport)(nil),   // 14: seqkv.cluster.v1.ReplicaReport
-	(*ImportReport)(nil),    // 15: seqkv.cluster.v1.ImportReport
-	(*Report)(nil),          // 16: seqkv.cluster.v1.Report
-	(*UsageRequest)(nil),    // 17: seqkv.cluster.v1.UsageRequest
-	(*ShardUsage)(nil),      // 18: seqkv.cluster.v1.ShardUsage
-	(*Usage)(nil),           // 19: seqkv.cluster.v1.Usage
-	(*ProposeRequest)(nil),  // 20: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 21: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 22: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 23: seqkv.cluster.v1.Vote
-	(*ShardReads)(nil),      // 24: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 25: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 26: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 27: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 28: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 29: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 30: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 31: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 32: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 33: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 34: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 35: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 36: seqkv.wire.v1.ReadResult
+	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
+	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
+	(ExportRequest_Kind)(0), // 2: seqkv.cluster.v1.ExportRequest.Kind
+	(*Process)(nil),         // 3: seqkv.cluster.v1.Process
+	(*Placement)(nil),       // 4: seqkv.cluster.v1.Placement
+	(*Partition)(nil),       // 5: seqkv.cluster.v1.Partition
+	(*Extent)(nil),          // 6: seqkv.cluster.v1.Extent
+	(*Shard)(nil),           // 7: seqkv.cluster.v1.Shard
+	(*Topology)(nil),        // 8: seqkv.cluster.v1.Topology
+	(*Identity)(nil),        // 9: seqkv.cluster.v1.Identity
+	(*Snapshot)(nil),        // 10: seqkv.cluster.v1.Snapshot
+	(*Holdings)(nil),        // 11: seqkv.cluster.v1.Holdings
+	(*PartialCopy)(nil),     // 12: seqkv.cluster.v1.PartialCopy
+	(*KeyRange)(nil),        // 13: seqkv.cluster.v1.KeyRange
+	(*Loss)(nil),            // 14: seqkv.cluster.v1.Loss
+	(*ReplicaReport)(nil),   // 15: seqkv.cluster.v1.ReplicaReport
+	(*ImportReport)(nil),    // 16: seqkv.cluster.v1.ImportReport
+	(*Report)(nil),          // 17: seqkv.cluster.v1.Report
+	(*UsageRequest)(nil),    // 18: seqkv.cluster.v1.UsageRequest
+	(*ShardUsage)(nil),      // 19: seqkv.cluster.v1.ShardUsage
+	(*Usage)(nil),           // 20: seqkv.cluster.v1.Usage
+	(*ProposeRequest)(nil),  // 21: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 22: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 23: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 24: seqkv.cluster.v1.Vote
+	(*ShardReads)(nil),      // 25: seqkv.cluster.v1.ShardReads
+	(*ShardResults)(nil),    // 26: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 27: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 28: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 29: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 30: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 31: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 32: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 33: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 34: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 35: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 36: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 37: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
-	3,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
-	5,  // 1: seqkv.cluster.v1.Shard.extent:type_name -> seqkv.cluster.v1.Extent
-	3,  // 2: seqkv.cluster.v1.Shard.placement:type_name -> seqkv.cluster.v1.Placement
-	2,  // 3: seqkv.cluster.v1.Topology.processes:type_name -> seqkv.cluster.v1.Process
-	4,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
-	6,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
-	7,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	33, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
-	7,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
-	5,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
-	5,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
-	13, // 11: seqkv.cluster.v1.Holdings.loss:type_name -> seqkv.cluster.v1.Loss
-	11, // 12: seqkv.cluster.v1.Holdings.partial_copy:type_name -> seqkv.cluster.v1.PartialCopy
-	5,  // 13: seqkv.cluster.v1.PartialCopy.extent:type_name -> seqkv.cluster.v1.Extent
-	13, // 14: seqkv.cluster.v1.PartialCopy.pending:type_name -> seqkv.cluster.v1.Loss
-	13, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
-	12, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
-	12, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	5,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
-	7,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	33, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	14, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	5,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	15, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	13, // 24: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	12, // 25: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	18, // 26: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	34, // 27: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	33, // 28: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	22, // 29: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	35, // 30: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	36, // 31: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	0,  // 32: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	5,  // 33: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	1,  // 34: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	5,  // 35: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	5,  // 36: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	5,  // 37: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	7,  // 38: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	16, // 39: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
+	6,  // 1: seqkv.cluster.v1.Shard.extent:type_name -> seqkv.cluster.v1.Extent
+	4,  // 2: seqkv.cluster.v1.Shard.placement:type_name -> seqkv.cluster.v1.Placement
+	3,  // 3: seqkv.cluster.v1.Topology.processes:type_name -> seqkv.cluster.v1.Process
+	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
+	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
+	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
+	34, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
+	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
+	14, // 11: seqkv.cluster.v1.Holdings.loss:type_name -> seqkv.cluster.v1.Loss
+	12, // 12: seqkv.cluster.v1.Holdings.partial_copy:type_name -> seqkv.cluster.v1.PartialCopy
+	6,  // 13: seqkv.cluster.v1.PartialCopy.extent:type_name -> seqkv.cluster.v1.Extent
+	14, // 14: seqkv.cluster.v1.PartialCopy.pending:type_name -> seqkv.cluster.v1.Loss
+	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
+	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
+	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
+	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
+	8,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	34, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	15, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	6,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	16, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	0,  // 24: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
+	14, // 25: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	13, // 26: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	19, // 27: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	35, // 28: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	34, // 29: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	23, // 30: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	36, // 31: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	37, // 32: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 33: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 34: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 35: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 36: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 37: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 38: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 39: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	17, // 40: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2749,7 +2820,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,

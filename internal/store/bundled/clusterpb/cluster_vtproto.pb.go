@@ -392,6 +392,7 @@ func (m *Report) CloneVT() *Report {
 	r.Lag = m.Lag
 	r.Import = m.Import.CloneVT()
 	r.Health = m.Health
+	r.Readiness = m.Readiness
 	r.IsDiskFull = m.IsDiskFull
 	r.IsStopping = m.IsStopping
 	r.Build = m.Build
@@ -1498,6 +1499,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.HasFeed != that.HasFeed {
+		return false
+	}
+	if this.Readiness != that.Readiness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3031,6 +3035,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Readiness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readiness))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.HasFeed {
 		i--
@@ -4742,6 +4753,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.HasFeed {
 		n += 3
+	}
+	if m.Readiness != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readiness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8175,6 +8189,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFeed = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readiness", wireType)
+			}
+			m.Readiness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readiness |= Readiness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13447,6 +13480,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFeed = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readiness", wireType)
+			}
+			m.Readiness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readiness |= Readiness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -112,7 +112,7 @@ func (a Availability) findNeededHolder(
 func (a Availability) describeObstacle(name string) string {
 	switch report := a.Reports[name]; {
 	case report == nil:
-		return healthUnready.String()
+		return unreachableDescription
 	case report.IsStopping:
 		return "shutting down"
 	default:

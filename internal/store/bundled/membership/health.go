@@ -3,7 +3,6 @@ package membership
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -18,46 +17,61 @@ const (
 	maxReadyLag = time.Second
 )
 
-// Health is the part of a process's condition on which other processes act.
-type Health uint8
-
-// Values of health.
+// Values of Report.Health that protocol version 3 compares, so they must not change.
 const (
-	// healthUnready is the health of a process that is unreachable or whose report names a problem.
-	healthUnready Health = iota
-	// HealthWarming is the health of a process that is current, but whose reads would miss its cache.
-	HealthWarming
-	// HealthReady is the health of a process that can serve nodes.
-	HealthReady
+	readyDescription   = "ready"
+	warmingDescription = "storage is loading its cache"
 )
 
-// healthEncodings are the values of Report.Health, which are part of the protocol. Any other value
-// is a message for the operator and means healthUnready.
-var healthEncodings = [...]string{
-	healthUnready: "unreachable",
-	HealthWarming: "storage is loading its cache",
-	HealthReady:   "ready",
+// unreachableDescription is the health of a process without a recent report.
+const unreachableDescription = "unreachable"
+
+// IsReady reports whether the sender of report, which may be nil, can serve nodes.
+func IsReady(report *clusterpb.Report) bool {
+	return report.GetReadiness() == clusterpb.Readiness_READINESS_READY
 }
 
-// String returns the value of Report.Health that encodes h.
-func (h Health) String() string { return healthEncodings[h] }
+// IsWarming reports whether the sender of report, which may be nil, is current but would miss its cache.
+func IsWarming(report *clusterpb.Report) bool {
+	return report.GetReadiness() == clusterpb.Readiness_READINESS_WARMING
+}
 
-// GetHealth decodes the health of report, which may be nil.
-func GetHealth(report *clusterpb.Report) Health {
-	return Health(max(slices.Index(healthEncodings[:], report.GetHealth()), 0))
+// upgradeReport sets the readiness of a report of protocol version 3.
+func upgradeReport(report *clusterpb.Report) {
+	switch {
+	case report.Readiness != clusterpb.Readiness_READINESS_UNSPECIFIED:
+	case report.Health == readyDescription:
+		report.Readiness = clusterpb.Readiness_READINESS_READY
+	case report.Health == warmingDescription:
+		report.Readiness = clusterpb.Readiness_READINESS_WARMING
+	default:
+		report.Readiness = clusterpb.Readiness_READINESS_UNREADY
+	}
 }
 
 // ErrNotInitialized is the answer of a process that knows no topology.
 var ErrNotInitialized = txn.ErrUnavailable.Withf("not initialized: run 'seqkv init', or start a store named in --peers")
 
-// DescribeHealth returns the value of report.Health. logProblem is the reason why a local replica is
-// not ready, or "". isWarming reports that storage is loading its cache.
-func (t *Tracker) DescribeHealth(
+// AddHealthToReport sets report.Readiness and report.Health from the other fields. logProblem is the reason
+// why a local replica is not ready, or "". isWarming reports that storage is loading its cache.
+func (t *Tracker) AddHealthToReport(
 	report *clusterpb.Report,
 	layout *clusterpb.Topology,
 	logProblem string,
 	isWarming bool,
-) string {
+) {
+	switch problem := t.describeProblem(report, layout, logProblem); {
+	case problem != "":
+		report.Readiness, report.Health = clusterpb.Readiness_READINESS_UNREADY, problem
+	case isWarming:
+		report.Readiness, report.Health = clusterpb.Readiness_READINESS_WARMING, warmingDescription
+	default:
+		report.Readiness, report.Health = clusterpb.Readiness_READINESS_READY, readyDescription
+	}
+}
+
+// describeProblem returns the reason why this process cannot serve, or "".
+func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.Topology, logProblem string) string {
 	process := topology.FindProcess(layout, t.name)
 	switch {
 	case report.IsStopping:
@@ -97,9 +111,7 @@ func (t *Tracker) DescribeHealth(
 		return "storage lost outcomes to disk damage, and imports them from its peers"
 	case report.Lag > maxReadyLag.Microseconds():
 		return fmt.Sprintf("storage is more than %s behind the log", maxReadyLag)
-	case isWarming:
-		return HealthWarming.String()
 	default:
-		return HealthReady.String()
+		return ""
 	}
 }

@@ -9,13 +9,21 @@ import (
 )
 
 // The strings are those that protocol version 3 sends and compares.
-func TestHealthEncoding(t *testing.T) {
-	for encoding, expected := range map[string]Health{
-		"ready": HealthReady, "storage is loading its cache": HealthWarming, "unreachable": healthUnready,
+func TestReadinessOfProtocolVersion3(t *testing.T) {
+	for health, expected := range map[string]clusterpb.Readiness{
+		"ready":                        clusterpb.Readiness_READINESS_READY,
+		"storage is loading its cache": clusterpb.Readiness_READINESS_WARMING,
+		"disk is full":                 clusterpb.Readiness_READINESS_UNREADY,
 	} {
-		require.Equal(t, expected, GetHealth(&clusterpb.Report{Health: encoding}))
-		require.Equal(t, encoding, expected.String())
+		report := &clusterpb.Report{Health: health}
+		upgradeReport(report)
+		require.Equal(t, expected, report.Readiness, health)
 	}
-	require.Equal(t, healthUnready, GetHealth(&clusterpb.Report{Health: "disk is full"}))
-	require.Equal(t, healthUnready, GetHealth(nil))
+}
+
+func TestReadinessIgnoresTheDescription(t *testing.T) {
+	report := &clusterpb.Report{Readiness: clusterpb.Readiness_READINESS_READY, Health: "another wording"}
+	upgradeReport(report)
+	require.True(t, IsReady(report))
+	require.False(t, IsReady(nil))
 }

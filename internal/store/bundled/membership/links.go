@@ -102,6 +102,7 @@ func (t *Tracker) receiveReport(p *Peer, conn *wire.Conn, frame wire.Frame) {
 		conn.Close()
 		return
 	}
+	upgradeReport(report)
 	t.config.Clock.Observe(report.Time)
 	t.OfferState(report.State)
 	wasLive, previous := p.isLive(), p.report.Load()

@@ -20,7 +20,7 @@ const maxReportBacklogBytes = 64 << 10
 // PublishReport sends report to the subscribers if reportInterval has passed or a change cannot wait.
 func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
 	previous := t.lastReport
-	if (GetHealth(report) == HealthReady) != (GetHealth(previous) == HealthReady) {
+	if IsReady(report) != IsReady(previous) {
 		slog.Info("store health changed", "health", report.Health)
 	}
 	isChanged := affectsRouting(previous, report) || report.Health != previous.Health ||

@@ -10,7 +10,7 @@ import (
 
 // DescribeMember returns the status of the process with name.
 func (v *View) DescribeMember(name, address string) *pb.Member {
-	member := &pb.Member{Name: name, Address: address, Role: "storage", Health: healthUnready.String()}
+	member := &pb.Member{Name: name, Address: address, Role: "storage", Health: unreachableDescription}
 	if v.Topology != nil && topology.IsHolder(v.Topology.Partitions[0].Placement, name) {
 		member.Role = "follower"
 	}

@@ -43,7 +43,7 @@ func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
 }
 
 func isFitToLead(report *clusterpb.Report) bool {
-	return membership.GetHealth(report) == membership.HealthReady && !report.IsStopRequested
+	return membership.IsReady(report) && !report.IsStopRequested
 }
 
 // selectSuccessor returns the member to which this process should transfer its leadership now, or "".

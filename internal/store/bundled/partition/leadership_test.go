@@ -33,7 +33,7 @@ func newPolicyCluster() *policyCluster {
 
 func (c *policyCluster) setLatency(name string, latency time.Duration, penalty uint32) {
 	c.reports[name] = &clusterpb.Report{
-		Name: name, Health: membership.HealthReady.String(), Latency: latency.Microseconds(), Penalty: penalty,
+		Name: name, Readiness: clusterpb.Readiness_READINESS_READY, Latency: latency.Microseconds(), Penalty: penalty,
 	}
 }
 

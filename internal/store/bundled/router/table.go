@@ -72,9 +72,9 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 6
 		case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag:
 			return 5
-		case membership.GetHealth(report) == membership.HealthWarming && name != r.Local.Name:
+		case membership.IsWarming(report) && name != r.Local.Name:
 			return 4
-		case membership.GetHealth(report) == membership.HealthWarming:
+		case membership.IsWarming(report):
 			return 3
 		case membership.IsSlow(report) && report.Lag > 0:
 			return 2

@@ -23,9 +23,9 @@ func newTestTable() (*routingTable, *clusterpb.Shard) {
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		r.Topology.Processes = append(r.Topology.Processes, &clusterpb.Process{Name: name})
 		r.Reports[name], r.Peers[name] = &clusterpb.Report{
-			Name:    name,
-			Health:  membership.HealthReady.String(),
-			Extents: []*clusterpb.Extent{{}},
+			Name:      name,
+			Readiness: clusterpb.Readiness_READINESS_READY,
+			Extents:   []*clusterpb.Extent{{}},
 		}, &membership.Peer{
 			Address: name,
 		}
@@ -62,7 +62,7 @@ func TestImportedCopyGetsReadsGradually(t *testing.T) {
 		report.AppliedSequence = 100 + batchCount
 		require.InDelta(t, expected, r.getFirstCopyShare(assignment, copies), 0.001)
 	}
-	report.AppliedSequence, r.Reports["e"].Health = 100, membership.HealthWarming.String()
+	report.AppliedSequence, r.Reports["e"].Readiness = 100, clusterpb.Readiness_READINESS_WARMING
 	require.InDelta(t, 1, r.getFirstCopyShare(assignment, copies), 0)
 }
 
@@ -76,10 +76,13 @@ func TestReadsPreferWarmCopies(t *testing.T) {
 		Reports:  map[string]*clusterpb.Report{},
 		Peers:    map[string]*membership.Peer{"cold": {Address: "cold"}, "warm": {Address: "warm"}},
 	}
-	for name, health := range map[string]membership.Health{
-		"cold": membership.HealthWarming, "local": membership.HealthWarming, "warm": membership.HealthReady,
+	for name, readiness := range map[string]clusterpb.Readiness{
+		"cold": clusterpb.Readiness_READINESS_WARMING, "local": clusterpb.Readiness_READINESS_WARMING,
+		"warm": clusterpb.Readiness_READINESS_READY,
 	} {
-		r.Reports[name] = &clusterpb.Report{Name: name, Health: health.String(), Extents: []*clusterpb.Extent{assignment.Extent}}
+		r.Reports[name] = &clusterpb.Report{
+			Name: name, Readiness: readiness, Extents: []*clusterpb.Extent{assignment.Extent},
+		}
 	}
 	r.Local = r.Reports["local"]
 	require.Equal(

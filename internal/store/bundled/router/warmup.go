@@ -20,7 +20,7 @@ func (r *routingTable) getFirstCopyShare(assignment *clusterpb.Shard, copies []*
 	}
 	first, second := r.getReport(copies[0]), r.getReport(copies[1])
 	extent := topology.FindExtent(first.GetExtents(), assignment.Extent)
-	if extent.GetFromVersion() == 0 || membership.GetHealth(second) != membership.HealthReady ||
+	if extent.GetFromVersion() == 0 || !membership.IsReady(second) ||
 		topology.FindExtent(second.Extents, assignment.Extent) == nil {
 		return 1
 	}
