@@ -184,7 +184,12 @@ drain as it took to build. So each millisecond of detection costs two.
 
 The cost is an election and a takeover, about 80 ms, when a regular leader stalls for 130 to 260 ms.
 
-The same run showed a pause of the leader at 812 ms; 1.2 s. The new leader's candidate had displaced the standby 4 ms
+The same load then gave 269 and 284 ms; 395 and 449 ms for two kills, on a machine that other work kept 70% busy. All four
+elections of that run took 32 to 38 ms. The first voter in turn loses its pre-vote if its log is shorter or if it gives
+up the leader a tick before the other, which then waited out its 30 ms. A refused pre-vote now ends the candidate's turn:
+under 20 ms in `TestRefusedPreVoteCostsNoStagger`, against 32 ms.
+
+The first run showed a pause of the leader at 812 ms; 1.2 s. The new leader's candidate had displaced the standby 4 ms
 after the election, before that one acted. The new standby had never seen the holder lead, and timed it for another
 400 ms. It now compares the rank in the holder's slot with its first view.
 

@@ -49,6 +49,8 @@ type leadership struct {
 	// maxStreamGapTicks ended.
 	leaderTick, streamTick int64
 	campaignTick           int64
+	// refusalTick is when this replica last ignored a pre-vote because it had a leader, or zero.
+	refusalTick int64
 	// electionTerm is the last term whose election has been given time, and electionCount the
 	// number of elections since a leader was known.
 	electionTerm  uint64
@@ -95,6 +97,9 @@ func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
 }
 
 func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
+	if getRaftType(message) == raftpb.MsgPreVote {
+		r.observePreVote(message)
+	}
 	if message.Term != r.term {
 		return
 	}
@@ -142,9 +147,28 @@ func (r *replica) scheduleCampaign() {
 		})
 		r.campaignTick += int64(rank) * staggerTicks
 	}
+	if r.refusalTick != 0 && r.now-r.refusalTick < staggerTicks {
+		r.campaignTick -= staggerTicks
+	}
 	if r.getLocalHealth()&^healthCatchingUp != 0 {
 		r.campaignTick += maxMembers * staggerTicks
 	}
+}
+
+// observePreVote moves the turn of this replica forward if it refuses the candidate, which has then had its own.
+func (r *replica) observePreVote(message *logpb.Message) {
+	hasShorterLog := position{term: message.LogTerm, index: message.Index}.compare(r.log.getLastPosition()) < 0
+	switch {
+	case r.leaderID != raft.None:
+		r.refusalTick = r.now
+	case !hasShorterLog || r.electionCount > 0:
+	case r.role == raft.StatePreCandidate:
+		// The sender may have ignored this replica's own pre-vote.
+		r.campaignTick = r.now
+	default:
+		r.campaignTick -= staggerTicks
+	}
+	r.campaignIfDue()
 }
 
 func (r *replica) campaignIfDue() {

@@ -122,6 +122,28 @@ func TestLeaderTimeoutFollowsTheRateOfAppends(t *testing.T) {
 	}
 }
 
+// The first voter in turn loses its pre-vote if its log is shorter, or if it gives up the leader a tick earlier.
+func TestRefusedPreVoteCostsNoStagger(t *testing.T) {
+	for seed := range uint64(40) {
+		s, leader, followers := startGroup(seed, 3, "")
+		for range 300 {
+			s.proposeEntry(leader)
+			s.runFor(5 * time.Millisecond)
+		}
+		s.holdLinks(leader, followers[seed%2])
+		s.proposeEntry(leader)
+		s.runFor(2 * time.Millisecond)
+		s.isolateNode(leader)
+		s.requireProgress("timeout", func() bool {
+			return followers[0].leaderID != leader.id && followers[1].leaderID != leader.id
+		})
+		start := s.now
+		s.requireProgress("election", func() bool { return followers[0].isLeader() || followers[1].isLeader() })
+		require.Less(t, s.now-start, 2*tickInterval, "seed %d", seed)
+		s.healAndVerify()
+	}
+}
+
 // The limits are in simulated time, with up to 1 ms for each message and each sync.
 func TestStallAfterLeaderFault(t *testing.T) {
 	cases := map[string]struct {
