@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/workload"
 )
@@ -35,7 +36,7 @@ func TestExpiryUnderFaults(t *testing.T) {
 			cluster, faults := start(t)
 			injector := harness.NewInjector(cluster, 1)
 			stop := startCustomWorkload(t, cluster.Clients, workload.Options{Seed: 1, HasDeadlines: true})
-			require.NoError(t, injector.RunRound(t.Context(), harness.Kill.WithTarget(harness.Sequencer)))
+			require.NoError(t, injector.RunRound(t.Context(), harness.Kill.WithTarget(faultplan.Sequencer)))
 			for range shortRoundCount / 2 {
 				require.NoError(t, injector.RunRound(t.Context(), injector.PickFaults(faults)...))
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/workload"
@@ -168,7 +169,7 @@ func runEachFault(t *testing.T, cluster *harness.Cluster, faults []harness.Fault
 func TestSequencerThatCannotReceiveLosesLease(t *testing.T) {
 	t.Parallel()
 	runOnPlacements(t, harness.Options{}, func(t *testing.T, cluster *harness.Cluster) {
-		runEachFault(t, cluster, []harness.Fault{harness.PartitionInbound.WithTarget(harness.Sequencer)})
+		runEachFault(t, cluster, []harness.Fault{harness.PartitionInbound.WithTarget(faultplan.Sequencer)})
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
@@ -75,14 +76,14 @@ var plantedBugs = []plantedBug{
 	{
 		name: "verdict before commit", path: "internal/sequencer/machine/pipeline.go",
 		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
-		faults: []harness.Fault{harness.Kill.WithTarget(harness.Sequencer)},
+		faults: []harness.Fault{harness.Kill.WithTarget(faultplan.Sequencer)},
 		rules:  lostCommitRules,
 	},
 	{
 		name: "withheld verdict before commit", path: "internal/sequencer/machine/pipeline.go",
 		original:    "m.environment.Commit(write)",
 		replacement: "m.publish(m.resolver.TakeWithheldVerdicts()); m.environment.Commit(write)",
-		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.Sequencer), harness.PowerLossAll},
+		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(faultplan.Sequencer), harness.PowerLossAll},
 		rules:       []history.Rule{history.RuleFinalOutcome}, hasContention: true,
 	},
 	{
@@ -113,21 +114,21 @@ var plantedBugs = []plantedBug{
 	{
 		name: "commit on an expired key", path: "internal/sequencer/resolver/expiry.go",
 		original: "q.cursorTime <= now || ", replacement: "",
-		faults: []harness.Fault{harness.Kill.WithTarget(harness.Sequencer)},
+		faults: []harness.Fault{harness.Kill.WithTarget(faultplan.Sequencer)},
 		rules:  []history.Rule{history.RuleExpiredKey}, hasDeadlines: true,
 	},
 	{
 		name: "stale read", path: "internal/store/bundled/router/read.go",
 		original:    "round, err := r.config.Barrier.Start()",
 		replacement: "if known := r.getKnownHead(); known.Sequence > 0 { return known, nil }; round, err := r.config.Barrier.Start()",
-		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(harness.AnyStore), harness.Delay.WithTarget(harness.AnyStore)},
+		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(faultplan.AnyStore), harness.Delay.WithTarget(faultplan.AnyStore)},
 		rules:       []history.Rule{history.RuleFreshRead},
 	},
 	{
 		name: "unconfirmed speculative read", path: "internal/store/bundled/feed/history.go",
 		original: "slices.ContainsFunc(hashes, filter.keys.MayContain)", replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
 		options: shardedOptions,
-		faults:  []harness.Fault{harness.Delay.WithTarget(harness.AnyStore)},
+		faults:  []harness.Fault{harness.Delay.WithTarget(faultplan.AnyStore)},
 		rules:   []history.Rule{history.RuleSnapshot},
 	},
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -154,7 +155,7 @@ func TestRedisCommandsUnderFaults(t *testing.T) {
 		})
 	}
 	injector := harness.NewInjector(cluster, 1)
-	require.NoError(t, injector.RunRound(t.Context(), harness.Kill.WithTarget(harness.Sequencer)))
+	require.NoError(t, injector.RunRound(t.Context(), harness.Kill.WithTarget(faultplan.Sequencer)))
 	for range shortRoundCount {
 		require.NoError(t, injector.RunRound(t.Context(), injector.PickFaults(catalog)...))
 	}

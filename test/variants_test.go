@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/bench"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/workload"
 )
@@ -124,7 +125,7 @@ func newMixedLayout(options devcluster.Options, usesPostgres bool) layout {
 				}
 				return nil, nil
 			}}
-		finalize := harness.Fault{Name: "finalize-upgrade", Target: harness.WholeCluster, IsExclusive: true,
+		finalize := harness.Fault{Name: "finalize-upgrade", Target: faultplan.WholeCluster, IsExclusive: true,
 			Inject: func(ctx context.Context, _ *harness.Injector, _ *devcluster.Process) (func() error, error) {
 				for _, process := range c.GetProcesses() {
 					if process.Command[0] == c.oldBinary {

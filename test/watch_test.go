@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/workload"
@@ -35,7 +36,7 @@ func TestWatchOutlastsFaults(t *testing.T) {
 			stop := startWorkload(t, cluster.Clients, 1)
 			injector := harness.NewInjector(cluster, 1)
 			for _, fault := range []harness.Fault{
-				harness.Kill.WithTarget(harness.Sequencer), harness.Pause.WithTarget(harness.AnyStore), harness.KillAll,
+				harness.Kill.WithTarget(faultplan.Sequencer), harness.Pause.WithTarget(faultplan.AnyStore), harness.KillAll,
 			} {
 				require.NoError(t, injector.RunRound(ctx, fault))
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/workload"
 )
@@ -19,13 +20,13 @@ import (
 // maxRestorePointDraws limits the search for a version that is not in a gap or before the first base.
 const maxRestorePointDraws = 8
 
-var crashArchiver = Fault{Name: "crash-archiver", Target: WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
+var crashArchiver = Fault{Name: "crash-archiver", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
 	archiver := pickOne(c.archivers...)
 	archiver.process.Kill()
 	return func() { c.start(archiver) }
 }}
 
-var failObjectStore = Fault{Name: "fail-object-store", Target: WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
+var failObjectStore = Fault{Name: "fail-object-store", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
 	c.objects.isFailing = true
 	return func() { c.objects.isFailing = false }
 }}

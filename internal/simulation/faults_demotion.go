@@ -8,6 +8,7 @@ import (
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 const (
@@ -20,11 +21,11 @@ const (
 
 var demotionFaults = []Fault{
 	{
-		Name: "restart-while-store-is-gone", Target: AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Name: "restart-while-store-is-gone", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
 		Inject: restartWhileStoreIsGone,
 	},
 	{
-		Name: "rollback-after-promotion", Target: StoreLeader, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Name: "rollback-after-promotion", Target: faultplan.StoreLeader, IsExclusive: true, IsDestructive: true, MayBlock: true,
 		Inject: rollBackAfterPromotion,
 	},
 }
@@ -32,7 +33,7 @@ var demotionFaults = []Fault{
 // losePowerAndQueueStore requires commits after a power loss from which a store outside partition 0 does
 // not return. Its queue partitions cannot recover, but storage needs their last entries.
 var losePowerAndQueueStore = Fault{
-	Name: "lose-power-and-queue-store", Target: WholeCluster, IsExclusive: true, MayBlock: true,
+	Name: "lose-power-and-queue-store", Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: true,
 	Inject: func(c *Cluster, _ *Machine) func() {
 		outside := selectElements(c.stores, func(m *Machine) bool { return c.getRole(m) == "storage" })
 		if len(outside) == 0 {

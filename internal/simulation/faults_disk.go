@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/simulation/network"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 var diskFaults = []Fault{
@@ -12,34 +13,34 @@ var diskFaults = []Fault{
 		c.cutPower(target)
 		return nil
 	}},
-	{Name: "power-loss-all", Target: WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
+	{Name: "power-loss-all", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
 		c.cutPower(c.stores...)
 		return nil
 	}},
-	{Name: "stalled-sync", Target: AnyStore, Inject: func(c *Cluster, target *Machine) func() {
+	{Name: "stalled-sync", Target: faultplan.AnyStore, Inject: func(c *Cluster, target *Machine) func() {
 		target.disk.SyncDelay = pickOne(20*time.Millisecond, 300*time.Millisecond, time.Hour)
 		c.trace.Logf("sync delay is %s", target.disk.SyncDelay)
 		return func() { target.disk.SyncDelay = 0 }
 	}},
 	// As in the Linux page cache, the writes that were not synced are lost.
-	{Name: "failing-sync", Target: AnyStore, Inject: func(c *Cluster, target *Machine) func() {
+	{Name: "failing-sync", Target: faultplan.AnyStore, Inject: func(c *Cluster, target *Machine) func() {
 		target.disk.FailsSyncs = true
 		return func() {
 			c.cutPower(target)
 			target.disk.FailsSyncs = false
 		}
 	}},
-	{Name: "full-disk", Target: AnyStore, MayBlock: true, Inject: func(_ *Cluster, target *Machine) func() {
+	{Name: "full-disk", Target: faultplan.AnyStore, MayBlock: true, Inject: func(_ *Cluster, target *Machine) func() {
 		target.disk.IsFull = true
 		return func() { target.disk.IsFull = false }
 	}},
-	{Name: "disk-loss", Target: AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
+	{Name: "disk-loss", Target: faultplan.AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
 		target.process.Kill()
 		target.disk.Erase()
 		c.restartSometimes(target)
 		return nil
 	}},
-	{Name: "disk-rollback", Target: AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
+	{Name: "disk-rollback", Target: faultplan.AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
 		if target.image == nil || rand.N(2) == 0 {
 			target.image = target.disk.SaveImage()
 			sleepUpTo(mediumGap)
@@ -49,7 +50,7 @@ var diskFaults = []Fault{
 		c.restartSometimes(target)
 		return nil
 	}},
-	{Name: "file-damage", Target: DamagedStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
+	{Name: "file-damage", Target: faultplan.DamagedStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
 		target.process.Kill()
 		description, err := target.disk.DamageFile()
 		if err != nil {
@@ -60,7 +61,7 @@ var diskFaults = []Fault{
 		return nil
 	}},
 	{
-		Name: "rollback-with-stale-peer", Target: StoreLeader, IsDestructive: true, MayBlock: true,
+		Name: "rollback-with-stale-peer", Target: faultplan.StoreLeader, IsDestructive: true, MayBlock: true,
 		Inject: rollBackWithStalePeer,
 	},
 }

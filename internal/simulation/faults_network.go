@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 const (
@@ -18,22 +19,22 @@ const (
 )
 
 var networkFaults = []Fault{
-	newPartition("partition", AnyMachine, func(link network.Link, name string) bool {
+	newPartition("partition", faultplan.AnyProcess, func(link network.Link, name string) bool {
 		return link.GetPeer(name) != ""
 	}),
-	newPartition("partition-inbound", AnyMachine, func(link network.Link, name string) bool {
+	newPartition("partition-inbound", faultplan.AnyProcess, func(link network.Link, name string) bool {
 		return link.To == name
 	}),
-	newPartition("partition-outbound", AnyMachine, func(link network.Link, name string) bool {
+	newPartition("partition-outbound", faultplan.AnyProcess, func(link network.Link, name string) bool {
 		return link.From == name
 	}),
 	// A deposed leader stays reachable by the nodes.
-	newPartition("partition-from-stores", AnyStore, isLinkToStore),
-	newPartition("partition-from-nodes", AnyMachine, func(link network.Link, name string) bool {
+	newPartition("partition-from-stores", faultplan.AnyStore, isLinkToStore),
+	newPartition("partition-from-nodes", faultplan.AnyProcess, func(link network.Link, name string) bool {
 		return strings.HasPrefix(link.GetPeer(name), "node")
 	}),
 	// The leader still passes entries to the sequencer, and its successor gives their positions to others.
-	newPartition("lose-drained-entries", StoreLeader, func(link network.Link, name string) bool {
+	newPartition("lose-drained-entries", faultplan.StoreLeader, func(link network.Link, name string) bool {
 		return link.From == name && isLinkToStore(link, name)
 	}),
 	{Name: "partition-pair", Inject: func(c *Cluster, target *Machine) func() {
@@ -41,7 +42,7 @@ var networkFaults = []Fault{
 		c.trace.Logf("peer is %s", peer.name)
 		return c.holdLinks(func(link network.Link) bool { return link.GetPeer(target.name) == peer.name })
 	}},
-	{Name: "partition-halves", Target: WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
+	{Name: "partition-halves", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
 		sides := make(map[string]int)
 		for _, m := range c.listMachines() {
 			sides[m.name] = rand.N(2)
@@ -56,7 +57,7 @@ var networkFaults = []Fault{
 			return link.From == target.name && link.ConnectionID&bit != 0
 		})
 	}},
-	{Name: "depose-unnoticed", Target: Sequencer, MayBlock: true, Inject: deposeUnnoticed},
+	{Name: "depose-unnoticed", Target: faultplan.Sequencer, MayBlock: true, Inject: deposeUnnoticed},
 	{Name: "delay", Inject: func(c *Cluster, target *Machine) func() {
 		delay := time.Millisecond + rand.N(maxLinkDelay)
 		c.trace.Logf("delay is %s", delay)
@@ -75,7 +76,7 @@ func isLinkToStore(link network.Link, name string) bool {
 	return strings.HasPrefix(link.GetPeer(name), "store")
 }
 
-func newPartition(faultName string, target Target, isCut func(link network.Link, name string) bool) Fault {
+func newPartition(faultName string, target faultplan.Target, isCut func(link network.Link, name string) bool) Fault {
 	return Fault{Name: faultName, Target: target, Inject: func(c *Cluster, target *Machine) func() {
 		return c.holdLinks(func(link network.Link) bool { return isCut(link, target.name) })
 	}}

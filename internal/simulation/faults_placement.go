@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 // Stores with automaticFlags split shards within splitDelay, and merge them soon after mergeDelay.
@@ -17,7 +19,7 @@ var automaticFlags = []string{"--balance-interval", "100ms", "--min-shard-size",
 
 var (
 	// loseZone requires commits while all stores of one zone are down.
-	loseZone = Fault{Name: "lose-zone", Target: AnyStore, IsExclusive: true,
+	loseZone = Fault{Name: "lose-zone", Target: faultplan.AnyStore, IsExclusive: true,
 		Inject: func(c *Cluster, target *Machine) func() {
 			c.cutPower(selectElements(c.stores, func(m *Machine) bool { return m.zone == target.zone })...)
 			c.waitForCommits()
@@ -26,7 +28,7 @@ var (
 
 	// mergeShards restarts the stores with a size beside which all shards are small, and begins the other faults at
 	// about the time of the first merges. Stores that restart after that split shards again.
-	mergeShards = Fault{Name: "merge-shards", Target: WholeCluster, IsExclusive: true, MayBlock: true,
+	mergeShards = Fault{Name: "merge-shards", Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: true,
 		Inject: func(c *Cluster, _ *Machine) func() {
 			flags := c.layout.storeFlags
 			// An earlier round may have left the large size in effect.

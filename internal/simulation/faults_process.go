@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/workload"
 )
@@ -25,7 +26,7 @@ var processFaults = []Fault{
 		c.start(target)
 		return nil
 	}},
-	{Name: "crash-all", Target: WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
+	{Name: "crash-all", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
 		for _, m := range c.listMachines() {
 			m.process.Kill()
 		}
@@ -44,7 +45,7 @@ var processFaults = []Fault{
 			c.pauses[target.name] = append(c.pauses[target.name], history.Interval{Start: start, End: c.recorder.Now()})
 		}
 	}},
-	{Name: "load-burst", Target: WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
+	{Name: "load-burst", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
 		stop := workload.Start(c.clients, workload.Options{
 			Seed: rand.Uint64(), WorkersPerClient: burstWorkerCount, MeanPause: maxBurstDuration / 4,
 		})
@@ -65,7 +66,7 @@ var processFaults = []Fault{
 
 // restartUnderFastClocks differs from an outage only for a surviving node or the boot clock of a machine.
 var restartUnderFastClocks = Fault{
-	Name: "restart-under-fast-clocks", Target: WholeCluster, MayBlock: true,
+	Name: "restart-under-fast-clocks", Target: faultplan.WholeCluster, MayBlock: true,
 	Inject: func(c *Cluster, _ *Machine) func() {
 		offset, isReboot := pickOne(3*time.Second, 10*time.Minute), rand.N(2) == 0
 		c.hasClockJump = true

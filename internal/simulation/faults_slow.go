@@ -6,6 +6,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 const (
@@ -17,9 +18,9 @@ const (
 )
 
 var slowFaults = []Fault{
-	newSlowRoleFault("slow-store-leader", "store leader", StoreLeader, (*seqkv.ClusterStatus).GetStoreLeader),
-	newSlowRoleFault("slow-sequencer", "sequencer", Sequencer, (*seqkv.ClusterStatus).GetSequencer),
-	{Name: "slow-storage", Target: AnyStore, IsExclusive: true, Inject: delayStorage},
+	newSlowRoleFault("slow-store-leader", "store leader", faultplan.StoreLeader, (*seqkv.ClusterStatus).GetStoreLeader),
+	newSlowRoleFault("slow-sequencer", "sequencer", faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer),
+	{Name: "slow-storage", Target: faultplan.AnyStore, IsExclusive: true, Inject: delayStorage},
 }
 
 // isFirstFault reports whether name is the only fault so far, so that no hysteresis has any history.
@@ -41,7 +42,7 @@ func delayStorage(c *Cluster, target *Machine) func() {
 }
 
 // newSlowRoleFault delays the machine that has a role. As the first fault, it requires the role to move.
-func newSlowRoleFault(name, roleName string, role Target, getHolder func(*seqkv.ClusterStatus) string) Fault {
+func newSlowRoleFault(name, roleName string, role faultplan.Target, getHolder func(*seqkv.ClusterStatus) string) Fault {
 	return Fault{Name: name, Target: role, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
 		isFirstFault := c.isFirstFault(name)
 		if isFirstFault {

@@ -7,13 +7,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
 // Changes of the topology. Each begins its round, so that the other faults hit while it is in
 // progress, and must be complete after the recovery.
 var (
-	replaceStore = Fault{Name: "replace-store", Target: AnyStore, IsExclusive: true,
+	replaceStore = Fault{Name: "replace-store", Target: faultplan.AnyStore, IsExclusive: true,
 		Inject: func(c *Cluster, target *Machine) func() {
 			c.replaceStore(target, "--no-wait")
 			c.afterRecovery = append(c.afterRecovery, func() {
@@ -25,7 +26,7 @@ var (
 
 	// replaceLostStore completes before the other faults, because a replica that restarted meanwhile
 	// would rightly wait for the lost one.
-	replaceLostStore = Fault{Name: "replace-lost-store", Target: AnyStore, IsExclusive: true, IsDestructive: true,
+	replaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true,
 		Inject: func(c *Cluster, target *Machine) func() {
 			c.cutPower(target)
 			c.replaceStore(target)
@@ -47,7 +48,7 @@ var (
 		c.runOperatorCommand("cluster", "set-replicas", "--no-wait", pickOne("3", "5"))
 	})
 
-	finalizeUpgrade = Fault{Name: "finalize-upgrade", Target: WholeCluster, IsExclusive: true,
+	finalizeUpgrade = Fault{Name: "finalize-upgrade", Target: faultplan.WholeCluster, IsExclusive: true,
 		Inject: func(c *Cluster, _ *Machine) func() {
 			c.runOperatorCommand("upgrade", "finalize")
 			return nil
@@ -55,7 +56,7 @@ var (
 )
 
 func newTopologyChange(name string, change func(*Cluster)) Fault {
-	return Fault{Name: name, Target: WholeCluster, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
+	return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
 		change(c)
 		c.afterRecovery = append(c.afterRecovery, func() { c.runOperatorCommand("cluster", "rebalance") })
 		return nil

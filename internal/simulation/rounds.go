@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/simulation/process"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/history"
 )
 
@@ -20,36 +21,9 @@ const (
 	longGap   = 3 * time.Second
 )
 
-// Target selects the machines that a Fault can hit.
-type Target int
-
-// Targets. AnyMachine and AnyStore prefer the sequencer and the store leader.
-const (
-	AnyMachine Target = iota
-	AnyStore
-	Sequencer
-	StoreLeader
-	// DamagedStore is the same store in every round. Damage can stay unnoticed for many rounds, so
-	// damaging several stores could destroy every copy.
-	DamagedStore
-	// WholeCluster faults have a nil target.
-	WholeCluster
-)
-
-// Fault is one kind of failure.
-type Fault struct {
-	Name   string
-	Target Target
-	// IsDestructive marks the loss of synced data. A round loses fewer copies than a quorum.
-	IsDestructive bool
-	// MayBlock marks a fault during which commits may stop even if it is the only one.
-	MayBlock bool
-	// IsExclusive marks a fault that begins a round and that no other such fault joins.
-	IsExclusive bool
-	// Inject starts the fault on a running target. heal, which may be nil, ends it and must not wait.
-	// Machines that have stopped are started at the end of the round.
-	Inject func(c *Cluster, target *Machine) (heal func())
-}
+// Fault is one kind of failure. Inject starts it on a running target. heal, which may be nil, ends it and
+// must not wait. Machines that have stopped are started at the end of the round.
+type Fault = faultplan.Fault[func(c *Cluster, target *Machine) (heal func())]
 
 // commonFaults apply to every layout.
 var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, demotionFaults,
@@ -57,44 +31,27 @@ var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, demot
 
 func sleepBetweenSteps() { sleepUpTo(pickOne(shortGap, mediumGap, mediumGap, longGap)) }
 
-// pickFaults draws elements of catalog that may share a round.
-func (c *Cluster) pickFaults(catalog []Fault) (faults []Fault) {
-	destructiveLimit := (c.layout.replicaCount - 1) / 2
-	for range 1 + rand.N(maxFaultsPerRound) {
-		fault := pickOne(catalog...)
-		if fault.IsExclusive && len(faults) > 0 && faults[0].IsExclusive {
-			continue
-		}
-		if fault.IsDestructive {
-			if destructiveLimit--; destructiveLimit < 0 {
-				continue
-			}
-		}
-		if fault.IsExclusive {
-			faults = slices.Insert(faults, 0, fault)
-		} else {
-			faults = append(faults, fault)
-		}
-	}
-	return faults
+// pickFaults draws a round from catalog. It loses fewer copies than a quorum.
+func (c *Cluster) pickFaults(catalog []Fault) []Fault {
+	return faultplan.PickFaults(catalog, maxFaultsPerRound, (c.layout.replicaCount-1)/2, rand.IntN)
 }
 
 // pickTarget uses the roles that status reported at the start of the round.
-func (c *Cluster) pickTarget(target Target, status *seqkv.ClusterStatus) *Machine {
+func (c *Cluster) pickTarget(target faultplan.Target, status *seqkv.ClusterStatus) *Machine {
 	candidates, role := c.stores, status.StoreLeader
 	switch {
-	case target == WholeCluster:
+	case target == faultplan.WholeCluster:
 		return nil
-	case target == DamagedStore:
+	case target == faultplan.DamagedStore:
 		if !slices.Contains(c.stores, c.damagedStore) {
 			c.damagedStore = pickOne(c.stores...)
 		}
 		return c.damagedStore
-	case target == Sequencer || (target == AnyMachine && rand.N(2) == 0):
+	case target == faultplan.Sequencer || (target == faultplan.AnyProcess && rand.N(2) == 0):
 		candidates, role = c.nodes, status.Sequencer
 	}
 	holders := selectElements(c.listMachines(), func(m *Machine) bool { return strings.HasPrefix(role, m.name) })
-	if len(holders) > 0 && (target == Sequencer || target == StoreLeader || rand.N(2) == 0) {
+	if len(holders) > 0 && (target == faultplan.Sequencer || target == faultplan.StoreLeader || rand.N(2) == 0) {
 		return holders[0]
 	}
 	return pickOne(candidates...)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 // demotionDelay is enough for an election and the demotion of a voter that does not respond.
@@ -14,7 +15,7 @@ const demotionDelay = 4500 * time.Millisecond
 
 // Demotion kills, pauses or cuts off a store until it has lost its vote. The other faults of its round hit the
 // remaining voters, and those of the next round follow the promotion.
-var Demotion = Fault{Name: "demotion", Target: AnyStore, IsExclusive: true,
+var Demotion = Fault{Name: "demotion", Target: faultplan.AnyStore, IsExclusive: true,
 	Inject: func(ctx context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		fault := pickElement(i.Random, []Fault{Kill, Pause, Partition, PartitionFromStores, PartitionOutbound})
 		i.LogEvent("demotion by %s", fault.Name)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/faultfs"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 const (
@@ -26,14 +27,14 @@ const (
 
 // Faults of the disks of the bundled store.
 var (
-	SlowSync = Fault{Name: "slow-fsync", Target: AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+	SlowSync = Fault{Name: "slow-fsync", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		delay := pickElement(i.Random, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, time.Hour})
 		i.LogEvent("fsync delay is %s", delay)
 		return func() error { return i.SetSyncDelay(0, target) }, i.SetSyncDelay(delay, target)
 	}}
 
 	// FailSync ends with the loss of the writes that were not synced, as in the Linux page cache.
-	FailSync = Fault{Name: "failing-fsync", Target: AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+	FailSync = Fault{Name: "failing-fsync", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		i.mayExit[target] = true
 		random := rand.New(rand.NewPCG(i.Random.Uint64(), 0))
 		return func() error {
@@ -42,16 +43,16 @@ var (
 		}, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.FailSync = true })
 	}}
 
-	FullDisk = Fault{Name: "full-disk", Target: AnyStore, MayBlock: true,
+	FullDisk = Fault{Name: "full-disk", Target: faultplan.AnyStore, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			return func() error { return i.SetDiskFull(false, target) }, i.SetDiskFull(true, target)
 		}}
 
-	PowerLoss = Fault{Name: "power-loss", Target: AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+	PowerLoss = Fault{Name: "power-loss", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		return nil, i.cutPower(target)
 	}}
 
-	PowerLossAll = Fault{Name: "power-loss-all", Target: WholeCluster, MayBlock: true,
+	PowerLossAll = Fault{Name: "power-loss-all", Target: faultplan.WholeCluster, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 			err := i.SetSyncDelay(powerLossSyncDelay, i.Stores...)
 			time.Sleep(3*powerLossSyncDelay + i.pickDuration(powerLossSyncDelay))
@@ -60,7 +61,7 @@ var (
 
 	DiskLoss = newDiskDamage("disk-loss", func(_ *Injector, store *devcluster.Process) error { return os.RemoveAll(store.DataDirectory) })
 
-	DiskRollback = Fault{Name: "disk-rollback", Target: AnyStore, IsDestructive: true, Inject: rollBackDisk}
+	DiskRollback = Fault{Name: "disk-rollback", Target: faultplan.AnyStore, IsDestructive: true, Inject: rollBackDisk}
 
 	Truncation = newFileDamage("truncation", func(i *Injector, content []byte) []byte { return content[:i.pickOffset(content)] })
 
@@ -119,7 +120,7 @@ func (i *Injector) damageDisk(store *devcluster.Process, damage func() error) er
 }
 
 func newDiskDamage(name string, damage func(*Injector, *devcluster.Process) error) Fault {
-	return Fault{Name: name, Target: AnyStore, IsDestructive: true,
+	return Fault{Name: name, Target: faultplan.AnyStore, IsDestructive: true,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			return nil, i.damageDisk(target, func() error { return damage(i, target) })
 		}}
@@ -139,7 +140,7 @@ func newFileDamage(name string, damage func(*Injector, []byte) []byte) Fault {
 			return err
 		}
 		return os.WriteFile(path, damage(i, content), 0o600)
-	}).WithTarget(CorruptibleStore)
+	}).WithTarget(faultplan.DamagedStore)
 }
 
 // pickOffset returns an index in content, before the zeros that pad a preallocated file.

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/proxy"
 )
 
@@ -53,7 +54,7 @@ var (
 	}}
 
 	// PartitionHalves puts each process on one of two random sides.
-	PartitionHalves = Fault{Name: "partition-halves", Target: WholeCluster, MayBlock: true,
+	PartitionHalves = Fault{Name: "partition-halves", Target: faultplan.WholeCluster, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 			sides := make(map[string]int)
 			for _, process := range i.GetProcesses() {
@@ -72,7 +73,7 @@ var (
 	// DeposeUnnoticed delivers the batches of a sequencer after its successor has taken over, and
 	// before the sequencer itself can learn that. They arrive after the successor's first batches or
 	// before them. Only the fence stops one of the two from reporting batches that did not land.
-	DeposeUnnoticed = Fault{Name: "depose-unnoticed", Target: Sequencer,
+	DeposeUnnoticed = Fault{Name: "depose-unnoticed", Target: faultplan.Sequencer,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			newRule := func(frameTypes ...wire.Type) proxy.Rule {
 				return proxy.Rule{Matches: func(link proxy.Link) bool {
@@ -102,7 +103,7 @@ var (
 	// LoseDrainedEntries holds what the store leader sends to its peers until they have replaced it.
 	// It still receives entries and passes them to the sequencer, and the next leader gives their
 	// positions to others. Only the guard stops the batches that were resolved from them.
-	LoseDrainedEntries = Fault{Name: "lose-drained-entries", Target: StoreLeader,
+	LoseDrainedEntries = Fault{Name: "lose-drained-entries", Target: faultplan.StoreLeader,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			heal := i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
 				return link.From == target.Name && isStore(getPeer(link, target.Name))

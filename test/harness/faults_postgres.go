@@ -9,12 +9,13 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 // NewPostgresFaults returns the faults of the servers of database. A round has at most one.
 func NewPostgresFaults(database *pgcluster.Cluster) []Fault {
 	newFault := func(name string, mayBlock bool, inject func(context.Context, *Injector) (func() error, error)) Fault {
-		return Fault{Name: name, Target: WholeCluster, IsExclusive: true, MayBlock: mayBlock,
+		return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: mayBlock,
 			Inject: func(ctx context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 				return inject(ctx, i)
 			}}

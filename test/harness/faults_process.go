@@ -11,6 +11,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/faultfs"
+	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 // Faults of processes and of their clocks.
@@ -32,21 +33,21 @@ var (
 		return func() error { return SendSignal(target, syscall.SIGCONT) }, SendSignal(target, syscall.SIGSTOP)
 	}}
 
-	KillAll = Fault{Name: "sigkill-all", Target: WholeCluster, MayBlock: true,
+	KillAll = Fault{Name: "sigkill-all", Target: faultplan.WholeCluster, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 			i.killProcesses(i.GetProcesses())
 			return nil, nil
 		}}
 
 	// RenewCertificate replaces the certificate and the key that every process of a TLS cluster uses.
-	RenewCertificate = Fault{Name: "renew-certificate", Target: WholeCluster,
+	RenewCertificate = Fault{Name: "renew-certificate", Target: faultplan.WholeCluster,
 		Inject: func(ctx context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 			_, err := i.RunCommand(ctx, "certs")
 			return nil, err
 		}}
 
 	// ClockJump is never healed: the offset lasts until the next jump of the same store.
-	ClockJump = Fault{Name: "clock-jump", Target: AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+	ClockJump = Fault{Name: "clock-jump", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 		offset := pickElement(i.Random, []time.Duration{0, 3 * time.Second, 10 * time.Minute, 100 * time.Hour}) * time.Duration(1-2*i.Random.IntN(2))
 		i.LogEvent("clock offset is %s", offset)
 		return nil, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.ClockOffset = offset })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/faultfs"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
@@ -22,7 +23,7 @@ const maxPartitionCount = 6
 // Changes of the layout of the bundled store. Each begins its round, so that the other faults hit
 // while it is in progress, and must be complete after the recovery.
 var (
-	ReplaceStore = Fault{Name: "replace-store", Target: AnyStore, IsExclusive: true,
+	ReplaceStore = Fault{Name: "replace-store", Target: faultplan.AnyStore, IsExclusive: true,
 		Inject: func(ctx context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			i.afterRecovery = append(i.afterRecovery, func(ctx context.Context) error {
 				return errors.Join(i.RunClusterCommand(ctx, "rebalance"), i.retireStore(target))
@@ -32,7 +33,7 @@ var (
 
 	// ReplaceLostStore completes before the other faults, because a replica that restarted
 	// meanwhile would rightly wait for the lost one.
-	ReplaceLostStore = Fault{Name: "replace-lost-store", Target: AnyStore, IsExclusive: true, IsDestructive: true,
+	ReplaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true,
 		Inject: func(ctx context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			target.Kill()
 			return nil, errors.Join(i.replaceStore(ctx, target), i.retireStore(target))
@@ -54,7 +55,7 @@ var (
 )
 
 func newLayoutChange(name string, change func(context.Context, *Injector) error) Fault {
-	return Fault{Name: name, Target: WholeCluster, IsExclusive: true,
+	return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true,
 		Inject: func(ctx context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
 			i.afterRecovery = append(i.afterRecovery, func(ctx context.Context) error { return i.RunClusterCommand(ctx, "rebalance") })
 			return nil, change(ctx, i)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/history"
 )
 
@@ -24,42 +25,11 @@ const (
 	maxLongHold  = 3 * time.Second
 )
 
-// Target selects the processes that a Fault can hit.
-type Target int
+// Fault is one kind of failure. Inject starts it, and heal, which may be nil, ends it. The Injector restarts
+// the processes that were stopped through it.
+type Fault = faultplan.Fault[injectFunc]
 
-// Targets. AnyProcess and AnyStore prefer the sequencer and the store leader.
-const (
-	AnyProcess Target = iota
-	AnyStore
-	Sequencer
-	StoreLeader
-	// CorruptibleStore is the same store in every round. Damage to a file can stay unnoticed for
-	// many rounds, so damaging several stores could destroy every copy.
-	CorruptibleStore
-	// WholeCluster faults have no target process.
-	WholeCluster
-)
-
-// Fault is one kind of failure.
-type Fault struct {
-	Name   string
-	Target Target
-	// IsDestructive marks the loss of synced data. A round loses fewer copies than a quorum.
-	IsDestructive bool
-	// MayBlock marks a fault during which commits may stop even if it is the only one.
-	MayBlock bool
-	// IsExclusive marks a fault that begins a round and that no other such fault joins.
-	IsExclusive bool
-	// Inject starts the fault. heal, which may be nil, ends it. The Injector restarts the processes
-	// that were stopped through it.
-	Inject func(ctx context.Context, injector *Injector, target *devcluster.Process) (heal func() error, err error)
-}
-
-// WithTarget returns a copy of f that hits target.
-func (f Fault) WithTarget(target Target) Fault {
-	f.Target = target
-	return f
-}
+type injectFunc func(ctx context.Context, injector *Injector, target *devcluster.Process) (heal func() error, err error)
 
 // Injector runs rounds of random faults on one cluster. It is not safe for concurrent use.
 type Injector struct {
@@ -106,43 +76,26 @@ func (i *Injector) KillProcess(process *devcluster.Process) {
 
 func (i *Injector) pickTarget(fault Fault, status *seqkv.ClusterStatus) *devcluster.Process {
 	switch fault.Target {
-	case WholeCluster:
+	case faultplan.WholeCluster:
 		return nil
-	case CorruptibleStore:
+	case faultplan.DamagedStore:
 		return i.corruptible
 	}
 	candidates, leader := i.Stores, status.StoreLeader
-	if fault.Target == Sequencer || (fault.Target == AnyProcess && i.Random.IntN(2) == 0) {
+	if fault.Target == faultplan.Sequencer || (fault.Target == faultplan.AnyProcess && i.Random.IntN(2) == 0) {
 		candidates, leader = i.Nodes, status.Sequencer
 	}
 	target := pickElement(i.Random, candidates)
-	prefersLeader := i.Random.IntN(2) == 0 || fault.Target == Sequencer || fault.Target == StoreLeader
+	prefersLeader := i.Random.IntN(2) == 0 || fault.Target == faultplan.Sequencer || fault.Target == faultplan.StoreLeader
 	if process := i.FindProcess(leader); prefersLeader && process != nil {
 		return process
 	}
 	return target
 }
 
-// PickFaults draws up to three elements of catalog that may share a round.
-func (i *Injector) PickFaults(catalog []Fault) (faults []Fault) {
-	destructiveLimit := max(1, (i.options.Replicas-1)/2)
-	for range 1 + i.Random.IntN(maxFaultsPerRound) {
-		fault := pickElement(i.Random, catalog)
-		if fault.IsExclusive && slices.ContainsFunc(faults, func(other Fault) bool { return other.IsExclusive }) {
-			continue
-		}
-		if fault.IsDestructive {
-			if destructiveLimit--; destructiveLimit < 0 {
-				continue
-			}
-		}
-		if fault.IsExclusive {
-			faults = slices.Insert(faults, 0, fault)
-		} else {
-			faults = append(faults, fault)
-		}
-	}
-	return faults
+// PickFaults draws a round from catalog. It loses fewer copies than a quorum.
+func (i *Injector) PickFaults(catalog []Fault) []Fault {
+	return faultplan.PickFaults(catalog, maxFaultsPerRound, max(1, (i.options.Replicas-1)/2), i.Random.IntN)
 }
 
 // RunRound injects faults, each into a different process, heals them and waits for recovery. It
