@@ -93,7 +93,7 @@ func searchPeerRate(ctx context.Context, directory string, options *options, con
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := loadgen.StartFleet(ctx, loadgen.FleetOptions{
+	workerPool, err := loadgen.StartWorkerPool(ctx, loadgen.WorkerPoolOptions{
 		Command: []string{binary, workerArgument}, Environment: []string{fmt.Sprint("GOMAXPROCS=", bench.GetDefaultProcs(options.processCount)), "GOGC=400"},
 		WorkerCount: options.processCount, FirstNumber: 1, LogDirectory: directory, Seed: config.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) { worker.Config = config },
@@ -101,17 +101,17 @@ func searchPeerRate(ctx context.Context, directory string, options *options, con
 	if err != nil {
 		return nil, err
 	}
-	defer fleet.Close()
+	defer workerPool.Close()
 	err = loadgen.SearchRate(options.initialRate, func(rate float64) (*loadgen.Result, error) {
-		start := loadgen.Now().Add(fleet.GetLeadTime())
+		start := loadgen.Now().Add(workerPool.GetLeadTime())
 		schedule := loadgen.Schedule{Start: start, End: start.Add(options.warmup + options.duration), Rate: rate}
-		if err := fleet.Begin(ctx, schedule, options.warmup); err != nil {
+		if err := workerPool.Begin(ctx, schedule, options.warmup); err != nil {
 			return nil, err
 		}
 		if err := loadgen.SleepUntil(ctx, schedule.End); err != nil {
 			return nil, err
 		}
-		measurement, err := fleet.Finish(ctx)
+		measurement, err := workerPool.Finish(ctx)
 		if err != nil {
 			return nil, err
 		}

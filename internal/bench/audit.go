@@ -22,12 +22,12 @@ const (
 	maxScanConcurrency = 16
 )
 
-// auditor gathers Evidence from the workers' records and from the stores.
+// auditor gathers AuditData from the workers' records and from the stores.
 type auditor struct {
 	db *seqkv.DB
 
-	mutex    sync.Mutex
-	evidence Evidence
+	mutex     sync.Mutex
+	auditData AuditData
 	// undecided has the records whose commit may or may not have happened.
 	undecided []loadgen.Record
 }
@@ -37,9 +37,9 @@ func (a *auditor) observe(record *loadgen.Record) {
 	defer a.mutex.Unlock()
 	switch record.State {
 	case loadgen.StateCommitted:
-		a.evidence.addCommit(record.Version, record.Tag&^loadgen.TagLarge)
+		a.auditData.addCommit(record.Version, record.Tag&^loadgen.TagLarge)
 	case loadgen.StateWrongAnswer:
-		a.evidence.WrongAnswerCount++
+		a.auditData.WrongAnswerCount++
 	case loadgen.StatePending, loadgen.StateError:
 		// Without a valid ID no commit was sent.
 		if seqkv.ID(record.ID).Validate() == nil {
@@ -52,7 +52,7 @@ func (a *auditor) observe(record *loadgen.Record) {
 func (a *auditor) describeWrongAnswer(message string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.evidence.WrongAnswer = cmp.Or(a.evidence.WrongAnswer, message)
+	a.auditData.WrongAnswer = cmp.Or(a.auditData.WrongAnswer, message)
 }
 
 // resolveUndecided gets the final outcome of each transaction that a worker left undecided.
@@ -94,20 +94,20 @@ func (a *auditor) readCounters(ctx context.Context, sign int64) (uint64, error) 
 		if err != nil {
 			return 0, fmt.Errorf("key %q: %w", item.Key, err)
 		}
-		a.evidence.CounterGrowth[index] += sign * number
+		a.auditData.CounterGrowth[index] += sign * number
 	}
 	return response.ReadVersion, nil
 }
 
 // recordStart must be called before the first transaction.
 func (a *auditor) recordStart(ctx context.Context) (err error) {
-	a.evidence.StartVersion, err = a.readCounters(ctx, -1)
+	a.auditData.StartVersion, err = a.readCounters(ctx, -1)
 	return err
 }
 
 // recordEnd must be called when every transaction is decided.
 func (a *auditor) recordEnd(ctx context.Context) (err error) {
-	a.evidence.EndVersion, err = a.readCounters(ctx, 1)
+	a.auditData.EndVersion, err = a.readCounters(ctx, 1)
 	return err
 }
 
@@ -116,7 +116,7 @@ func (a *auditor) recordEnd(ctx context.Context) (err error) {
 func (a *auditor) scanTotals(ctx context.Context, dataset *workload.Dataset, options *Options) error {
 	playerCount := options.Workload.PlayerCount
 	first, end := options.Part.getRange(playerCount)
-	a.evidence.Totals = &workload.Totals{}
+	a.auditData.Totals = &workload.Totals{}
 	chunks := ChunkOptions{
 		Description: "check", Progress: options.Progress,
 		First: first, End: end, ChunkSize: scanChunkPlayers, Concurrency: min(runtime.NumCPU(), maxScanConcurrency),
@@ -140,8 +140,8 @@ func (a *auditor) scanTotals(ctx context.Context, dataset *workload.Dataset, opt
 func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {
 	var totals workload.Totals
 	var violation error
-	if page.ReadVersion != a.evidence.EndVersion {
-		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion, a.evidence.EndVersion)
+	if page.ReadVersion != a.auditData.EndVersion {
+		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion, a.auditData.EndVersion)
 	}
 	for _, item := range page.Entries {
 		if err := dataset.AddRow(&totals, item.Key, item.Value); err != nil {
@@ -154,5 +154,5 @@ func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.evidence.Totals.Add(totals)
+	a.auditData.Totals.Add(totals)
 }

@@ -143,10 +143,10 @@ func (o *Options) validateEvents() error {
 func (t *trial) beginPhase(name string) {
 	t.markTimeline("phase %q begins", name)
 	ended := t.phase
-	t.fleet.Update(func(measurement *loadgen.Measurement) { t.phase = measurement.BeginPhase(loadgen.Now()) })
+	t.workerPool.Update(func(measurement *loadgen.Measurement) { t.phase = measurement.BeginPhase(loadgen.Now()) })
 	if ended != nil {
-		t.fleet.Collect()
-		t.fleet.Update(func(*loadgen.Measurement) {
+		t.workerPool.Collect()
+		t.workerPool.Update(func(*loadgen.Measurement) {
 			t.result.Phases = append(t.result.Phases, summarizePhase(t.phaseName, ended, t.phase.Start))
 		})
 	}
@@ -231,7 +231,7 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 		if err := loadgen.SleepUntil(ctx, next); err != nil {
 			return err
 		}
-		if t.fleet.GetOldestPendingStart() > loadgen.Now().Add(-recoveredAge) {
+		if t.workerPool.GetOldestPendingStart() > loadgen.Now().Add(-recoveredAge) {
 			break
 		}
 	}

@@ -89,7 +89,7 @@ func (t *trial) findVictim(target string) (string, victim, error) {
 			name = t.cluster.Stores[index].Name
 		}
 	}
-	if worker := t.fleet.FindWorker(name); worker != nil {
+	if worker := t.workerPool.FindWorker(name); worker != nil {
 		return name, worker, nil
 	}
 	if server := t.cluster.FindProcess(name); server != nil {
@@ -177,7 +177,9 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 		inject = func() error { return t.network.SetLoss(name, dropShare) }
 		repair = func() error { return t.network.SetLoss(name, 0) }
 	case actionBusy:
-		setBusy := func(isBusy bool) error { return t.fleet.FindWorker(name).Call(ctx, loadgen.Request{IsBusy: &isBusy}) }
+		setBusy := func(isBusy bool) error {
+			return t.workerPool.FindWorker(name).Call(ctx, loadgen.Request{IsBusy: &isBusy})
+		}
 		inject, repair = func() error { return setBusy(true) }, func() error { return setBusy(false) }
 	}
 	excludeAndInject := func() error {

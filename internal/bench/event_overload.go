@@ -18,7 +18,7 @@ const (
 // runOverload multiplies the rate for whole intervals, and then finds the last slow interval.
 func (t *trial) runOverload(ctx context.Context) error {
 	origin := t.schedule.Start.Add(t.options.Warmup)
-	elapsed := loadgen.Now().Sub(origin) + t.fleet.GetLeadTime()
+	elapsed := loadgen.Now().Sub(origin) + t.workerPool.GetLeadTime()
 	burst := loadgen.Burst{
 		Start:  origin.Add(elapsed.Truncate(loadgen.IntervalLength) + loadgen.IntervalLength),
 		Length: t.options.EventDuration.Truncate(loadgen.IntervalLength),
@@ -26,7 +26,7 @@ func (t *trial) runOverload(ctx context.Context) error {
 	}
 	schedule := t.schedule
 	schedule.Burst = burst
-	if err := t.fleet.SetSchedule(ctx, schedule); err != nil {
+	if err := t.workerPool.SetSchedule(ctx, schedule); err != nil {
 		return err
 	}
 	if err := loadgen.SleepUntil(ctx, burst.Start); err != nil {
@@ -42,7 +42,7 @@ func (t *trial) runOverload(ctx context.Context) error {
 		return err
 	}
 	seconds := 0
-	t.fleet.Update(func(measurement *loadgen.Measurement) {
+	t.workerPool.Update(func(measurement *loadgen.Measurement) {
 		for index := range recoveryIntervalCount {
 			interval := measurement.GetInterval(end.Add(time.Duration(index) * loadgen.IntervalLength))
 			if interval.Latencies.GetQuantile(0.99) >= loadgen.LatencyLimit {

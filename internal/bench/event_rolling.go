@@ -50,7 +50,7 @@ func (t *trial) restartNodes(ctx context.Context, binary string) error {
 	if err := t.restartServers(ctx, t.cluster.Nodes, binary); err != nil || t.options.Connection.isRemote() {
 		return err
 	}
-	for wave := range slices.Chunk(t.fleet.Workers, (len(t.fleet.Workers)+waveCount-1)/waveCount) {
+	for wave := range slices.Chunk(t.workerPool.Workers, (len(t.workerPool.Workers)+waveCount-1)/waveCount) {
 		t.markTimeline("restarting %s to %s", wave[0].Name, wave[len(wave)-1].Name)
 		var restarts []func() error
 		for _, worker := range wave {

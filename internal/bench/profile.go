@@ -37,7 +37,7 @@ func (r *runner) startProfiles(ctx context.Context, rate float64, processes []pr
 		switch {
 		case process.role == roleCoordinator:
 			continue
-		case r.fleet.FindWorker(process.name) == nil:
+		case r.workerPool.FindWorker(process.name) == nil:
 			group.Go(func() error { return r.profileServer(ctx, process.name, directory, end) })
 			continue
 		case process.role == roleNodes || process.role == roleClients:
@@ -47,7 +47,7 @@ func (r *runner) startProfiles(ctx context.Context, rate float64, processes []pr
 			name = process.name
 		}
 		group.Go(func() error {
-			worker, path := r.fleet.FindWorker(process.name), filepath.Join(directory, name)
+			worker, path := r.workerPool.FindWorker(process.name), filepath.Join(directory, name)
 			if err := cmp.Or(worker.Call(ctx, loadgen.Request{StartProfile: path + ".cpu"}), loadgen.SleepUntil(ctx, end)); err != nil {
 				return err
 			}

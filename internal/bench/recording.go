@@ -44,14 +44,14 @@ type Step struct {
 
 // Recording is the raw data of one part of a run.
 type Recording struct {
-	Format   int          `json:"format"`
-	Part     Part         `json:"part"`
-	Settings Settings     `json:"settings"`
-	Steps    []*Step      `json:"steps"`
-	Evidence Evidence     `json:"evidence"`
-	Watches  *WatchResult `json:"watches,omitempty"`
+	Format    int          `json:"format"`
+	Part      Part         `json:"part"`
+	Settings  Settings     `json:"settings"`
+	Steps     []*Step      `json:"steps"`
+	AuditData AuditData    `json:"evidence"`
+	Watches   *WatchResult `json:"watches,omitempty"`
 
-	// mergeErr is why the evidence of the parts could not be merged.
+	// mergeErr is why the audit data of the parts could not be merged.
 	mergeErr error
 }
 
@@ -124,7 +124,7 @@ func (r *Recording) merge(other *Recording) error {
 		// Usage describes one machine, so it stays in the report of each part.
 		step.Usage = nil
 	}
-	r.mergeErr = cmp.Or(r.mergeErr, r.Evidence.merge(&other.Evidence))
+	r.mergeErr = cmp.Or(r.mergeErr, r.AuditData.merge(&other.AuditData))
 	return nil
 }
 
@@ -132,5 +132,5 @@ func (r *Recording) check() error {
 	if r.mergeErr != nil {
 		return r.mergeErr
 	}
-	return r.Evidence.check(workload.GetDataset(r.Settings.Workload), r.Settings.PlayerCount)
+	return r.AuditData.check(workload.GetDataset(r.Settings.Workload), r.Settings.PlayerCount)
 }

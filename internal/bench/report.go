@@ -46,7 +46,7 @@ type Report struct {
 
 // GetReport summarizes r and checks the answers.
 func (r *Recording) GetReport() *Report {
-	report := &Report{Settings: r.Settings, Check: CheckOK, IsScanned: r.Evidence.Totals != nil, Watches: r.Watches}
+	report := &Report{Settings: r.Settings, Check: CheckOK, IsScanned: r.AuditData.Totals != nil, Watches: r.Watches}
 	if r.Part != Whole {
 		report.Check = CheckPending
 	} else if err := r.check(); err != nil {

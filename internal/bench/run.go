@@ -38,12 +38,12 @@ type runner struct {
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
 	// network is nil unless Options.NeedsNamespaces.
-	network   vnet.Network
-	placement placement
-	fleet     *loadgen.Fleet
-	db        *seqkv.DB
-	auditor   auditor
-	watches   watchRun
+	network    vnet.Network
+	placement  placement
+	workerPool *loadgen.WorkerPool
+	db         *seqkv.DB
+	auditor    auditor
+	watches    watchRun
 	// sequencers has, as its keys, the names of the workers that were seen as sequencer or standby.
 	sequencers sync.Map
 	// injection is held while an event may have stopped processes.
@@ -80,7 +80,7 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		defer devcluster.SetAffinity(cpus)
 	}
 	for _, stage := range []func(context.Context) error{
-		r.startCluster, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps, r.gatherEvidence, r.finishWatches,
+		r.startCluster, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps, r.gatherAuditData, r.finishWatches,
 	} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -124,7 +124,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	}
 	r.logf("starting %d %s processes, GOMAXPROCS %d, seed %d", end-first, role, procs, options.Workload.Seed)
 	workerCount := 0
-	r.fleet, err = loadgen.StartFleet(ctx, loadgen.FleetOptions{
+	r.workerPool, err = loadgen.StartWorkerPool(ctx, loadgen.WorkerPoolOptions{
 		Command:      []string{binary, WorkerCommand},
 		Role:         role,
 		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
@@ -149,7 +149,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 		Observe: r.observeRecord,
 	})
 	if err == nil {
-		r.cleanups = append(r.cleanups, r.fleet.Close)
+		r.cleanups = append(r.cleanups, r.workerPool.Close)
 	}
 	r.cleanups = append(r.cleanups, func() { _ = r.db.Close() })
 	return err
@@ -196,13 +196,13 @@ func (r *runner) runSteps(ctx context.Context) error {
 // getStepStart returns when the next step begins.
 func (r *runner) getStepStart() loadgen.Time {
 	if r.options.StartTime.IsZero() {
-		return loadgen.Now().Add(r.fleet.GetLeadTime())
+		return loadgen.Now().Add(r.workerPool.GetLeadTime())
 	}
 	stepLength := r.options.Warmup + r.options.Duration + stepGap
 	return loadgen.Time(r.options.StartTime.UnixNano()).Add(time.Duration(len(r.recording.Steps)) * stepLength)
 }
 
-func (r *runner) gatherEvidence(ctx context.Context) error {
+func (r *runner) gatherAuditData(ctx context.Context) error {
 	if r.options.Part.Count > 1 {
 		// The other parts may still have transactions in flight.
 		if err := loadgen.SleepUntil(ctx, r.getStepStart()); err != nil {
@@ -213,7 +213,7 @@ func (r *runner) gatherEvidence(ctx context.Context) error {
 	if err == nil && !r.options.SkipScan {
 		err = r.auditor.scanTotals(ctx, r.dataset, &r.options)
 	}
-	r.recording.Evidence = r.auditor.evidence
+	r.recording.AuditData = r.auditor.auditData
 	return err
 }
 
@@ -259,7 +259,7 @@ func (r *runner) checkProcesses() error {
 		}
 		return fmt.Errorf("%s exited (%s); end of its log:\n%s", name, child.GetExitStatus(), devcluster.ReadLogTail(r.getLogPath(name)))
 	}
-	for _, worker := range r.fleet.Workers {
+	for _, worker := range r.workerPool.Workers {
 		if err := describeExit(worker.Name, worker.GetChild()); err != nil {
 			return err
 		}

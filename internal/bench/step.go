@@ -35,12 +35,12 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 		schedule.End = loadgen.Never
 	}
 	r.logf("%s at %.0f/s: %s of warm-up, %s measured", options.Workload.Name, rate, options.Warmup, options.Duration)
-	if err := r.fleet.Begin(ctx, schedule, options.Warmup); err != nil {
+	if err := r.workerPool.Begin(ctx, schedule, options.Warmup); err != nil {
 		return nil, err
 	}
 
 	var steady *loadgen.Phase
-	r.fleet.Update(func(measurement *loadgen.Measurement) { steady = measurement.BeginPhase(start) })
+	r.workerPool.Update(func(measurement *loadgen.Measurement) { steady = measurement.BeginPhase(start) })
 	step := &Step{}
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
@@ -64,14 +64,14 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 				return err
 			}
 		}
-		if step.Measurement, err = r.fleet.Finish(groupContext); err == nil {
+		if step.Measurement, err = r.workerPool.Finish(groupContext); err == nil {
 			stopMonitor()
 		}
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		// The logs of a failed run are kept, and need the timeline most.
-		r.fleet.Update(func(measurement *loadgen.Measurement) { _ = measurement.WriteTimeline(r.timeline) })
+		r.workerPool.Update(func(measurement *loadgen.Measurement) { _ = measurement.WriteTimeline(r.timeline) })
 		return nil, err
 	}
 	if err := step.Measurement.WriteTimeline(r.timeline); err != nil {
@@ -94,7 +94,7 @@ func (r *runner) monitor(ctx context.Context, start loadgen.Time) error {
 		if moment < start || time.Duration(second)*time.Second%progressInterval != 0 {
 			continue
 		}
-		r.fleet.Update(func(measurement *loadgen.Measurement) {
+		r.workerPool.Update(func(measurement *loadgen.Measurement) {
 			if moment < measurement.End {
 				result := measurement.GetInterval(moment).GetResult(int(moment.Sub(start) / loadgen.IntervalLength))
 				r.logf("  second %d: committed %d, p50 %s, p99 %s, failed %d", result.Second, result.Committed,

@@ -93,8 +93,8 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	usage.PrivateMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.RssAnon })
 
 	var finishedCount int64
-	r.fleet.Collect()
-	r.fleet.Update(func(measurement *loadgen.Measurement) {
+	r.workerPool.Collect()
+	r.workerPool.Update(func(measurement *loadgen.Measurement) {
 		for moment := start; moment < end; moment = moment.Add(loadgen.IntervalLength) {
 			finishedCount += measurement.GetInterval(moment).FinishedCount
 		}
@@ -116,7 +116,7 @@ func (r *runner) getRoles(ctx context.Context) []process {
 	defer cancel()
 	status, _ := r.getStatus(statusContext)
 	processes := []process{{name: roleCoordinator, role: roleCoordinator, pid: os.Getpid()}}
-	for _, worker := range r.fleet.Workers {
+	for _, worker := range r.workerPool.Workers {
 		role := getNodeRole(status, worker.Name)
 		if r.options.Connection.isRemote() {
 			role = roleClients

@@ -79,5 +79,5 @@ func NewNotJoinedError(name string) error {
 const KeepaliveInterval = 100 * time.Millisecond
 
 // AvoidanceDelay is the head start that other store processes get over one that sets View.IsAvoided,
-// when a node looks for a home link. It exceeds the latency of a congested process.
+// when a node looks for a primary link. It exceeds the latency of a congested process.
 const AvoidanceDelay = 200 * time.Millisecond

@@ -150,7 +150,7 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 		return fmt.Errorf("store %q is already linked under another address", conn.Peer.Name)
 	}
 	defer p.removeLink(report.RelayId)
-	for caller.GetSilence() < linkTimeout {
+	for caller.GetIdleTime() < linkTimeout {
 		caller.Start(wire.Frame{Type: store.TypeAnnounce}, p.newAnnouncement(report.RelayId, link),
 			func(frame wire.Frame, err error) {
 				if reply := (&pb.RelayReport{}); err == nil && conn.Parse(frame, reply) == nil {

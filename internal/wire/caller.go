@@ -29,8 +29,8 @@ func NewCaller(conn *Conn, onPush func(Frame)) *Caller {
 	return c
 }
 
-// GetSilence returns the time since the last frame arrived.
-func (c *Caller) GetSilence() time.Duration {
+// GetIdleTime returns the time since the last frame arrived.
+func (c *Caller) GetIdleTime() time.Duration {
 	return time.Since(c.start) - time.Duration(c.lastReceive.Load())
 }
 

@@ -166,7 +166,7 @@ func (m *Measurement) Validate() error {
 	return nil
 }
 
-// Merge adds the measurement that another fleet made over the same period.
+// Merge adds the measurement that another worker pool made over the same period.
 func (m *Measurement) Merge(other *Measurement) error {
 	if m.Start != other.Start || m.End != other.End {
 		return fmt.Errorf("measurement covers %d to %d, expected %d to %d", other.Start, other.End, m.Start, m.End)

@@ -1,6 +1,6 @@
 // Package loadgen is an open-loop load generator that is independent of the system under test.
 //
-// A Fleet in the coordinator process starts worker processes. Each worker draws Poisson arrivals,
+// A WorkerPool in the coordinator process starts worker processes. Each worker draws Poisson arrivals,
 // runs them on reused goroutines and writes one Record per transaction into memory that it shares
 // with the coordinator. The coordinator keeps all histograms, so a worker neither wakes up to
 // report nor loses records when it is killed.

@@ -62,7 +62,7 @@ type Target interface {
 // OpenFunc connects the worker with the given name. config is Worker.Config as JSON.
 type OpenFunc func(ctx context.Context, name string, config []byte) (Target, error)
 
-// ServeWorker is the main function of a process that a Fleet started. When ctx ends or the
+// ServeWorker is the main function of a process that a WorkerPool started. When ctx ends or the
 // coordinator disconnects, it finishes the transactions in flight and closes the target.
 func ServeWorker(ctx context.Context, open OpenFunc) error {
 	controlFile := os.NewFile(controlDescriptor, "control")

@@ -39,9 +39,9 @@ type Worker struct {
 	// Config is encoded as JSON and passed to the worker's OpenFunc.
 	Config any
 
-	fleet *Fleet
+	workerPool *WorkerPool
 
-	// Guarded by fleet.mutex.
+	// Guarded by workerPool.mutex.
 	run          *workerRun // Nil while the worker is stopped.
 	excludeUntil Time
 }
@@ -67,22 +67,22 @@ func (w *Worker) Start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", w.Name, err)
 	}
-	fleet := w.fleet
-	fleet.mutex.Lock()
+	workerPool := w.workerPool
+	workerPool.mutex.Lock()
 	w.run = run
-	request := openRequest{ProtocolVersion: protocolVersion, Name: w.Name, Seed: fleet.random.Uint64(), Config: config}
-	fleet.mutex.Unlock()
+	request := openRequest{ProtocolVersion: protocolVersion, Name: w.Name, Seed: workerPool.random.Uint64(), Config: config}
+	workerPool.mutex.Unlock()
 	if err := w.call(ctx, request); err != nil {
 		return err
 	}
-	fleet.mutex.Lock()
-	schedule := fleet.workerSchedule
-	fleet.mutex.Unlock()
+	workerPool.mutex.Lock()
+	schedule := workerPool.workerSchedule
+	workerPool.mutex.Unlock()
 	return w.Call(ctx, Request{Schedule: &schedule})
 }
 
 func (w *Worker) startProcess() (*workerRun, error) {
-	ledger, ledgerFile, err := createLedger(w.fleet.ledgerCapacity)
+	ledger, ledgerFile, err := createLedger(w.workerPool.ledgerCapacity)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (w *Worker) startProcess() (*workerRun, error) {
 		return nil, err
 	}
 	defer controlFile.Close()
-	command := devcluster.NewCommand(slices.Concat(w.Launcher, w.Command), w.fleet.options.Environment)
+	command := devcluster.NewCommand(slices.Concat(w.Launcher, w.Command), w.workerPool.options.Environment)
 	command.ExtraFiles = []*os.File{controlFile, ledgerFile}
 	child, err := devcluster.StartChild(command, w.getLogPath(), w.CPUs...)
 	if err != nil {
@@ -104,12 +104,12 @@ func (w *Worker) startProcess() (*workerRun, error) {
 }
 
 func (w *Worker) getLogPath() string {
-	return filepath.Join(w.fleet.options.LogDirectory, w.Name+".log")
+	return filepath.Join(w.workerPool.options.LogDirectory, w.Name+".log")
 }
 
 func (w *Worker) getRun() *workerRun {
-	w.fleet.mutex.Lock()
-	defer w.fleet.mutex.Unlock()
+	w.workerPool.mutex.Lock()
+	defer w.workerPool.mutex.Unlock()
 	return w.run
 }
 
@@ -157,7 +157,7 @@ func (w *Worker) readReply(run *workerRun) error {
 	if reply.Error != "" {
 		return errors.New(reply.Error)
 	}
-	w.fleet.addReport(&reply, run.counters)
+	w.workerPool.addReport(&reply, run.counters)
 	if reply.Counters != nil {
 		run.counters = reply.Counters
 	}
@@ -192,8 +192,8 @@ func (w *Worker) Kill() {
 	}
 	run.child.Kill()
 	_ = run.control.Close()
-	w.fleet.mutex.Lock()
-	defer w.fleet.mutex.Unlock()
+	w.workerPool.mutex.Lock()
+	defer w.workerPool.mutex.Unlock()
 	w.collect(true)
 	w.run = nil
 	run.ledger.close()
@@ -202,21 +202,21 @@ func (w *Worker) Kill() {
 // ExcludeUntil marks the uncollected transactions of w that start before until as those of a node
 // that did not survive. They are checked but not timed.
 func (w *Worker) ExcludeUntil(until Time) {
-	w.fleet.mutex.Lock()
-	defer w.fleet.mutex.Unlock()
+	w.workerPool.mutex.Lock()
+	defer w.workerPool.mutex.Unlock()
 	w.excludeUntil = until
 }
 
-// collect returns the number of pending transactions. It requires fleet.mutex.
+// collect returns the number of pending transactions. It requires workerPool.mutex.
 func (w *Worker) collect(exited bool) int {
 	if w.run == nil {
 		return 0
 	}
 	return w.run.ledger.collect(exited, func(record *Record) {
-		if observe := w.fleet.options.Observe; observe != nil {
+		if observe := w.workerPool.options.Observe; observe != nil {
 			observe(record)
 		}
-		if measurement := w.fleet.measurement; measurement != nil {
+		if measurement := w.workerPool.measurement; measurement != nil {
 			isExcluded := record.Start < w.excludeUntil
 			measurement.add(record, isExcluded)
 			if !isExcluded && measurement.contains(record.Start) {

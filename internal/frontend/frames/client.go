@@ -115,7 +115,7 @@ func (c *Client) closeIfSilent() {
 	ctx, cancel := context.WithTimeout(c.Context(), pingTimeout)
 	defer cancel()
 	startTime := time.Now()
-	if c.Caller.Call(ctx, wire.TypePing, nil, nil) != nil && c.GetSilence() >= pingTimeout &&
+	if c.Caller.Call(ctx, wire.TypePing, nil, nil) != nil && c.GetIdleTime() >= pingTimeout &&
 		!c.HasLargeInputSince(startTime) {
 		c.Close()
 	}

@@ -14,7 +14,7 @@ const (
 
 // timeoutBackoff lengthens the link timeout after the client has left a link that was open but late, and
 // may have had a large frame in progress. Without the backoff that frame would be sent again on the next
-// link, with the same effect, forever. Only maintainHome calls its methods.
+// link, with the same effect, forever. Only maintainPrimary calls its methods.
 type timeoutBackoff struct {
 	doublingCount atomic.Int32
 	lastMove      time.Time

@@ -10,7 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// anyPartition has no leader, so its route starts at the home store.
+// anyPartition has no leader, so its route starts at the store of the primary link.
 const anyPartition = store.MaxPartitions
 
 // checkFeedVersion returns an error while a store process may lack the change feed.

@@ -27,11 +27,11 @@ type Config struct {
 	// offer of the standby slot. They may be nil, must not block, and are first called after Start.
 	OnView  func(*pb.View)
 	OnOffer func()
-	// dial, if not nil, replaces Endpoint.Dial for the home link, so that tests can run on a simulated clock.
+	// dial, if not nil, replaces Endpoint.Dial for the primary link, so that tests can run on a simulated clock.
 	dial func(ctx context.Context, address, service string) (*wire.Conn, error)
 }
 
-// Client keeps one connection, the home link, to a store process that can serve.
+// Client keeps one connection, the primary link, to a store process that can serve.
 type Client struct {
 	config Config
 	ctx    context.Context
@@ -41,10 +41,10 @@ type Client struct {
 	start time.Time
 	clock atomic.Pointer[clockEstimate]
 
-	home atomic.Pointer[link]
-	// checkRequests asks maintainHome to verify the home link now.
+	primary atomic.Pointer[link]
+	// checkRequests asks maintainPrimary to verify the primary link now.
 	checkRequests chan struct{}
-	// verified is closed and replaced each time a home link has proved that it can serve.
+	// verified is closed and replaced each time a primary link has proved that it can serve.
 	verified  atomic.Pointer[chan struct{}]
 	lastError atomic.Pointer[error]
 	// readLatency covers reads and heartbeats.
@@ -103,14 +103,14 @@ func (c *Client) Start(ctx context.Context) error {
 	if len(c.config.Addresses) == 0 {
 		return txn.ErrInvalidArgument.Withf("no store address is configured")
 	}
-	home, view, err := c.findHome(ctx, nil)
+	primary, view, err := c.findPrimary(ctx, nil)
 	if err != nil {
 		c.Close()
 		return err
 	}
-	c.config.Endpoint.SetClusterID(home.Peer.ClusterId)
-	c.adoptHome(home, view)
-	c.tasks.Go(c.maintainHome)
+	c.config.Endpoint.SetClusterID(primary.Peer.ClusterId)
+	c.adoptPrimary(primary, view)
+	c.tasks.Go(c.maintainPrimary)
 	return nil
 }
 
@@ -148,10 +148,10 @@ func (c *Client) CheckConnected() error {
 	return nil
 }
 
-// IsRelaying reports whether verdicts can be expected to arrive on the home link.
+// IsRelaying reports whether verdicts can be expected to arrive on the primary link.
 func (c *Client) IsRelaying() bool {
-	home := c.home.Load()
-	return home != nil && home.isRelaying.Load()
+	primary := c.primary.Load()
+	return primary != nil && primary.isRelaying.Load()
 }
 
 // Register makes the client a node, and a candidate for the lease if candidate has a priority.
@@ -165,7 +165,7 @@ func (c *Client) Register(candidate *pb.Candidate) {
 func (c *Client) sendRegistration() {
 	c.registerMutex.Lock()
 	defer c.registerMutex.Unlock()
-	c.home.Load().Send(wire.Frame{Type: store.TypeRegister}, c.candidate)
+	c.primary.Load().Send(wire.Frame{Type: store.TypeRegister}, c.candidate)
 }
 
 // sendHeartbeat returns the view of the store process on l, and sets the clock from it.

@@ -78,7 +78,7 @@ func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
 	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{startStore(t, 0, true), congested}})
 	require.NoError(t, err)
 	defer client.Close()
-	require.Equal(t, congested, client.home.Load().address)
+	require.Equal(t, congested, client.primary.Load().address)
 }
 
 func TestCommitRouteTriesEveryAddress(t *testing.T) {

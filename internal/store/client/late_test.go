@@ -44,11 +44,11 @@ func TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate(t *testing.T) {
 		})
 		require.NoError(t, err)
 		defer client.Close()
-		home := client.home.Load()
+		primary := client.primary.Load()
 		for range 10 {
 			require.Nil(t, client.RefreshClock(t.Context()))
 			require.NoError(t, client.CheckConnected())
 		}
-		require.Same(t, home, client.home.Load())
+		require.Same(t, primary, client.primary.Load())
 	})
 }

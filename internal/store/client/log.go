@@ -159,7 +159,7 @@ func (l *Log) getLeaseLink(ctx context.Context, address string) (*link, error) {
 func (l *Log) closeIdlestLeaseLink() {
 	var idlest *link
 	for _, leaseLink := range l.leaseLinks {
-		if idlest == nil || leaseLink.GetSilence() > idlest.GetSilence() {
+		if idlest == nil || leaseLink.GetIdleTime() > idlest.GetIdleTime() {
 			idlest = leaseLink
 		}
 	}

@@ -34,7 +34,7 @@ func (r Request) Forget() bool { return r.link != nil && r.link.Forget(r.id) != 
 
 // ReportLate has the link of r verified if it is silent. If that fails, r ends with an error.
 func (r Request) ReportLate() {
-	if r.link.GetSilence() >= r.client.GetLinkTimeout() {
+	if r.link.GetIdleTime() >= r.client.GetLinkTimeout() {
 		r.client.requestCheck()
 	}
 }
@@ -45,19 +45,19 @@ func (c *Client) GetLinkTimeout() time.Duration {
 }
 
 func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done func(wire.Frame, error)) Request {
-	home := c.home.Load()
-	request := Request{client: c, link: home}
+	primary := c.primary.Load()
+	request := Request{client: c, link: primary}
 	if isLarge {
-		request.id = home.StartLarge(frame, message, done)
+		request.id = primary.StartLarge(frame, message, done)
 	} else {
-		request.id = home.Start(frame, message, done)
+		request.id = primary.Start(frame, message, done)
 	}
 	// In a busy node, other goroutines are probably about to send too. Letting them run first
 	// shares one system call among them. An idle node sends at once.
 	if now := int64(time.Since(c.start)); now-c.lastSend.Swap(now) < int64(busySendInterval) {
 		runtime.Gosched()
 	}
-	home.Flush()
+	primary.Flush()
 	return request
 }
 
@@ -68,10 +68,10 @@ func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request 
 }
 
 // RequestRetry returns a channel that is closed when the failed request r should be sent again:
-// at once if the home link has changed, and otherwise after the next successful verification.
+// at once if the primary link has changed, and otherwise after the next successful verification.
 func (c *Client) RequestRetry(r Request) <-chan struct{} {
 	verified := *c.verified.Load()
-	if c.home.Load() != r.link {
+	if c.primary.Load() != r.link {
 		verified = make(chan struct{})
 		close(verified)
 	} else {
@@ -124,7 +124,7 @@ func isRetryable(err error) bool {
 	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) || errors.Is(err, txn.ErrCanceled)
 }
 
-// Read sends request on the home link, and again after failures, for at most CallTimeout.
+// Read sends request on the primary link, and again after failures, for at most CallTimeout.
 func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	call := c.pendingCalls.Get().(*pendingCall)
 	call.timer.Reset(c.GetLinkTimeout())
@@ -180,7 +180,7 @@ func parseReadResult(l *link, answer reply) (*pb.ReadResult, error) {
 // makes one attempt.
 func (c *Client) WaitForBatch(ctx context.Context, sequence uint64) (uint64, error) {
 	result := &pb.ReadResult{}
-	if err := c.home.Load().Call(ctx, store.TypeRead, &pb.ReadRequest{MinSequence: &sequence}, result); err != nil {
+	if err := c.primary.Load().Call(ctx, store.TypeRead, &pb.ReadRequest{MinSequence: &sequence}, result); err != nil {
 		return 0, err
 	}
 	return result.Sequence, wire.DecodeError(result.Error)
@@ -191,8 +191,8 @@ func (c *Client) WaitForBatch(ctx context.Context, sequence uint64) (uint64, err
 func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
 	var err error
 	addresses := c.listAddresses()
-	if home := c.home.Load(); home != nil {
-		addresses = append([]string{home.address}, addresses...)
+	if primary := c.primary.Load(); primary != nil {
+		addresses = append([]string{primary.address}, addresses...)
 	}
 	for _, address := range addresses {
 		var status *pb.StoreStatus

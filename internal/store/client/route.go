@@ -35,7 +35,7 @@ func (f *failureTimes) getTime(address string) time.Time {
 }
 
 // route chooses the store process for a dedicated connection: the leader of a partition, or else
-// the home store, or else any other. It is not safe for concurrent use.
+// the store of the primary link, or else any other. It is not safe for concurrent use.
 type route struct {
 	client    *Client
 	partition uint32
@@ -52,7 +52,7 @@ func (r *route) getLeader(view *pb.View) string {
 }
 
 func (r *route) selectAddress() string {
-	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.home.Load().address}, r.client.listAddresses()...)
+	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.primary.Load().address}, r.client.listAddresses()...)
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 	for _, address := range addresses {
 		if time.Since(r.failures.getTime(address)) > r.failures.avoidDuration {

@@ -14,7 +14,7 @@ import (
 // snapshotRetryDelay is long because each attempt can force a checkpoint on every store.
 const snapshotRetryDelay = 250 * time.Millisecond
 
-// ManageSnapshot sends request on the home link, and again after failures, for at most CallTimeout.
+// ManageSnapshot sends request on the primary link, and again after failures, for at most CallTimeout.
 // A snapshot whose reply is lost expires by itself.
 func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
 	if version := c.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
@@ -25,7 +25,7 @@ func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest
 	defer cancel()
 	for {
 		result := &pb.SnapshotResult{}
-		err := c.home.Load().Call(callContext, store.TypeSnapshot, request, result)
+		err := c.primary.Load().Call(callContext, store.TypeSnapshot, request, result)
 		if err == nil {
 			return result, nil
 		}

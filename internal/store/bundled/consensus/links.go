@@ -169,7 +169,7 @@ func watchConn(ctx context.Context, conn *wire.Conn, isBulk bool) {
 	caller := wire.NewCaller(conn, nil)
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
-	for caller.GetSilence() < timeout {
+	for caller.GetIdleTime() < timeout {
 		select {
 		case <-ctx.Done():
 			return

@@ -213,7 +213,7 @@ func (e *partExecution) hedgeCalls() {
 		isSilent := caller != nil &&
 			min(
 				age,
-				caller.GetSilence(),
+				caller.GetIdleTime(),
 			) >= max(
 				silentHedgeDelay,
 				silentHedgeFactor*e.table.forwarders[call.target].getLatency(),

@@ -20,21 +20,21 @@ const (
 	// finishTimeout bounds the wait for the transactions in flight at the end of a measurement.
 	finishTimeout = 60 * time.Second
 
-	// The ledgers of a fleet have about fleetRecordCount records in total. A worker drops arrivals
+	// The ledgers of a worker pool have about workerPoolRecordCount records in total. A worker drops arrivals
 	// while its ledger is full.
-	fleetRecordCount  = 1 << 20
-	minLedgerCapacity = 1 << 12
-	maxLedgerCapacity = 1 << 15
+	workerPoolRecordCount = 1 << 20
+	minLedgerCapacity     = 1 << 12
+	maxLedgerCapacity     = 1 << 15
 )
 
-// FleetOptions describes the worker processes.
-type FleetOptions struct {
+// WorkerPoolOptions describes the worker processes.
+type WorkerPoolOptions struct {
 	// Command runs ServeWorker.
 	Command []string
 	// Environment has NAME=VALUE entries that are added to each worker's environment.
 	Environment []string
 	WorkerCount int
-	// Workers are named Role-N, by default node-N, with N from FirstNumber. Fleets with disjoint numbers
+	// Workers are named Role-N, by default node-N, with N from FirstNumber. Pools with disjoint numbers
 	// and the same Seed draw independent transactions.
 	Role         devcluster.Role
 	FirstNumber  int
@@ -46,11 +46,11 @@ type FleetOptions struct {
 	Observe func(*Record)
 }
 
-// Fleet is a set of worker processes that share an offered rate equally.
-type Fleet struct {
+// WorkerPool is a set of worker processes that share an offered rate equally.
+type WorkerPool struct {
 	Workers []*Worker
 
-	options        FleetOptions
+	options        WorkerPoolOptions
 	ledgerCapacity int
 	stopCollecting context.CancelFunc
 
@@ -60,54 +60,54 @@ type Fleet struct {
 	measurement    *Measurement // Nil between measurements.
 }
 
-// StartFleet starts the workers and waits until all have connected. The caller must call Close.
-func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
+// StartWorkerPool starts the workers and waits until all have connected. The caller must call Close.
+func StartWorkerPool(ctx context.Context, options WorkerPoolOptions) (*WorkerPool, error) {
 	collectContext, stopCollecting := context.WithCancel(context.Background())
-	fleet := &Fleet{
+	workerPool := &WorkerPool{
 		options:        options,
-		ledgerCapacity: min(max(fleetRecordCount/options.WorkerCount, minLedgerCapacity), maxLedgerCapacity),
+		ledgerCapacity: min(max(workerPoolRecordCount/options.WorkerCount, minLedgerCapacity), maxLedgerCapacity),
 		stopCollecting: stopCollecting,
 		random:         rand.New(rand.NewPCG(options.Seed, uint64(options.FirstNumber))),
 	}
 	for index := range options.WorkerCount {
 		name := devcluster.GetProcessName(cmp.Or(options.Role, devcluster.RoleNode), options.FirstNumber+index)
-		worker := &Worker{Name: name, Command: slices.Clone(options.Command), fleet: fleet}
+		worker := &Worker{Name: name, Command: slices.Clone(options.Command), workerPool: workerPool}
 		options.Configure(worker)
-		fleet.Workers = append(fleet.Workers, worker)
+		workerPool.Workers = append(workerPool.Workers, worker)
 	}
-	if err := fleet.forEachWorker(ctx, (*Worker).Start); err != nil {
-		fleet.Close()
+	if err := workerPool.forEachWorker(ctx, (*Worker).Start); err != nil {
+		workerPool.Close()
 		return nil, err
 	}
 	go func() {
 		for SleepUntil(collectContext, Now().Add(collectInterval)) == nil {
-			fleet.Collect()
+			workerPool.Collect()
 		}
 	}()
-	return fleet, nil
+	return workerPool, nil
 }
 
 // Close kills the workers.
-func (f *Fleet) Close() {
-	f.stopCollecting()
-	_ = f.forEachWorker(context.Background(), func(worker *Worker, _ context.Context) error {
+func (p *WorkerPool) Close() {
+	p.stopCollecting()
+	_ = p.forEachWorker(context.Background(), func(worker *Worker, _ context.Context) error {
 		worker.Kill()
 		return nil
 	})
 }
 
 // FindWorker returns the worker with the given name, or nil.
-func (f *Fleet) FindWorker(name string) *Worker {
-	if index := slices.IndexFunc(f.Workers, func(worker *Worker) bool { return worker.Name == name }); index >= 0 {
-		return f.Workers[index]
+func (p *WorkerPool) FindWorker(name string) *Worker {
+	if index := slices.IndexFunc(p.Workers, func(worker *Worker) bool { return worker.Name == name }); index >= 0 {
+		return p.Workers[index]
 	}
 	return nil
 }
 
-func (f *Fleet) forEachWorker(ctx context.Context, action func(*Worker, context.Context) error) error {
+func (p *WorkerPool) forEachWorker(ctx context.Context, action func(*Worker, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.NumCPU())
-	for _, worker := range f.Workers {
+	for _, worker := range p.Workers {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -118,16 +118,16 @@ func (f *Fleet) forEachWorker(ctx context.Context, action func(*Worker, context.
 	return group.Wait()
 }
 
-func (f *Fleet) broadcast(ctx context.Context, request Request) error {
-	return f.forEachWorker(ctx, func(worker *Worker, ctx context.Context) error { return worker.Call(ctx, request) })
+func (p *WorkerPool) broadcast(ctx context.Context, request Request) error {
+	return p.forEachWorker(ctx, func(worker *Worker, ctx context.Context) error { return worker.Call(ctx, request) })
 }
 
 // Collect reads the workers' finished records, which also happens periodically. It returns the
 // number of transactions in flight.
-func (f *Fleet) Collect() (pendingCount int) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, worker := range f.Workers {
+func (p *WorkerPool) Collect() (pendingCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, worker := range p.Workers {
 		pendingCount += worker.collect(false)
 	}
 	return pendingCount
@@ -135,11 +135,11 @@ func (f *Fleet) Collect() (pendingCount int) {
 
 // GetOldestPendingStart returns the earliest intended start of a transaction in flight that is not
 // excluded, or Never.
-func (f *Fleet) GetOldestPendingStart() Time {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+func (p *WorkerPool) GetOldestPendingStart() Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	oldest := Never
-	for _, worker := range f.Workers {
+	for _, worker := range p.Workers {
 		if worker.collect(false) == 0 {
 			continue
 		}
@@ -153,8 +153,8 @@ func (f *Fleet) GetOldestPendingStart() Time {
 }
 
 // addReport adds the growth of a worker's counters, and its errors, to the measurement.
-func (f *Fleet) addReport(reply *Reply, previousCounters map[string]float64) {
-	f.Update(func(measurement *Measurement) {
+func (p *WorkerPool) addReport(reply *Reply, previousCounters map[string]float64) {
+	p.Update(func(measurement *Measurement) {
 		for name, value := range reply.Counters {
 			if growth := value - previousCounters[name]; growth != 0 {
 				measurement.Counters[name] += growth
@@ -167,48 +167,48 @@ func (f *Fleet) addReport(reply *Reply, previousCounters map[string]float64) {
 }
 
 // Update calls update with the current measurement, if there is one, while no record is added.
-func (f *Fleet) Update(update func(*Measurement)) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.measurement != nil {
-		update(f.measurement)
+func (p *WorkerPool) Update(update func(*Measurement)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.measurement != nil {
+		update(p.measurement)
 	}
 }
 
-// SetSchedule replaces the schedule, whose rate is that of the whole fleet.
-func (f *Fleet) SetSchedule(ctx context.Context, schedule Schedule) error {
-	schedule.Rate /= float64(len(f.Workers))
-	f.mutex.Lock()
-	f.workerSchedule = schedule
-	f.mutex.Unlock()
-	return f.broadcast(ctx, Request{Schedule: &schedule})
+// SetSchedule replaces the schedule, whose rate is that of the whole worker pool.
+func (p *WorkerPool) SetSchedule(ctx context.Context, schedule Schedule) error {
+	schedule.Rate /= float64(len(p.Workers))
+	p.mutex.Lock()
+	p.workerSchedule = schedule
+	p.mutex.Unlock()
+	return p.broadcast(ctx, Request{Schedule: &schedule})
 }
 
 // GetLeadTime returns how far ahead a schedule must start for every worker to receive it in time.
-func (f *Fleet) GetLeadTime() time.Duration {
-	return 100*time.Millisecond + time.Duration(len(f.Workers))*time.Millisecond
+func (p *WorkerPool) GetLeadTime() time.Duration {
+	return 100*time.Millisecond + time.Duration(len(p.Workers))*time.Millisecond
 }
 
 // Begin starts schedule and a measurement of the arrivals from the end of warmup.
-func (f *Fleet) Begin(ctx context.Context, schedule Schedule, warmup time.Duration) error {
+func (p *WorkerPool) Begin(ctx context.Context, schedule Schedule, warmup time.Duration) error {
 	// This report sets the base of the counters.
-	if err := f.broadcast(ctx, Request{Report: true}); err != nil {
+	if err := p.broadcast(ctx, Request{Report: true}); err != nil {
 		return err
 	}
-	f.mutex.Lock()
-	f.measurement = newMeasurement(schedule.Rate, schedule.Start.Add(warmup), schedule.End)
-	f.mutex.Unlock()
-	return f.SetSchedule(ctx, schedule)
+	p.mutex.Lock()
+	p.measurement = newMeasurement(schedule.Rate, schedule.Start.Add(warmup), schedule.End)
+	p.mutex.Unlock()
+	return p.SetSchedule(ctx, schedule)
 }
 
 // Finish ends the arrivals, waits for the transactions in flight and returns the measurement.
-func (f *Fleet) Finish(ctx context.Context) (*Measurement, error) {
-	f.Update(func(measurement *Measurement) { measurement.End = min(measurement.End, Now()) })
-	if err := f.SetSchedule(ctx, Schedule{}); err != nil {
+func (p *WorkerPool) Finish(ctx context.Context) (*Measurement, error) {
+	p.Update(func(measurement *Measurement) { measurement.End = min(measurement.End, Now()) })
+	if err := p.SetSchedule(ctx, Schedule{}); err != nil {
 		return nil, err
 	}
 	deadline := Now().Add(finishTimeout)
-	for pendingCount := f.Collect(); pendingCount > 0; pendingCount = f.Collect() {
+	for pendingCount := p.Collect(); pendingCount > 0; pendingCount = p.Collect() {
 		if Now() > deadline {
 			return nil, fmt.Errorf("%d transactions have no result %s after the last arrival", pendingCount, finishTimeout)
 		}
@@ -216,13 +216,13 @@ func (f *Fleet) Finish(ctx context.Context) (*Measurement, error) {
 			return nil, err
 		}
 	}
-	if err := f.broadcast(ctx, Request{Report: true}); err != nil {
+	if err := p.broadcast(ctx, Request{Report: true}); err != nil {
 		return nil, err
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	measurement := f.measurement
-	f.measurement = nil
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	measurement := p.measurement
+	p.measurement = nil
 	return measurement, nil
 }
 

@@ -38,12 +38,12 @@ const (
 	probeDuration = 2 * probeTimeout
 	// maxRetryDelay limits the backoff between failed attempts.
 	maxRetryDelay = 200 * time.Millisecond
-	// retireDelay is how long a healthy former home link stays open for its pending requests.
+	// retireDelay is how long a healthy former primary link stays open for its pending requests.
 	retireDelay = 200 * time.Millisecond
 )
 
 var (
-	homeChanges = metrics.Factory.NewCounter(prometheus.CounterOpts{
+	primaryChanges = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_store_reconnects_total", Help: "Times that the node moved to another store connection.",
 	})
 	unreachableLog = rate.Sometimes{Interval: 5 * time.Second}
@@ -98,7 +98,7 @@ func (c *Client) dial(ctx context.Context, address string) (*link, error) {
 }
 
 func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
-	isHome := c.home.Load() == l
+	isPrimary := c.primary.Load() == l
 	switch frame.Type {
 	case store.TypeVerdict:
 		if c.config.Verdicts != nil {
@@ -111,7 +111,7 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 			c.config.Verdicts.HandleGap()
 		}
 	case store.TypeView:
-		if view := (&pb.View{}); conn.Parse(frame, view) == nil && isHome {
+		if view := (&pb.View{}); conn.Parse(frame, view) == nil && isPrimary {
 			c.observeView(view)
 		}
 	case store.TypeOffer:
@@ -120,7 +120,7 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 		}
 	case store.TypeGoAway:
 		l.isLeaving.Store(true)
-		if isHome {
+		if isPrimary {
 			c.requestCheck()
 		}
 	default:
@@ -130,11 +130,11 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 
 func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }
 
-func (c *Client) maintainHome() {
+func (c *Client) maintainPrimary() {
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for heartbeatCount := 0; ; {
-		current := c.home.Load()
+		current := c.primary.Load()
 		select {
 		case <-c.ctx.Done():
 			return
@@ -143,26 +143,26 @@ func (c *Client) maintainHome() {
 		case <-heartbeat.C:
 			if heartbeatCount++; heartbeatCount%rebalanceHeartbeats == 0 {
 				c.returnToPreferred(current)
-				current = c.home.Load()
+				current = c.primary.Load()
 			}
 		}
 		if !current.HasLargeInputSince(time.Now().Add(-probeTimeout)) {
 			c.backoff.expire()
 		}
 		start := time.Now()
-		home, view, err := c.findHome(c.ctx, current)
+		primary, view, err := c.findPrimary(c.ctx, current)
 		if err != nil {
 			return
 		}
 		// After an election every process passes at about the same time. Staying avoids resends.
 		// So does staying on a link whose heartbeat waits behind a large reply.
 		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
-		if home != current && (isBusy || (current.GetSilence() < time.Since(start) && c.verifyLink(current) != nil)) {
-			home.Close()
-			home = current
+		if primary != current && (isBusy || (current.GetIdleTime() < time.Since(start) && c.verifyLink(current) != nil)) {
+			primary.Close()
+			primary = current
 		}
-		c.adoptHome(home, view)
-		if home == current {
+		c.adoptPrimary(primary, view)
+		if primary == current {
 			// This bounds the rate of verifications while many requests fail.
 			wakeup.Sleep(current.Context(), CheckInterval-time.Since(start))
 		} else if current.isLeaving.Load() {
@@ -188,16 +188,16 @@ func (c *Client) returnToPreferred(current *link) {
 	// The preferred process may be paused, and nothing verifies the current link meanwhile.
 	ctx, cancel := context.WithTimeout(c.ctx, 2*CheckInterval)
 	defer cancel()
-	home, err := c.dial(ctx, preferred)
+	primary, err := c.dial(ctx, preferred)
 	if err != nil {
 		return
 	}
-	view := c.verifyLink(home)
+	view := c.verifyLink(primary)
 	if view == nil || view.IsAvoided {
-		home.Close()
+		primary.Close()
 		return
 	}
-	c.adoptHome(home, view)
+	c.adoptPrimary(primary, view)
 	go current.retire()
 }
 
@@ -209,21 +209,21 @@ func (c *Client) verifyLink(l *link) *pb.View {
 	return view
 }
 
-func (c *Client) adoptHome(home *link, view *pb.View) {
-	previous := c.home.Swap(home)
+func (c *Client) adoptPrimary(primary *link, view *pb.View) {
+	previous := c.primary.Swap(primary)
 	c.lastError.Store(nil)
 	c.observeView(view)
-	if previous != home {
+	if previous != primary {
 		c.sendRegistration()
 		if previous != nil {
 			previous.Send(wire.Frame{Type: store.TypeRegister}, &pb.Candidate{})
-			homeChanges.Inc()
+			primaryChanges.Inc()
 		}
 	}
 	close(*c.verified.Swap(new(make(chan struct{}))))
 }
 
-// search is one run of findHome.
+// search is one run of findPrimary.
 type search struct {
 	client    *Client
 	ctx       context.Context
@@ -235,15 +235,15 @@ type search struct {
 	failures chan struct{}
 
 	mutex   sync.Mutex
-	home    *link
+	primary *link
 	view    *pb.View
 	lastErr error
 }
 
-// findHome returns the first link that answers a heartbeat. current, which may be nil, is tried
+// findPrimary returns the first link that answers a heartbeat. current, which may be nil, is tried
 // first and is never closed here. It fails only when ctx ends or, for the first connection, when
 // a store refuses the handshake.
-func (c *Client) findHome(ctx context.Context, current *link) (*link, *pb.View, error) {
+func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.View, error) {
 	s := &search{client: c, start: time.Now(), addresses: c.listAddresses(), failures: make(chan struct{}, 1)}
 	s.ctx, s.finish = context.WithCancelCause(ctx)
 	defer s.finish(nil)
@@ -265,8 +265,8 @@ func (c *Client) findHome(ctx context.Context, current *link) (*link, *pb.View, 
 		}
 	}
 	probers.Wait()
-	if s.home != nil {
-		return s.home, s.view, nil
+	if s.primary != nil {
+		return s.primary, s.view, nil
 	}
 	if cause := context.Cause(s.ctx); errors.Is(cause, txn.ErrIncompatible) {
 		return nil, nil, cause
@@ -303,25 +303,25 @@ func (s *search) probeLink(l *link) bool {
 			return false
 		}
 	}
-	if view.IsAvoided && l != s.client.home.Load() {
+	if view.IsAvoided && l != s.client.primary.Load() {
 		// A process that is ready gets the chance to answer first.
 		s.startNextProber()
 		wakeup.Sleep(s.ctx, store.AvoidanceDelay)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.home == nil {
-		s.home, s.view = l, view
+	if s.primary == nil {
+		s.primary, s.view = l, view
 		s.finish(nil)
 	}
-	return s.home == l
+	return s.primary == l
 }
 
 // sendHeartbeat gives up a new link early only at the start of the search, when a better one is likely. Otherwise a
 // node for which every store is late, as in an overload, would replace its connections for as long as that lasts.
 func (s *search) sendHeartbeat(l *link) (*pb.View, error) {
 	timeout := CallTimeout
-	if l != s.client.home.Load() && time.Since(s.start) < probeDuration {
+	if l != s.client.primary.Load() && time.Since(s.start) < probeDuration {
 		timeout = probeDuration
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
@@ -333,7 +333,7 @@ func (s *search) recordFailure(err error) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	if errors.Is(err, txn.ErrIncompatible) && s.client.home.Load() == nil {
+	if errors.Is(err, txn.ErrIncompatible) && s.client.primary.Load() == nil {
 		s.finish(err)
 	}
 	s.mutex.Lock()

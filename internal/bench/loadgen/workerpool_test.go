@@ -62,34 +62,34 @@ func (t *testTarget) GetCounters() map[string]float64 {
 
 func (t *testTarget) Close() error { return nil }
 
-func newFleetOptions(t *testing.T, workerCount int, delay time.Duration) FleetOptions {
-	return FleetOptions{
+func newWorkerPoolOptions(t *testing.T, workerCount int, delay time.Duration) WorkerPoolOptions {
+	return WorkerPoolOptions{
 		Command: []string{os.Args[0]}, Environment: []string{workerVariable + "=1"}, WorkerCount: workerCount, FirstNumber: 1,
 		LogDirectory: t.TempDir(), Seed: 1, Configure: func(worker *Worker) { worker.Config = &testTarget{Delay: delay} },
 	}
 }
 
 // startLoad offers rate until Finish.
-func startLoad(t *testing.T, options FleetOptions, rate float64) *Fleet {
-	fleet, err := StartFleet(t.Context(), options)
+func startLoad(t *testing.T, options WorkerPoolOptions, rate float64) *WorkerPool {
+	workerPool, err := StartWorkerPool(t.Context(), options)
 	require.NoError(t, err)
-	t.Cleanup(fleet.Close)
-	require.NoError(t, fleet.Begin(t.Context(), Schedule{Start: Now(), End: Never, Rate: rate}, 0))
-	return fleet
+	t.Cleanup(workerPool.Close)
+	require.NoError(t, workerPool.Begin(t.Context(), Schedule{Start: Now(), End: Never, Rate: rate}, 0))
+	return workerPool
 }
 
-func waitForPending(t *testing.T, fleet *Fleet, count int) {
-	require.Eventually(t, func() bool { return fleet.Collect() >= count }, time.Minute, time.Millisecond)
+func waitForPending(t *testing.T, workerPool *WorkerPool, count int) {
+	require.Eventually(t, func() bool { return workerPool.Collect() >= count }, time.Minute, time.Millisecond)
 }
 
 func TestPausedWorkerReportsTheArrivalsThatItMissed(t *testing.T) {
 	const rate, pause = 1000, 500 * time.Millisecond
-	fleet := startLoad(t, newFleetOptions(t, 1, 0), rate)
-	child := fleet.Workers[0].GetChild()
+	workerPool := startLoad(t, newWorkerPoolOptions(t, 1, 0), rate)
+	child := workerPool.Workers[0].GetChild()
 	require.NoError(t, child.Signal(syscall.SIGSTOP))
 	time.Sleep(2 * pause)
 	require.NoError(t, child.Signal(syscall.SIGCONT))
-	measurement, err := fleet.Finish(t.Context())
+	measurement, err := workerPool.Finish(t.Context())
 	require.NoError(t, err)
 
 	result := measurement.GetResult()
@@ -100,29 +100,29 @@ func TestPausedWorkerReportsTheArrivalsThatItMissed(t *testing.T) {
 }
 
 func TestKilledWorkerLeavesItsPendingRecords(t *testing.T) {
-	options, withIDCount := newFleetOptions(t, 1, time.Hour), 0
+	options, withIDCount := newWorkerPoolOptions(t, 1, time.Hour), 0
 	options.Observe = func(record *Record) {
 		if record.State == StatePending && record.ID[0] == 1 {
 			withIDCount++
 		}
 	}
-	fleet := startLoad(t, options, 200)
-	waitForPending(t, fleet, 1)
-	require.NotEqual(t, Never, fleet.GetOldestPendingStart())
-	waitForPending(t, fleet, fleet.Collect()+20)
-	fleet.Workers[0].Kill()
+	workerPool := startLoad(t, options, 200)
+	waitForPending(t, workerPool, 1)
+	require.NotEqual(t, Never, workerPool.GetOldestPendingStart())
+	waitForPending(t, workerPool, workerPool.Collect()+20)
+	workerPool.Workers[0].Kill()
 	require.Positive(t, withIDCount)
-	require.Zero(t, fleet.Collect())
+	require.Zero(t, workerPool.Collect())
 }
 
 func TestRestartedWorkerLosesNoRecordOrCounter(t *testing.T) {
-	options, observedCount := newFleetOptions(t, 2, 100*time.Millisecond), 0
+	options, observedCount := newWorkerPoolOptions(t, 2, 100*time.Millisecond), 0
 	options.Observe = func(*Record) { observedCount++ }
-	fleet := startLoad(t, options, 1000)
-	waitForPending(t, fleet, 10)
-	require.NoError(t, fleet.Workers[0].Stop())
-	require.NoError(t, fleet.Workers[0].Start(t.Context()))
-	measurement, err := fleet.Finish(t.Context())
+	workerPool := startLoad(t, options, 1000)
+	waitForPending(t, workerPool, 10)
+	require.NoError(t, workerPool.Workers[0].Stop())
+	require.NoError(t, workerPool.Workers[0].Start(t.Context()))
+	measurement, err := workerPool.Finish(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, measurement.Latencies.FailedCount)
 	require.Positive(t, observedCount)
@@ -130,6 +130,6 @@ func TestRestartedWorkerLosesNoRecordOrCounter(t *testing.T) {
 }
 
 func TestOpenErrorReachesCoordinator(t *testing.T) {
-	_, err := StartFleet(t.Context(), newFleetOptions(t, 1, -1))
+	_, err := StartWorkerPool(t.Context(), newWorkerPoolOptions(t, 1, -1))
 	require.ErrorContains(t, err, "node-1: delay is negative")
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/workload"
 )
 
-// Evidence is what the answer check needs. That of several parts can be merged.
-type Evidence struct {
+// AuditData is what the answer check needs. That of several parts can be merged.
+type AuditData struct {
 	// What the clients were told.
 
 	CommitCount uint64 `json:"commit_count"`
@@ -39,58 +39,58 @@ func hashVersion(version uint64) uint64 {
 }
 
 // addCommit records a commit. tag is the index of its hot counter plus one, or zero.
-func (e *Evidence) addCommit(version uint64, tag uint32) {
-	e.CommitCount++
-	e.VersionDigest += hashVersion(version)
+func (d *AuditData) addCommit(version uint64, tag uint32) {
+	d.CommitCount++
+	d.VersionDigest += hashVersion(version)
 	if 0 < tag && tag <= workload.CounterCount {
-		e.CounterIncrements[tag-1]++
+		d.CounterIncrements[tag-1]++
 	}
 }
 
-// merge adds the evidence of another part of the same run.
-func (e *Evidence) merge(other *Evidence) error {
-	if e.StartVersion != other.StartVersion || e.EndVersion != other.EndVersion {
+// merge adds the audit data of another part of the same run.
+func (d *AuditData) merge(other *AuditData) error {
+	if d.StartVersion != other.StartVersion || d.EndVersion != other.EndVersion {
 		return fmt.Errorf("the parts saw different states: versions %d to %d, and %d to %d",
-			e.StartVersion, e.EndVersion, other.StartVersion, other.EndVersion)
+			d.StartVersion, d.EndVersion, other.StartVersion, other.EndVersion)
 	}
-	e.CommitCount += other.CommitCount
-	e.VersionDigest += other.VersionDigest
-	e.WrongAnswerCount += other.WrongAnswerCount
-	e.WrongAnswer = max(e.WrongAnswer, other.WrongAnswer)
+	d.CommitCount += other.CommitCount
+	d.VersionDigest += other.VersionDigest
+	d.WrongAnswerCount += other.WrongAnswerCount
+	d.WrongAnswer = max(d.WrongAnswer, other.WrongAnswer)
 	for index, count := range other.CounterIncrements {
-		e.CounterIncrements[index] += count
+		d.CounterIncrements[index] += count
 	}
-	if e.Totals != nil && other.Totals != nil {
-		e.Totals.Add(*other.Totals)
+	if d.Totals != nil && other.Totals != nil {
+		d.Totals.Add(*other.Totals)
 	} else {
-		e.Totals = nil
+		d.Totals = nil
 	}
 	return nil
 }
 
 // check returns the first violation.
-func (e *Evidence) check(dataset *workload.Dataset, playerCount int) error {
-	if e.WrongAnswerCount > 0 {
-		return fmt.Errorf("%d wrong answers, such as: %s", e.WrongAnswerCount, e.WrongAnswer)
+func (d *AuditData) check(dataset *workload.Dataset, playerCount int) error {
+	if d.WrongAnswerCount > 0 {
+		return fmt.Errorf("%d wrong answers, such as: %s", d.WrongAnswerCount, d.WrongAnswer)
 	}
-	if e.StartVersion+e.CommitCount != e.EndVersion {
+	if d.StartVersion+d.CommitCount != d.EndVersion {
 		return fmt.Errorf("clients counted %d commits, but the version went from %d to %d, by %d",
-			e.CommitCount, e.StartVersion, e.EndVersion, int64(e.EndVersion-e.StartVersion))
+			d.CommitCount, d.StartVersion, d.EndVersion, int64(d.EndVersion-d.StartVersion))
 	}
 	var expectedDigest uint64
-	for version := e.StartVersion + 1; version <= e.EndVersion; version++ {
+	for version := d.StartVersion + 1; version <= d.EndVersion; version++ {
 		expectedDigest += hashVersion(version)
 	}
-	if e.VersionDigest != expectedDigest {
-		return fmt.Errorf("the reported versions are not %d to %d once each", e.StartVersion+1, e.EndVersion)
+	if d.VersionDigest != expectedDigest {
+		return fmt.Errorf("the reported versions are not %d to %d once each", d.StartVersion+1, d.EndVersion)
 	}
-	for index, expected := range e.CounterIncrements {
-		if actual := e.CounterGrowth[index]; actual != expected {
+	for index, expected := range d.CounterIncrements {
+		if actual := d.CounterGrowth[index]; actual != expected {
 			return fmt.Errorf("%s grew by %d, expected %d", workload.AppendCounterKey(nil, index), actual, expected)
 		}
 	}
-	if e.Totals == nil {
+	if d.Totals == nil {
 		return nil
 	}
-	return e.Totals.Check(dataset, playerCount)
+	return d.Totals.Check(dataset, playerCount)
 }
