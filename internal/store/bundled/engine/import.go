@@ -109,7 +109,7 @@ func (e *Engine) isImporting(start, end []byte) bool {
 }
 
 // Add imports one chunk of an export, without the rows that isWritten selects. Between two calls of Flush, the rows
-// ascend, and so do the outcomes. Add blocks while imported rows have their share of memory.
+// ascend, and so do the outcomes. Call WaitForRoom between two chunks.
 func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFunc) error {
 	e, changes := i.engine, &i.changes
 	if err := changes.Expand(&pb.Batch{Restore: dump}, nil); err != nil {
@@ -121,16 +121,10 @@ func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFu
 	if !i.usesTables && e.importer.Load() == i && e.base.Load().stamp >= i.startStamp {
 		i.startTables()
 	}
-	var err error
 	if i.usesTables {
-		err = i.addToTables(ctx, changes, isWritten)
-	} else {
-		err = i.addToCache(ctx, changes, isWritten)
+		return i.addToTables(ctx, changes, isWritten)
 	}
-	if err != nil {
-		return err
-	}
-	return e.waitForImportMemory(ctx)
+	return i.addToCache(ctx, changes, isWritten)
 }
 
 func (i *Importer) addToCache(ctx context.Context, changes *store.Changes, isWritten IsWrittenFunc) error {
@@ -189,9 +183,10 @@ func (e *Engine) requestCheckpointFrom(stamp rowcache.Stamp) {
 	}
 }
 
-// waitForImportMemory blocks while imported rows have their share of memory, or while level 0 is so
+// WaitForRoom blocks while imported rows have their share of memory, or while level 0 is so
 // deep that further tables would make cache misses slow.
-func (e *Engine) waitForImportMemory(ctx context.Context) error {
+func (i *Importer) WaitForRoom(ctx context.Context) error {
+	e := i.engine
 	return e.pollUntil(ctx, func() bool {
 		_, checkpointStamp := e.history.getStamps()
 		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*importCheckpointPercent {

@@ -97,6 +97,7 @@ func TestImportLeavesOtherRowsCached(t *testing.T) {
 	importer := e.NewCachedImporter()
 	for chunk := range chunkCount {
 		require.NoError(t, importer.Add(t.Context(), makeDump(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
+		require.NoError(t, importer.WaitForRoom(t.Context()))
 		// This replaces the wait for the snapshots to expire.
 		if chunk%10 == 9 {
 			makeCheckpoint(t, e)

@@ -311,6 +311,7 @@ func BenchmarkImport(b *testing.B) {
 				}
 				byteCount += len(w.buffer)
 				require.NoError(b, importer.Add(b.Context(), dump, isNeverWritten))
+				require.NoError(b, importer.WaitForRoom(b.Context()))
 				if page%pagesPerFlush == 0 {
 					require.NoError(b, importer.Flush())
 				}

@@ -275,6 +275,10 @@ func (j *importer) importPass() error {
 
 // importPart imports the rows or outcomes in part, for about passDuration.
 func (j *importer) importPart(address string, part txn.Range, isRows bool) (isComplete bool, err error) {
+	// The writes of a pass are kept in memory, so only the wait between two passes may be long.
+	if err := j.target.WaitForRoom(j.ctx); err != nil {
+		return false, err
+	}
 	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT()}
 	written := newWriteSet(part)
 	if isRows {
@@ -293,7 +297,9 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		return false, err
 	}
 	defer stream.Close()
-	for start, hasAdvanced := time.Now(), false; time.Since(start) < passDuration || !hasAdvanced; {
+	passContext, cancel := context.WithTimeout(j.ctx, passDuration)
+	defer cancel()
+	for {
 		dump, err := j.config.Exports.ReceiveDump(j.ctx, stream)
 		if err != nil {
 			return false, err
@@ -302,8 +308,6 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 			j.cancel(err)
 			return false, err
 		}
-		// The source may have to read much before it finds something to send.
-		hasAdvanced = len(dump.Rows)+len(dump.Outcomes) > 0
 		if dump.Last {
 			return true, nil
 		}
@@ -315,8 +319,12 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		if !part.Contains(pending[0].Start) {
 			return true, nil
 		}
+		// The source may have to read much before it finds something to send.
+		hasAdvanced := len(dump.Rows)+len(dump.Outcomes) > 0
+		if hasAdvanced && (j.target.WaitForRoom(passContext) != nil || passContext.Err() != nil) {
+			return false, nil
+		}
 	}
-	return false, nil
 }
 
 func (d *Store) setRecentWrites(writes *writeSet) {
