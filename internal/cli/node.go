@@ -27,6 +27,9 @@ const (
 	// megabytes, so it would otherwise collect after every few hundred transactions. Unlike a higher GOGC,
 	// this does not multiply the memory of large requests. See journal/network-api.md.
 	nodeBallastBytes = 32 << 20
+	// defaultNodeNice lets a node run before the clients on its machine, which all wait for it, and keeps a
+	// store there from starving it. See journal/network-api.md.
+	defaultNodeNice = defaultStoreNice
 )
 
 func init() { registerCommand(newNodeCommand) }
@@ -52,10 +55,14 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
+	nice := flags.Int("nice", defaultNodeNice, "nice value that the node takes if it may and was started without one")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0, app.tlsDirectory, app.insecure
+		if app.ownsProcess {
+			platform.SetDefaultNice(*nice)
+		}
 		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
 		return app.runNode(command.Context(), config, listenAddress, respAddress, adminFlags)
 	}
