@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -32,10 +33,12 @@ const (
 )
 
 type options struct {
-	systems          []string
-	playerCount      int
-	processCount     int
-	initialRate      float64
+	systems      []string
+	playerCount  int
+	processCount int
+	initialRate  float64
+	// rates, if not empty, replaces the search.
+	rates            []float64
 	warmup, duration time.Duration
 	outputDirectory  string
 	seqkvBinary      string
@@ -74,6 +77,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.playerCount, "players", workload.GetDefaultPlayerCount(0), "number of players")
 	flags.IntVar(&o.processCount, "nodes", 16, "number of client processes")
 	flags.Float64Var(&o.initialRate, "rate", 2000, "first offered rate of each search")
+	flags.Func("rates", "comma-separated offered rates to run instead of a search", o.addRates)
 	flags.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured time before each rate")
 	flags.DurationVar(&o.duration, "duration", 15*time.Second, "measured time per rate")
 	flags.StringVar(&o.outputDirectory, "output-dir", "results", "directory for "+tableFileName+" and "+plotFileName)
@@ -100,6 +104,30 @@ func parseOptions(arguments []string) (*options, error) {
 		return nil, fmt.Errorf("--rate is %g, --duration %s and --warmup %s, expected at least 1, 1s and 0s", o.initialRate, o.duration, o.warmup)
 	}
 	return o, (&workload.Spec{Name: workload.Trade, PlayerCount: o.playerCount}).Validate()
+}
+
+func (o *options) addRates(list string) error {
+	for text := range strings.SplitSeq(list, ",") {
+		rate, err := strconv.ParseFloat(text, 64)
+		if err != nil || !(rate >= 1) {
+			return fmt.Errorf("rate is %q, expected a number of at least 1", text)
+		}
+		o.rates = append(o.rates, rate)
+	}
+	return nil
+}
+
+// visitRates calls measure with each of rates, or with the steps of a search.
+func (o *options) visitRates(measure func(rate float64) (*loadgen.Result, error)) error {
+	if len(o.rates) == 0 {
+		return loadgen.SearchRate(o.initialRate, measure)
+	}
+	for _, rate := range o.rates {
+		if _, err := measure(rate); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func compareSystems(ctx context.Context, options *options) error {

@@ -102,7 +102,7 @@ func searchPeerRate(ctx context.Context, directory string, options *options, con
 		return nil, err
 	}
 	defer workerPool.Close()
-	err = loadgen.SearchRate(options.initialRate, func(rate float64) (*loadgen.Result, error) {
+	err = options.visitRates(func(rate float64) (*loadgen.Result, error) {
 		start := loadgen.Now().Add(workerPool.GetLeadTime())
 		schedule := loadgen.Schedule{Start: start, End: start.Add(options.warmup + options.duration), Rate: rate}
 		if err := workerPool.Begin(ctx, schedule, options.warmup); err != nil {

@@ -32,9 +32,15 @@ func measureSeqkv(ctx context.Context, directory string, options *options) ([]lo
 	if err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--search", "--json", "--dir="+filepath.Join(directory, "cluster"),
-		fmt.Sprint("--nodes=", options.processCount), fmt.Sprint("--players=", options.playerCount), fmt.Sprint("--rate=", options.initialRate),
+	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--json", "--dir="+filepath.Join(directory, "cluster"),
+		fmt.Sprint("--nodes=", options.processCount), fmt.Sprint("--players=", options.playerCount),
 		fmt.Sprint("--warmup=", options.warmup), fmt.Sprint("--duration=", options.duration))
+	if len(options.rates) == 0 {
+		command.Args = append(command.Args, "--search", fmt.Sprint("--rate=", options.initialRate))
+	}
+	for _, rate := range options.rates {
+		command.Args = append(command.Args, fmt.Sprint("--rate=", rate))
+	}
 	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	output, err := command.Output()
