@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -36,6 +37,20 @@ func dialRaw(ctx context.Context, address string) (net.Conn, error) {
 	return wire.NewRawConn(conn), err
 }
 
+// generatedCodec is protobuf with generated code, and one copy of each message.
+type generatedCodec struct{}
+
+func (generatedCodec) Name() string { return "proto" }
+
+func (generatedCodec) Marshal(message any) (mem.BufferSlice, error) {
+	data, err := message.(convert.Message).MarshalVT()
+	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+}
+
+func (generatedCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	return message.(convert.Message).UnmarshalVTUnsafe(data.Materialize())
+}
+
 func newStockLink(address string, config client.Config) client.Link {
 	transportCredentials := insecure.NewCredentials()
 	if config.NewTLSConfig != nil {
@@ -44,14 +59,12 @@ func newStockLink(address string, config client.Config) client.Link {
 	channel, err := grpc.NewClient(
 		"passthrough:///"+address,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(
-			dialRaw,
-		),
+		grpc.WithContextDialer(dialRaw),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(
-			grpc.ForceCodec(convert.ProtoCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)),
+			grpc.ForceCodecV2(generatedCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)),
 	)
 	return &stockLink{channel: channel, err: err, token: config.Token}
 }

@@ -55,6 +55,8 @@ type connection struct {
 	output
 	streams      map[uint32]*stream
 	lastStreamID uint32
+	// spareBody is the empty buffer of a request body that has been read.
+	spareBody bytes.Buffer
 	// receiveWindow is what the client may still send, and unreturnedBytes what has been consumed since
 	// the last update of that window.
 	receiveWindow, unreturnedBytes int

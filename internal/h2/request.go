@@ -51,9 +51,7 @@ type stream struct {
 // newStream returns nil if frame is not a well-formed request.
 func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	request := http.Request{
-		Method: frame.PseudoValue(
-			"method",
-		),
+		Method:        frame.PseudoValue("method"),
 		RequestURI:    frame.PseudoValue("path"),
 		Host:          frame.PseudoValue("authority"),
 		Proto:         "HTTP/2.0",
@@ -120,6 +118,9 @@ func (s *stream) Run() {
 }
 
 func (s *stream) receiveBody(data []byte, isLast bool) error {
+	if c := s.connection; s.body.Cap() == 0 && len(data) > 0 {
+		s.body, c.spareBody = c.spareBody, bytes.Buffer{}
+	}
 	s.body.Write(data)
 	s.connection.changed.Broadcast()
 	if s.expectedBytes >= 0 {
@@ -169,8 +170,11 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, _ := s.body.Read(buffer)
-	if s.body.Len() == 0 && s.body.Cap() > maxRetainedBytes {
-		// Otherwise each stalled stream could retain a buffer as large as the window.
+	if s.body.Len() == 0 {
+		// A stalled stream must not retain a buffer, which can be as large as the window.
+		if s.body.Reset(); s.body.Cap() <= maxRetainedBytes {
+			c.spareBody = s.body
+		}
 		s.body = bytes.Buffer{}
 	}
 	pendingBytes := c.pending.Len()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
@@ -23,6 +24,9 @@ const (
 )
 
 var okStatus = []string{"0"}
+
+// responseBuffers has buffers for the responses of at most frontend.UnchargedBytes.
+var responseBuffers = sync.Pool{New: func() any { return new([frontend.UnchargedBytes]byte) }}
 
 // isBinaryGRPC reports whether request is what gRPC libraries send.
 func isBinaryGRPC(request *http.Request) bool {
@@ -43,7 +47,14 @@ func serveBinaryGRPC(writer http.ResponseWriter, request *http.Request, method f
 		writeError(writer, request, err)
 		return
 	}
-	encoded := make([]byte, prefixBytes+response.SizeVT())
+	var encoded []byte
+	if size := prefixBytes + response.SizeVT(); size <= frontend.UnchargedBytes {
+		buffer := responseBuffers.Get().(*[frontend.UnchargedBytes]byte)
+		defer responseBuffers.Put(buffer)
+		encoded = buffer[:size]
+	} else {
+		encoded = make([]byte, size)
+	}
 	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-prefixBytes))
 	_, _ = response.MarshalToSizedBufferVT(encoded[prefixBytes:])
 	header := writer.Header()
