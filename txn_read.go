@@ -3,6 +3,7 @@ package seqkv
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/node"
@@ -109,7 +110,9 @@ func (tx *Txn) decideFailure(failure *Failure) error {
 }
 
 func (tx *Txn) failAttempt(err error) error {
-	tx.err, tx.mayBeInUse = err, true
+	// An embedded node keeps nothing of a refused request, and an overload has many of those.
+	isReusable := tx.db.node != nil && errors.Is(err, ErrOverloaded)
+	tx.err, tx.mayBeInUse = err, tx.mayBeInUse || !isReusable
 	return err
 }
 
