@@ -6,19 +6,22 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// Limits of admission. Outcome queries may exceed each by 1/queryAllowanceDivisor.
+// Limits of admission. Outcome queries may exceed each by 1/queryAllowanceDivisor, and 1/smallReserveDivisor
+// of each is only for entries of up to lane.MaxUnpacedBytes.
 const (
 	maxPendingBytes = 64 << 20
 	maxQueueDepth   = 200_000
 	// maxRetainedBytes bounds the log that a new gateway replays, however much memory there is.
 	maxRetainedBytes      = 2 << 30
 	queryAllowanceDivisor = 8
+	smallReserveDivisor   = 4
 )
 
 const (
@@ -33,7 +36,12 @@ const (
 // Enqueue implements store.Backend.
 func (g *Gateway) Enqueue(entry txn.Entry, done func(error)) {
 	exceeds := func(value, limit int64) bool {
-		return value > limit && (!entry.IsQuery() || value > limit+limit/queryAllowanceDivisor)
+		if entry.IsQuery() {
+			limit += limit / queryAllowanceDivisor
+		} else if len(entry) > lane.MaxUnpacedBytes {
+			limit -= limit / smallReserveDivisor
+		}
+		return value > limit
 	}
 	g.entries.add(pendingEntry{entry, done}, func(pendingBytes int64) error {
 		switch depth, retained := int64(g.getQueueDepth()), g.replica.Load().getRetainedBytes(); {

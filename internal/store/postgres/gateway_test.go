@@ -195,15 +195,18 @@ func TestOverloadIsRefusedBeforeTheEnqueue(t *testing.T) {
 		return storetest.WaitForCallback(func(done func(error)) { d.Backends[0].Enqueue(entry, done) })
 	}
 	var accepted []*storetest.Decision
-	for {
-		decision := d.NewWinner(storetest.Put(fmt.Sprint(len(accepted)), strings.Repeat("v", 64<<10)))
-		if err := enqueue(txn.EncodeEntry(&decision.Transaction, 1)); err != nil {
-			require.ErrorIs(t, err, txn.ErrOverloaded)
-			break
+	enqueueUntilRefusal := func(valueBytes int) (byteCount int) {
+		for {
+			decision := d.NewWinner(storetest.Put(fmt.Sprint(len(accepted)), strings.Repeat("v", valueBytes)))
+			if err := enqueue(txn.EncodeEntry(&decision.Transaction, 1)); err != nil {
+				require.ErrorIs(t, err, txn.ErrOverloaded)
+				return byteCount
+			}
+			accepted, byteCount = append(accepted, decision), byteCount+valueBytes
 		}
-		accepted = append(accepted, decision)
 	}
-	require.Len(t, accepted, 16)
+	require.Equal(t, 768<<10, enqueueUntilRefusal(64<<10))
+	require.InDelta(t, 240<<10, enqueueUntilRefusal(4000), 16<<10, "small entries have the last quarter")
 	require.NoError(t, enqueue(txn.EncodeQuery(txn.NewID(0), 1)), "queries have their own allowance")
 	require.Equal(t, uint64(len(accepted)+1), d.Backends[0].GetStatus(d.NewContext()).QueueDepth)
 	require.NoError(t, d.Commit(d.Backends[0], d.Decide(accepted...)))
