@@ -114,3 +114,42 @@ worse is not known: it takes a scheduling delay of over 50 ms for congestion, ev
 - A node's estimate of cluster time moved back by at most 200 µs per heartbeat, on the theory that the
   clock never steps back. It does, when all stores restart with a wall clock that is behind. The
   sequencer then aborted every entry as too old. Each heartbeat now bounds the estimate on both sides.
+
+## The collapse that a new base latency caused
+
+400 nodes with four times 50,000 tx/s for 13 s, on a machine that others were loading, fell to 200 to 7,000 tx/s and
+stayed there for 39 s after the overload. The nodes' logs had the store's refusal at 120,000 queued entries, although
+windows at their floor admit 6,400. So the windows were open.
+
+The rule that accepts the latency of a slow disk fires when the cluster's rate times the latency is under 2,048. An
+overloaded cluster meets that condition once its rate has dropped, and so does any cluster as seen by a node that has
+no CPU to read its views. The node then did two harmful things. It reset its window to 64 MiB, which admitted 2 s of
+backlog at once. And it took seconds for its base latency, which falls only with the latency, so it kept that queue.
+
+| Version | Result |
+|---|---|
+| The window grows by at most 8 times at a new base | 13,600 tx/s during the overload instead of 5,500, but still 158 requests in flight per node and 442,000 errors. The base stayed high. |
+| The rate excuses each answer by itself, without memory; the base rises to at most 100 ms (kept) | No error; see below |
+
+The kept rule also removes the opposite fault. Beside a flood of 30 kB commits, `trade`'s commits took about 58 ms, and
+a few under 50 ms kept the base from rising. The windows sat at their floor, and 48% of 2,000 tx/s were refused
+while the sequencer was idle.
+
+Excusing up to 1.5 s made `TestOverloadOfSlowClusterCausesNoTimeouts` fail: until the first slow answer, an unused
+limit of 64 MiB admitted five times the capacity. Any answer over 50 ms now cuts the limit to twice its use.
+
+60 nodes on 8 cores, five times 10,000 tx/s for 15 s with refusals retried for 3 s, both versions at the same time on
+different cores of a busy machine, one run each:
+
+| | Committed per second in the overload | Errors, given up | Longest | Median under 50 ms again after |
+|---|---|---|---|---|
+| Before | 16,200 | 154,840, 22,047 | 31 s | 6 s, and again slow until 12 s |
+| After | 20,400 | 0, 1,225 | 9.8 s | 3 s |
+
+The peak of that layout was 36,000. Its nodes have three cores and are the bottleneck, and at 70,000 tx/s offered they
+committed 23,600. A refused arrival still costs a goroutine, its keys and its buffers, and 1,500 waiting goroutines per
+node made garbage collection a quarter of the CPU. A shorter wait does not help callers that retry, because they stay.
+The buffers of a refused attempt, 18% of the allocated bytes, are now reused; that gain was not measured.
+
+The search for a loser's blocker compared it with up to 256 active reservations, and was a third of the sequencer's
+serial stage in an overloaded `trade-all`. An index by written key took `BenchmarkLoss` from 21 to 9 µs.

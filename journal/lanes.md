@@ -69,12 +69,32 @@ None of these was built.
 - The window was suspected of that failure, and was not the cause. With a receiver that ran 17 to 69% of the time, in
   random stalls of 1 to 50 ms on average, it used at least that share of paths of 4, 37 and 1,250 MB/s.
 
+## Entries of 4 to 32 KiB
+
+These were small, and their blocks had a fixed window of 2 MiB per store. The command above with
+`--flood commits --flood-bytes 30000`, one run each on a busy machine:
+
+| Version | `trade` p50, p99 | Failed | Flood's goodput | Epoch changes |
+|---|---|---|---|---|
+| Before | 502 ms, failed | 9% | | 4 |
+| A `lane.Window` per store, 5 ms above the idle delay; the leader discounts its peers' queue | 1,745 ms, failed | 48% | 18.0 MB/s | 0 |
+| A probe travels alone; 20 ms are always tolerated; [the node's target follows the rate](congestion.md#the-collapse-that-a-new-base-latency-caused) | 53, 87 ms | 0 | 17.1 MB/s | 0 |
+| The same with 1,000 clients of 8 kB | 59, 104 ms | 0 | 17.0 MB/s | 0 |
+
+The entries stay in the common blocks, so the window adds no record, goroutine or timer. That caused the wrong guess of
+the second row: the fragment that measures the idle delay shared its block with the whole window, so it measured the
+window's own queue, and a barrier took 38 ms. The changes of the third row were not measured apart. The 20 ms spare
+`documents` the probes, each of which holds entries for two round trips.
+
+Lowering the threshold of the large lane instead would have put a reservation and a record of its own in front of
+every larger document. It was not built.
+
 ## Not solved
 
 Same command and machine.
 
 | Case | Result | Cause |
 |---|---|---|
-| Commits, `--stores 6` | p50 438 ms, 24% refused, 23 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, and the wait for storage to 24%. The fix is to stream the fragments as they commit. |
-| Commits, `--flood-bytes 30000` | p50 502 ms, 9% failed, 4 epoch changes | These are small, and their blocks have a fixed window of 2 MiB per store. A lower threshold would put the tail of `documents` behind a reservation. |
-| Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 476 ms and 1 failure, from 52% failed | The gateway's own queue and its flushes are in order. |
+| Commits, `--stores 6` | p50 175 ms, p99 846 ms, no failure, 14 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, the wait for storage to 24%, and later changes, among them the node's target, to none. The fix is to stream the fragments as they commit. |
+| Commits, `--flood-bytes 3500 --flood-clients 1000` | p50 108 ms, 6% refused, 5 epoch changes, before the node's target followed the rate | Nothing tells these from `trade`. By pings and by bytes in flight, a full link looks like a slow one. Only a pause of all entries would tell them apart, and that costs about as much as the handover. |
+| Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 160 to 200 ms in the first 2 s; then 68% refused, because the flood had filled the gateway's memory | The last quarter of that memory is now for small entries. The gateway's queue and its flushes are still in order. |
