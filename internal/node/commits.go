@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
@@ -26,6 +27,8 @@ const (
 	maxCommitTimeout = 2 * time.Second
 )
 
+var entryBuffers = sync.Pool{New: func() any { return new(txn.Entry) }}
+
 // Commit enqueues transaction and waits for its outcome.
 func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
 	if err := transaction.Validate(); err != nil {
@@ -40,7 +43,13 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	}
 	ctx, cancel := admitted.limitContext(ctx)
 	defer cancel()
-	outcome, err := n.decideEntry(ctx, txn.EncodeEntry(transaction, n.origin))
+	buffer := entryBuffers.Get().(*txn.Entry)
+	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
+	outcome, err := n.decideEntry(ctx, *buffer)
+	// A connection copies a small entry at once, but may still be sending a large one.
+	if cap(*buffer) <= lane.MaxSmallBytes {
+		entryBuffers.Put(buffer)
+	}
 	switch {
 	case err != nil:
 		n.admission.releaseFailed(admitted, err)

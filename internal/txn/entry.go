@@ -3,6 +3,7 @@ package txn
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // Entry is an encoded queue entry:
@@ -66,12 +67,15 @@ func appendEntryHeader(buffer []byte, kind byte, id ID, origin uint64) []byte {
 func EncodeQuery(id ID, origin uint64) Entry { return appendEntryHeader(nil, kindQuery, id, origin) }
 
 // EncodeEntry returns the entry of t, which must be valid.
-func EncodeEntry(t *Transaction, origin uint64) Entry {
+func EncodeEntry(t *Transaction, origin uint64) Entry { return EncodeEntryInto(nil, t, origin) }
+
+// EncodeEntryInto is EncodeEntry, but overwrites buffer if that is large enough.
+func EncodeEntryInto(buffer []byte, t *Transaction, origin uint64) Entry {
 	estimate := entryHeaderBytes + 64 + 8*len(t.ReadKeys)
 	for index := range t.Mutations {
 		estimate += len(t.Mutations[index].Value) + 16
 	}
-	entry := appendBody(appendEntryHeader(make([]byte, 0, estimate), kindTransaction, t.ID, origin), t)
+	entry := appendBody(appendEntryHeader(slices.Grow(buffer[:0], estimate), kindTransaction, t.ID, origin), t)
 	digest := sha256.Sum256(entry[entryHeaderBytes:])
 	copy(entry[18:34], digest[:])
 	return entry
