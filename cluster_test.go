@@ -95,9 +95,11 @@ func TestOnlyReadsConflict(t *testing.T) {
 func TestOutcomesAndErrorsMirrorNetworkAPI(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, db, other *seqkv.DB) {
 		ctx := t.Context()
-		transaction := &seqkv.Transaction{ID: db.NewID(), IdempotencyKey: []byte("trade/1"), Mutations: []seqkv.Mutation{
-			{Kind: seqkv.MutationPut, Key: []byte("empty")}, {Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 5},
-		}}
+		transaction := &seqkv.Transaction{ID: db.NewID(), IdempotencyKey: []byte("trade/1"),
+			Mutations: []seqkv.Mutation{
+				{Kind: seqkv.MutationPut, Key: []byte("empty")},
+				{Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 5},
+			}}
 		undecided, err := db.LookupOutcome(ctx, transaction.ID)
 		require.NoError(t, err)
 		require.Nil(t, undecided)
@@ -158,7 +160,8 @@ func TestLimitSizedTransactionsCommit(t *testing.T) {
 func TestMaxProcsAppliesUnlessSequencing(t *testing.T) {
 	cluster := seqkvtest.StartCluster(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	excluded, err := seqkv.Open(t.Context(), seqkv.Config{StoreAddresses: cluster.StoreAddresses, MaxProcs: 2, ExcludeFromLease: true})
+	excluded, err := seqkv.Open(t.Context(),
+		seqkv.Config{StoreAddresses: cluster.StoreAddresses, MaxProcs: 2, ExcludeFromLease: true})
 	require.NoError(t, err)
 	require.Equal(t, 2, runtime.GOMAXPROCS(0))
 	require.NoError(t, excluded.Close())
@@ -166,7 +169,8 @@ func TestMaxProcsAppliesUnlessSequencing(t *testing.T) {
 
 	ctx, signalStandby := context.WithCancel(t.Context())
 	defer signalStandby()
-	standby, err := seqkv.Open(t.Context(), seqkv.Config{StoreAddresses: cluster.StoreAddresses, MaxProcs: 2, OnSequencing: func(bool) { signalStandby() }})
+	standby, err := seqkv.Open(t.Context(),
+		seqkv.Config{StoreAddresses: cluster.StoreAddresses, MaxProcs: 2, OnSequencing: func(bool) { signalStandby() }})
 	require.NoError(t, err)
 	defer standby.Close()
 	<-ctx.Done()

@@ -71,7 +71,8 @@ type scriptedResult struct {
 func newModelDB(pairs ...string) (*DB, *modelBackend) {
 	model := &modelBackend{state: modelState{}, version: 7}
 	for pair := range slices.Chunk(pairs, 2) {
-		model.state.applyMutation(Mutation{Kind: MutationPut, Key: []byte(pair[0]), Value: []byte(pair[1])}, model.version)
+		model.state.applyMutation(Mutation{Kind: MutationPut, Key: []byte(pair[0]), Value: []byte(pair[1])},
+			model.version)
 	}
 	return &DB{backend: model}, model
 }
@@ -103,7 +104,10 @@ func (m *modelBackend) Scan(_ context.Context, request ScanRequest) (*ScanRespon
 	if err != nil {
 		return nil, err
 	}
-	page := &ScanResponse{ReadResponse: ReadResponse{ReadVersion: m.version, Entries: m.state.listItems(keyRange, request.Reverse)}, Covered: keyRange}
+	page := &ScanResponse{
+		ReadResponse: ReadResponse{ReadVersion: m.version, Entries: m.state.listItems(keyRange, request.Reverse)},
+		Covered:      keyRange,
+	}
 	// Like a store, the model reports more rows whenever the page is full.
 	if limit := cmp.Or(request.Limit, MaxScanRows); len(page.Entries) >= limit {
 		page.Entries = page.Entries[:limit]

@@ -107,7 +107,8 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 		}
 		config.ClientTLS, config.ServerTLS = identity.NewPeerClientConfig(), identity.NewPeerServerConfig()
 	} else if err := security.CheckLoopback(config.ListenAddress); err != nil && !c.Insecure {
-		return config, ErrInvalidArgument.Withf("Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
+		return config, ErrInvalidArgument.Withf(
+			"Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
 	}
 	return config, nil
 }

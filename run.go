@@ -90,7 +90,11 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 // An Outcome has a zero ID if the reads decided it and no commit was sent. That is the case for a
 // duplicate found by a read, and for a transaction without mutations, conditions or idempotency
 // key, which gets StatusCommitted with its read version.
-func (db *DB) RunTransaction(ctx context.Context, function func(tx *Txn) error, options ...TransactionOption) (*Outcome, error) {
+func (db *DB) RunTransaction(
+	ctx context.Context,
+	function func(tx *Txn) error,
+	options ...TransactionOption,
+) (*Outcome, error) {
 	settings, err := mergeOptions(options)
 	if err != nil {
 		return nil, err

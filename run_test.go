@@ -42,17 +42,34 @@ func TestRunTransactionHandlesEachResult(t *testing.T) {
 		expectedRunCount         int
 		expectedErr              error
 	}{
-		"conflict is retried":              {commits: script{{status: StatusConflict}}, expectedRunCount: 2},
-		"abort is retried":                 {commits: script{{status: StatusAborted}}, expectedRunCount: 2},
-		"expired snapshot is retried":      {reads: script{{err: ErrSnapshotExpired}}, expectedRunCount: 2},
-		"failed condition is final":        {commits: script{{status: StatusConditionFailed}}, expectedRunCount: 1, expectedErr: ErrConditionFailed},
-		"overload is final":                {commits: script{{err: ErrOverloaded}}, expectedRunCount: 1, expectedErr: ErrOverloaded},
-		"failed read has no effect":        {reads: script{unknown}, expectedRunCount: 1, expectedErr: ErrUnavailable},
-		"unknown then committed":           {commits: script{unknown}, outcomes: script{unknown, {err: ErrOverloaded}, {status: StatusCommitted}}, expectedRunCount: 1},
-		"unknown then aborted":             {commits: script{unknown}, outcomes: script{{status: StatusAborted}}, expectedRunCount: 2},
-		"unknown until the timeout":        {commits: script{unknown}, expectedRunCount: 1, expectedErr: ErrOutcomeUnknown},
-		"unknown then refused":             {commits: script{unknown}, outcomes: script{{err: ErrPermissionDenied}}, expectedRunCount: 1, expectedErr: ErrOutcomeUnknown},
-		"expired ID is not without effect": {commits: script{{err: ErrIDExpired}}, outcomes: script{{err: ErrIDExpired}}, expectedRunCount: 1, expectedErr: ErrOutcomeUnknown},
+		"conflict is retried":         {commits: script{{status: StatusConflict}}, expectedRunCount: 2},
+		"abort is retried":            {commits: script{{status: StatusAborted}}, expectedRunCount: 2},
+		"expired snapshot is retried": {reads: script{{err: ErrSnapshotExpired}}, expectedRunCount: 2},
+		"failed condition is final": {
+			commits: script{{status: StatusConditionFailed}}, expectedRunCount: 1, expectedErr: ErrConditionFailed,
+		},
+		"overload is final": {
+			commits: script{{err: ErrOverloaded}}, expectedRunCount: 1, expectedErr: ErrOverloaded,
+		},
+		"failed read has no effect": {reads: script{unknown}, expectedRunCount: 1, expectedErr: ErrUnavailable},
+		"unknown then committed": {
+			commits: script{unknown}, outcomes: script{unknown, {err: ErrOverloaded}, {status: StatusCommitted}},
+			expectedRunCount: 1,
+		},
+		"unknown then aborted": {
+			commits: script{unknown}, outcomes: script{{status: StatusAborted}}, expectedRunCount: 2,
+		},
+		"unknown until the timeout": {
+			commits: script{unknown}, expectedRunCount: 1, expectedErr: ErrOutcomeUnknown,
+		},
+		"unknown then refused": {
+			commits: script{unknown}, outcomes: script{{err: ErrPermissionDenied}}, expectedRunCount: 1,
+			expectedErr: ErrOutcomeUnknown,
+		},
+		"expired ID is not without effect": {
+			commits: script{{err: ErrIDExpired}}, outcomes: script{{err: ErrIDExpired}}, expectedRunCount: 1,
+			expectedErr: ErrOutcomeUnknown,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -61,7 +78,8 @@ func TestRunTransactionHandlesEachResult(t *testing.T) {
 				_, runCount, err := runTrade(t.Context(), db)
 				require.ErrorIs(t, err, test.expectedErr)
 				require.Equal(t, test.expectedRunCount, runCount)
-				require.Len(t, slices.Compact(slices.Clone(model.committedIDs)), len(model.committedIDs), "each attempt needs a new ID")
+				require.Len(t, slices.Compact(slices.Clone(model.committedIDs)), len(model.committedIDs),
+					"each attempt needs a new ID")
 				for _, id := range model.queriedIDs {
 					require.Equal(t, model.committedIDs[0], id)
 				}

@@ -197,14 +197,16 @@ func (tx *Txn) Request() *Transaction {
 		request.ReadKeys = append(request.ReadKeys, bytes.Clone(key))
 	}
 	for _, keyRange := range tx.request.ReadRanges {
-		request.ReadRanges = append(request.ReadRanges, Range{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)})
+		request.ReadRanges = append(request.ReadRanges,
+			Range{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)})
 	}
 	for _, condition := range tx.request.Conditions {
 		condition.Key, condition.Value = bytes.Clone(condition.Key), bytes.Clone(condition.Value)
 		request.Conditions = append(request.Conditions, condition)
 	}
 	for _, mutation := range tx.request.Mutations {
-		mutation.Key, mutation.Value, mutation.End = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value), bytes.Clone(mutation.End)
+		mutation.Key, mutation.Value, mutation.End = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value),
+			bytes.Clone(mutation.End)
 		request.Mutations = append(request.Mutations, mutation)
 	}
 	return &request

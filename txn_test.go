@@ -26,7 +26,8 @@ func drawRange(t *rapid.T) Range {
 
 func formatItems(items []Item) (lines []string) {
 	for _, item := range items {
-		lines = append(lines, fmt.Sprintf("%q=%q version=%d exists=%t", item.Key, item.Value, item.Version, item.Exists))
+		lines = append(lines,
+			fmt.Sprintf("%q=%q version=%d exists=%t", item.Key, item.Value, item.Version, item.Exists))
 	}
 	return lines
 }
@@ -37,7 +38,10 @@ func checkScan(t *rapid.T, tx *Txn, expected modelState) {
 	if rapid.Bool().Draw(t, "isEndOpen") {
 		keyRange.End = nil
 	}
-	request := ScanRequest{Start: keyRange.Start, End: keyRange.End, Limit: rapid.IntRange(0, 3).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse")}
+	request := ScanRequest{
+		Start: keyRange.Start, End: keyRange.End, Limit: rapid.IntRange(0, 3).Draw(t, "limit"),
+		Reverse: rapid.Bool().Draw(t, "reverse"),
+	}
 	var items []Item
 	for {
 		page, err := tx.Scan(t.Context(), request)
@@ -63,7 +67,8 @@ func TestReadsEqualSerialExecution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		db, model := newModelDB()
 		for index, key := range rapid.SliceOfN(keyGenerator, 0, 30).Draw(t, "storedKeys") {
-			model.state.applyMutation(Mutation{Kind: MutationPut, Key: key, Value: fmt.Append(nil, index)}, model.version)
+			model.state.applyMutation(Mutation{Kind: MutationPut, Key: key, Value: fmt.Append(nil, index)},
+				model.version)
 		}
 		expected := maps.Clone(model.state)
 		// overwritten has the keys whose value no longer depends on the snapshot.
@@ -75,7 +80,8 @@ func TestReadsEqualSerialExecution(t *testing.T) {
 				if mutation.Kind == MutationDeleteRange {
 					overwritten = append(overwritten, Range{Start: mutation.Key, End: mutation.End})
 				} else if mutation.Kind != MutationAdd {
-					overwritten = append(overwritten, Range{Start: mutation.Key, End: slices.Concat(mutation.Key, []byte{0})})
+					overwritten = append(overwritten,
+						Range{Start: mutation.Key, End: slices.Concat(mutation.Key, []byte{0})})
 				}
 			}
 			t.Repeat(map[string]func(*rapid.T){
@@ -103,7 +109,8 @@ func TestReadsEqualSerialExecution(t *testing.T) {
 						item.Key = key
 						require.Equal(t, formatItems([]Item{item}), formatItems(items[index:index+1]))
 						containsKey := func(keyRange Range) bool { return keyRange.Contains(key) }
-						if !slices.ContainsFunc(overwritten, containsKey) && !slices.ContainsFunc(tx.request.ReadRanges, containsKey) {
+						if !slices.ContainsFunc(overwritten, containsKey) &&
+							!slices.ContainsFunc(tx.request.ReadRanges, containsKey) {
 							require.Contains(t, tx.request.ReadKeys, key)
 						}
 					}
@@ -146,7 +153,8 @@ func TestReadAfterFailingAddFailsTransaction(t *testing.T) {
 	})
 	require.ErrorIs(t, err, ErrConditionFailed)
 	require.EqualError(t, err, `condition failed: mutations[1]: key "gold" is 30 and the sum is below min`)
-	require.Equal(t, []Failure{{Reason: FailureBelowMin, Index: 1, Key: []byte("gold"), Version: 7, Number: 30}}, outcome.Failures)
+	require.Equal(t, []Failure{{Reason: FailureBelowMin, Index: 1, Key: []byte("gold"), Version: 7, Number: 30}},
+		outcome.Failures)
 	require.Empty(t, model.committedIDs)
 }
 
@@ -171,7 +179,9 @@ func TestScanSkipsDeletedRange(t *testing.T) {
 func TestScanWithOwnWritesRespectsByteLimit(t *testing.T) {
 	db, model := newModelDB()
 	for index := range 20 {
-		model.state.applyMutation(Mutation{Kind: MutationPut, Key: fmt.Append(nil, index), Value: make([]byte, MaxValueBytes)}, 1)
+		model.state.applyMutation(Mutation{
+			Kind: MutationPut, Key: fmt.Append(nil, index), Value: make([]byte, MaxValueBytes),
+		}, 1)
 	}
 	_, err := db.RunTransaction(t.Context(), func(tx *Txn) error {
 		tx.Delete([]byte("0"))
@@ -213,7 +223,11 @@ func (b *constantBackend) Commit(context.Context, *Transaction) (*Outcome, error
 // BenchmarkTxn times the library alone. The time per key must not grow with the key count.
 func BenchmarkTxn(b *testing.B) {
 	for _, keyCount := range []int{12, 500, 5000} {
-		db := &DB{backend: &constantBackend{response: ReadResponse{Entries: make([]Item, keyCount)}, outcome: Outcome{Status: StatusCommitted}}}
+		db := &DB{
+			backend: &constantBackend{
+				response: ReadResponse{Entries: make([]Item, keyCount)}, outcome: Outcome{Status: StatusCommitted},
+			},
+		}
 		keys, value := make([][]byte, keyCount), make([]byte, 100)
 		for index := range keys {
 			keys[index] = fmt.Appendf(nil, "player/%08d/item/1", index)

@@ -46,7 +46,8 @@ func TestPeersConserveTotalsUnderConflicts(t *testing.T) {
 				t.Skip(err)
 			}
 			ctx := t.Context()
-			deployment, err := peer.start(ctx, t.TempDir(), &options{postgresConnectionCount: connectionCount, valkeyIOThreadCount: 1})
+			deployment, err := peer.start(ctx, t.TempDir(),
+				&options{postgresConnectionCount: connectionCount, valkeyIOThreadCount: 1})
 			require.NoError(t, err)
 			t.Cleanup(deployment.stop)
 			pool, err := openPool(ctx, peer, deployment.address, connectionCount)

@@ -21,7 +21,8 @@ var postgresSettings = []string{
 	// Without these, a few reads of one page become a page lock, which causes false conflicts.
 	"max_pred_locks_per_transaction=1024", "max_pred_locks_per_page=128",
 	// Each statement is planned once, as index lookups.
-	"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "enable_hashjoin=off", "enable_mergejoin=off", "jit=off",
+	"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "enable_hashjoin=off",
+	"enable_mergejoin=off", "jit=off",
 	// Checkpoints, and the full-page writes after them, are rare.
 	"max_wal_size=16GB", "checkpoint_timeout=1h",
 	"maintenance_work_mem=1GB", "deadlock_timeout=50ms", "log_min_messages=log",
@@ -51,7 +52,8 @@ func (postgresPeer) start(ctx context.Context, directory string, options *option
 	cluster, err := pgcluster.Start(ctx, pgcluster.Options{
 		Directory:          filepath.Join(directory, "postgres"),
 		SharedBuffersBytes: devcluster.GetStoreMemoryShare(sharedBuffersShareCount),
-		Settings:           append(slices.Clone(postgresSettings), fmt.Sprint("max_connections=", options.postgresConnectionCount+spareConnectionCount)),
+		Settings: append(slices.Clone(postgresSettings),
+			fmt.Sprint("max_connections=", options.postgresConnectionCount+spareConnectionCount)),
 	})
 	if err != nil {
 		return nil, err
@@ -88,7 +90,9 @@ func (postgresPeer) connect(ctx context.Context, url string) (connection, error)
 func (c postgresConnection) close() { _ = c.conn.Close(context.Background()) }
 
 func (c postgresConnection) insertRows(ctx context.Context, keys, values [][]byte) error {
-	rows := pgx.CopyFromSlice(len(keys), func(index int) ([]any, error) { return []any{keys[index], values[index]}, nil })
+	rows := pgx.CopyFromSlice(len(keys), func(index int) ([]any, error) {
+		return []any{keys[index], values[index]}, nil
+	})
 	_, err := c.conn.CopyFrom(ctx, pgx.Identifier{"items"}, []string{"key", "value"}, rows)
 	return err
 }
@@ -122,7 +126,8 @@ func (c postgresConnection) runAttempt(ctx context.Context, transaction *workloa
 			return rollbackErr
 		}
 	}
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (failure.Code == codeSerializationFailure || failure.Code == codeDeadlock) {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok &&
+		(failure.Code == codeSerializationFailure || failure.Code == codeDeadlock) {
 		return errConflict
 	}
 	return err
@@ -149,7 +154,8 @@ func (c postgresConnection) readAndCommit(ctx context.Context, transaction *work
 	batch = &pgx.Batch{}
 	batch.Queue(updateValues, keys, values).Exec(func(tag pgconn.CommandTag) error {
 		if tag.RowsAffected() != int64(len(writes)) {
-			return fmt.Errorf("%w: %d rows were updated, expected %d", workload.ErrWrongAnswer, tag.RowsAffected(), len(writes))
+			return fmt.Errorf("%w: %d rows were updated, expected %d", workload.ErrWrongAnswer,
+				tag.RowsAffected(), len(writes))
 		}
 		return nil
 	})

@@ -43,7 +43,8 @@ func newRows(system string, results []loadgen.Result) (rows []row) {
 func writeRows(path string, rows []row) error {
 	content := []byte(tableHeader + "\n")
 	for _, r := range rows {
-		content = fmt.Appendf(content, "%s\t%.0f\t%.0f\t%.2f\t%.2f\t%d\t%t\n", r.system, r.offered, r.committed, r.p50, r.p99, r.failedCount, r.isSustained)
+		content = fmt.Appendf(content, "%s\t%.0f\t%.0f\t%.2f\t%.2f\t%d\t%t\n", r.system, r.offered, r.committed, r.p50,
+			r.p99, r.failedCount, r.isSustained)
 	}
 	return os.WriteFile(path, content, 0o644)
 }
@@ -59,11 +60,13 @@ func readRows(path string) (rows []row, err error) {
 			continue
 		}
 		var r row
-		if _, err := fmt.Sscan(line, &r.system, &r.offered, &r.committed, &r.p50, &r.p99, &r.failedCount, &r.isSustained); err != nil {
+		if _, err := fmt.Sscan(line, &r.system, &r.offered, &r.committed, &r.p50, &r.p99, &r.failedCount,
+			&r.isSustained); err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, index+1, err)
 		}
 		if !(r.offered > 0 && r.p99 > 0) {
-			return nil, fmt.Errorf("%s, line %d: offered_per_s is %g and p99_ms %g, expected positive numbers", path, index+1, r.offered, r.p99)
+			return nil, fmt.Errorf("%s, line %d: offered_per_s is %g and p99_ms %g, expected positive numbers", path,
+				index+1, r.offered, r.p99)
 		}
 		rows = append(rows, r)
 	}
@@ -92,7 +95,8 @@ func printSummary(output io.Writer, rows []row) error {
 				sustained = max(sustained, r.offered)
 			}
 		}
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%s\n", group[0].system, sustained, committed, group[0].offered, loadgen.FormatLatency(group[0].p50))
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%s\n", group[0].system, sustained, committed, group[0].offered,
+			loadgen.FormatLatency(group[0].p50))
 	}
 	return table.Flush()
 }

@@ -45,7 +45,9 @@ func (valkeyPeer) findPrograms() error {
 
 func (valkeyPeer) start(ctx context.Context, directory string, options *options) (*deployment, error) {
 	var cleanups []func()
-	result := &deployment{connectionCount: options.valkeyConnectionCount, finishLoad: func(context.Context) error { return nil }}
+	result := &deployment{connectionCount: options.valkeyConnectionCount, finishLoad: func(context.Context) error {
+		return nil
+	}}
 	result.stop = func() {
 		for _, cleanup := range cleanups {
 			cleanup()
@@ -58,7 +60,8 @@ func (valkeyPeer) start(ctx context.Context, directory string, options *options)
 			result.stop()
 			return nil, err
 		}
-		child, err := startValkeyServer(filepath.Join(directory, fmt.Sprint("valkey-", index+1)), port.Number, roleSettings)
+		child, err := startValkeyServer(filepath.Join(directory, fmt.Sprint("valkey-", index+1)),
+			port.Number, roleSettings)
 		cleanups = append(cleanups, child.Kill, port.Release)
 		if err != nil {
 			result.stop()
@@ -70,7 +73,8 @@ func (valkeyPeer) start(ctx context.Context, directory string, options *options)
 	}
 	if err := waitForValkeyReplicas(ctx, result.address); err != nil {
 		result.stop()
-		return nil, fmt.Errorf("%w; end of the primary's log:\n%s", err, devcluster.ReadLogTail(filepath.Join(directory, "valkey-1.log")))
+		return nil, fmt.Errorf("%w; end of the primary's log:\n%s", err,
+			devcluster.ReadLogTail(filepath.Join(directory, "valkey-1.log")))
 	}
 	return result, nil
 }
@@ -79,12 +83,14 @@ func startValkeyServer(directory string, port int, settings []string) (*devclust
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
-	arguments := slices.Concat([]string{valkeyProgram, "--dir", directory, "--port", strconv.Itoa(port)}, valkeySettings, settings)
+	arguments := slices.Concat([]string{valkeyProgram, "--dir", directory, "--port", strconv.Itoa(port)},
+		valkeySettings, settings)
 	return devcluster.StartChild(devcluster.NewCommand(arguments, nil), directory+".log")
 }
 
 func waitForValkeyReplicas(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, valkeyStartTimeout, fmt.Errorf("the replicas are not online after %s", valkeyStartTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, valkeyStartTimeout,
+		fmt.Errorf("the replicas are not online after %s", valkeyStartTimeout))
 	defer cancel()
 	for {
 		if conn, err := redis.DialContext(ctx, "tcp", address); err == nil {

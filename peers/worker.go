@@ -88,7 +88,11 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 	}
 }
 
-func runTransaction(connection connection, transaction *workload.Transaction, record *loadgen.Record) (loadgen.State, error) {
+func runTransaction(
+	connection connection,
+	transaction *workload.Transaction,
+	record *loadgen.Record,
+) (loadgen.State, error) {
 	deadline := loadgen.Now().Add(workload.RetryTimeout)
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minBackoff), maxBackoff) {
 		record.Attempts++

@@ -51,13 +51,16 @@ func StartCluster(t testing.TB) *Cluster {
 	var listeners []net.Listener
 	for range storeCount {
 		listener := listenOnLoopback(t)
-		listeners, cluster.StoreAddresses = append(listeners, listener), append(cluster.StoreAddresses, listener.Addr().String())
+		listeners, cluster.StoreAddresses = append(listeners, listener), append(cluster.StoreAddresses,
+			listener.Addr().String())
 	}
 	var readyChecks []func() error
 	for index, listener := range listeners {
-		readyChecks = append(readyChecks, startStore(t, fmt.Sprint("store-", index+1), listener, cluster.StoreAddresses).CheckReady)
+		readyChecks = append(readyChecks,
+			startStore(t, fmt.Sprint("store-", index+1), listener, cluster.StoreAddresses).CheckReady)
 	}
-	_, err := bundled.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx, &clusterpb.InitRequest{ReplicaCount: storeCount})
+	_, err := bundled.NewOperator(&wire.Endpoint{Name: "seqkvtest"}, cluster.StoreAddresses).Initialize(ctx,
+		&clusterpb.InitRequest{ReplicaCount: storeCount})
 	requireSuccess(t, "initialize the stores", err)
 	for _, checkReady := range readyChecks {
 		waitUntilReady(ctx, t, checkReady)
@@ -96,7 +99,8 @@ func startStore(t testing.TB, name string, listener net.Listener, peers []string
 	t.Helper()
 	endpoint := &wire.Endpoint{Name: name}
 	backend, err := bundled.Open(bundled.Config{
-		Endpoint: endpoint, Address: listener.Addr().String(), Peers: peers, Dir: t.TempDir(), MemoryBytes: storeMemoryBytes,
+		Endpoint: endpoint, Address: listener.Addr().String(), Peers: peers, Dir: t.TempDir(),
+		MemoryBytes:   storeMemoryBytes,
 		FeedRetention: store.DefaultFeedRetention,
 	})
 	requireSuccess(t, "open "+name, err)

@@ -22,7 +22,8 @@ import (
 
 func runClusterCommand(ctx context.Context, cluster *harness.Cluster, arguments ...string) (string, error) {
 	output, err := cluster.RunCommand(ctx,
-		slices.Concat([]string{"cluster"}, arguments, []string{"--stores", strings.Join(cluster.StoreAddresses, ",")})...)
+		slices.Concat([]string{"cluster"}, arguments,
+			[]string{"--stores", strings.Join(cluster.StoreAddresses, ",")})...)
 	return string(output), err
 }
 

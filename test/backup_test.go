@@ -21,7 +21,10 @@ import (
 // the backup. The checker then verifies that they are one fresh snapshot.
 func TestBackupUnderLoad(t *testing.T) {
 	t.Parallel()
-	for _, pair := range [][2]string{{"three", "sharded"}, {"sharded", "three"}, {"postgres", "postgres"}, {"three", "postgres"}, {"postgres", "three"}} {
+	for _, pair := range [][2]string{
+		{"three", "sharded"}, {"sharded", "three"}, {"postgres", "postgres"}, {"three", "postgres"},
+		{"postgres", "three"},
+	} {
 		sourceLayout, targetLayout := pair[0], pair[1]
 		t.Run(sourceLayout+" to "+targetLayout, func(t *testing.T) {
 			t.Parallel()
@@ -29,8 +32,12 @@ func TestBackupUnderLoad(t *testing.T) {
 			stop := startWorkload(t, source.Clients, 1)
 			time.Sleep(2 * time.Second)
 			path := filepath.Join(source.GetDirectory(), "backup")
-			backup := history.Operation{Method: history.MethodScan, Node: "backup", Scan: &history.Scan{Limit: seqkv.MaxScanRows}, Start: source.Recorder.Now()}
-			output, err := source.RunCommand(t.Context(), "backup", "--json", "--output", path, "--stores", strings.Join(source.StoreAddresses, ","))
+			backup := history.Operation{
+				Method: history.MethodScan, Node: "backup", Scan: &history.Scan{Limit: seqkv.MaxScanRows},
+				Start: source.Recorder.Now(),
+			}
+			output, err := source.RunCommand(t.Context(), "backup", "--json", "--output", path, "--stores",
+				strings.Join(source.StoreAddresses, ","))
 			require.NoError(t, err)
 			backup.End = source.Recorder.Now()
 			var summary struct{ Version json.Number }
@@ -42,9 +49,12 @@ func TestBackupUnderLoad(t *testing.T) {
 
 			target, _ := layouts[targetLayout](t)
 			restoreStart := time.Now()
-			_, err = target.RunCommand(t.Context(), "restore", "--input", path, "--stores", strings.Join(target.StoreAddresses, ","))
+			_, err = target.RunCommand(t.Context(), "restore", "--input", path, "--stores",
+				strings.Join(target.StoreAddresses, ","))
 			require.NoError(t, err)
-			restored := callUntilAnswered(t, func(ctx context.Context) history.Operation { return target.Clients[0].Scan(ctx, *backup.Scan, nil) })
+			restored := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+				return target.Clients[0].Scan(ctx, *backup.Scan, nil)
+			})
 			require.NotNil(t, restored.Snapshot, restored.ErrorText)
 			require.False(t, restored.Snapshot.More)
 			backup.Snapshot = &history.Snapshot{Version: uint64(version), Items: restored.Snapshot.Items}
@@ -66,7 +76,12 @@ func TestBackupUnderLoad(t *testing.T) {
 
 // checkRestoredOutcomes requires target to have each outcome that precedes the backup. A later
 // commit must be expired, or be undecided if its ID is dated after the restore.
-func checkRestoredOutcomes(t *testing.T, source, target *harness.Cluster, backup history.Operation, restoreStart time.Time) {
+func checkRestoredOutcomes(
+	t *testing.T,
+	source, target *harness.Cluster,
+	backup history.Operation,
+	restoreStart time.Time,
+) {
 	isChecked := make(map[string]bool)
 	for _, operation := range source.Recorder.GetOperations() {
 		expected := operation.Outcome
@@ -76,7 +91,9 @@ func checkRestoredOutcomes(t *testing.T, source, target *harness.Cluster, backup
 		isChecked[expected.ID] = true
 		id, err := seqkv.ParseID(expected.ID)
 		require.NoError(t, err)
-		lookup := callUntilAnswered(t, func(ctx context.Context) history.Operation { return target.Clients[3].LookupOutcome(ctx, expected.ID) })
+		lookup := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+			return target.Clients[3].LookupOutcome(ctx, expected.ID)
+		})
 		isCommitted := expected.Status == history.Committed
 		switch {
 		case operation.End < backup.Start || (isCommitted && expected.Version <= backup.Snapshot.Version):

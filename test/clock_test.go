@@ -51,7 +51,8 @@ func TestWrongClusterTimeIsReportedAndCorrected(t *testing.T) {
 			cluster, _ := layouts[layout](t)
 			setWallClocks := func(offset time.Duration) {
 				for _, store := range cluster.Stores {
-					require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.ClockOffset = offset }))
+					require.NoError(t,
+						cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.ClockOffset = offset }))
 				}
 			}
 			waitForWarning := func(expected string) {
@@ -61,7 +62,8 @@ func TestWrongClusterTimeIsReportedAndCorrected(t *testing.T) {
 						return err
 					}
 					actual := strings.Join(status.Warnings, "; ")
-					if !strings.Contains(actual, expected) || (expected == "" && strings.Contains(actual, "cluster time")) {
+					if !strings.Contains(actual, expected) ||
+						(expected == "" && strings.Contains(actual, "cluster time")) {
 						return fmt.Errorf("warnings are %q, expected %q", actual, expected)
 					}
 					return nil
@@ -128,7 +130,8 @@ func TestStartUnderFastClocksExpiresNothingEarly(t *testing.T) {
 			client, stores := cluster.Clients[0], strings.Join(cluster.StoreAddresses, ",")
 			put := func(key, ttl string) {
 				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-					_, err := cluster.RunCommand(ctx, "put", key, "v", "--ttl", ttl, "--endpoint", cluster.Nodes[0].Address)
+					_, err := cluster.RunCommand(ctx, "put", key, "v", "--ttl", ttl, "--endpoint",
+						cluster.Nodes[0].Address)
 					return err
 				}))
 			}

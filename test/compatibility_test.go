@@ -61,7 +61,8 @@ func (c *mixedCluster) writeTablesAndLog() {
 			continue
 		}
 		hasTable := false
-		require.NoError(c.t, fs.WalkDir(os.DirFS(store.DataDirectory), ".", func(path string, _ fs.DirEntry, _ error) error {
+		require.NoError(c.t, fs.WalkDir(os.DirFS(
+			store.DataDirectory), ".", func(path string, _ fs.DirEntry, _ error) error {
 			hasTable = hasTable || filepath.Ext(path) == ".sst"
 			return nil
 		}))
@@ -99,7 +100,8 @@ func (c *mixedCluster) reopenWith(binary string) {
 	c.checkOutcomesUnchanged()
 	for _, store := range c.Stores {
 		if store.DataDirectory != "" && binary == c.newBinary {
-			require.Zero(c.t, getCounter(c.t, store, "seqkv_store_storage_repairs_total"), "%s discarded data", store.Name)
+			require.Zero(c.t, getCounter(c.t, store, "seqkv_store_storage_repairs_total"),
+				"%s discarded data", store.Name)
 		}
 	}
 }

@@ -25,11 +25,14 @@ func rewriteKeys(ctx context.Context, client *workload.Client, keys []string, ma
 		if snapshot == nil {
 			continue
 		}
-		id, transaction := client.DB.NewID().String(), &history.Transaction{ReadVersion: &snapshot.Version, ReadKeys: keys}
+		id, transaction := client.DB.NewID().String(), &history.Transaction{
+			ReadVersion: &snapshot.Version, ReadKeys: keys,
+		}
 		for _, key := range keys {
 			transaction.Mutations = append(transaction.Mutations, newPut(key, id).Mutations...)
 		}
-		if outcome := client.Commit(ctx, id, transaction).Outcome; outcome != nil && outcome.Status == history.Committed {
+		if outcome := client.Commit(ctx, id, transaction).Outcome; outcome != nil &&
+			outcome.Status == history.Committed {
 			return attemptCount
 		}
 	}

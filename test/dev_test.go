@@ -27,7 +27,8 @@ func TestDevTradeWorksWhenPasted(t *testing.T) {
 	directory := createDirectory(t)
 	for _, expectedStatus := range []string{"STATUS_COMMITTED", "STATUS_DUPLICATE"} {
 		logPath := filepath.Join(directory, expectedStatus+".log")
-		dev, err := devcluster.StartChild(exec.Command(getBinary(t), "dev", "--dir", filepath.Join(directory, "data"), "--base-port", "0"), logPath)
+		dev, err := devcluster.StartChild(exec.Command(getBinary(t), "dev", "--dir", filepath.Join(directory, "data"),
+			"--base-port", "0"), logPath)
 		require.NoError(t, err)
 		t.Cleanup(dev.Kill)
 		var match [][]byte

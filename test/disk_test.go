@@ -87,7 +87,8 @@ func TestStoresThatAreAllDamagedRepairEachOther(t *testing.T) {
 	for _, store := range cluster.Stores {
 		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
 			repairCount := getMetric(t, store, "seqkv_store_storage_repairs_total")
-			if paths, _ := filepath.Glob(filepath.Join(store.DataDirectory, "*quarantined*")); repairCount == 0 || paths != nil {
+			if paths, _ := filepath.Glob(filepath.Join(store.DataDirectory, "*quarantined*")); repairCount == 0 ||
+				paths != nil {
 				return fmt.Errorf("%s has made %g repairs and has set aside %q", store.Name, repairCount, paths)
 			}
 			return nil

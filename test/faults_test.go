@@ -25,7 +25,8 @@ import (
 var (
 	faultDuration = flag.Duration("fault-duration", 0, "how long TestLongFaults injects faults; zero skips it")
 	faultSeed     = flag.Uint64("fault-seed", 0, "seed of the first cluster of TestLongFaults; zero uses the time")
-	faultLayouts  = flag.String("fault-layouts", "three,five,short-log,sharded", "layout of each cluster of TestLongFaults, repeated up to -fault-clusters")
+	faultLayouts  = flag.String("fault-layouts", "three,five,short-log,sharded",
+		"layout of each cluster of TestLongFaults, repeated up to -fault-clusters")
 	faultClusters = flag.Int("fault-clusters", 4, "number of clusters that TestLongFaults runs at once")
 	faultNames    = flag.String("fault-names", "", "comma-separated faults to which TestLongFaults is restricted")
 )
@@ -50,7 +51,9 @@ func withCopyFlags(options devcluster.Options, copyFlags []string) devcluster.Op
 
 var shardedOptions = devcluster.Options{
 	StoreCount: 6, QueuePartitions: 2, StoreFlags: slowCopyFlags,
-	SplitKeys: []string{"b", workload.GetPlayerPrefix(6) + "item/3", workload.GetPlayerPrefix(12), workload.GetPlayerPrefix(18)},
+	SplitKeys: []string{
+		"b", workload.GetPlayerPrefix(6) + "item/3", workload.GetPlayerPrefix(12), workload.GetPlayerPrefix(18),
+	},
 }
 
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
@@ -113,7 +116,12 @@ var layouts = func() map[string]layout {
 }()
 
 // runFaults runs the workload during injectFaults, and checks the history even if that fails.
-func runFaults(t *testing.T, cluster *harness.Cluster, seed uint64, injectFaults func(*harness.Injector) error) (map[string]int, *history.Report) {
+func runFaults(
+	t *testing.T,
+	cluster *harness.Cluster,
+	seed uint64,
+	injectFaults func(*harness.Injector) error,
+) (map[string]int, *history.Report) {
 	return newFaultRun(cluster, nil).runFaults(t, seed, injectFaults)
 }
 
@@ -125,7 +133,8 @@ func (r *faultRun) runFaults(
 	err := injectFaults(injector)
 	stop()
 	t.Logf("seed %d, faults %v", seed, injector.Counts)
-	if !assert.NoError(t, err) && harness.WaitForCommits(newTimeoutContext(t, workload.MaxCallDuration), cluster.Clients) != nil {
+	if !assert.NoError(t, err) &&
+		harness.WaitForCommits(newTimeoutContext(t, workload.MaxCallDuration), cluster.Clients) != nil {
 		t.Fatal("the history cannot be completed")
 	}
 	return injector.Counts, checkHistory(t, cluster, withFaults)
@@ -136,8 +145,9 @@ func TestEachFault(t *testing.T) {
 	t.Parallel()
 	for suffix, place := range placements {
 		for name, faults := range map[string][]harness.Fault{
-			"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults, "replacement": harness.ReplacementFaults,
-			"log": harness.LogFaults,
+			"process": harness.ProcessFaults, "network": harness.NetworkFaults, "disk": harness.DiskFaults,
+			"replacement": harness.ReplacementFaults,
+			"log":         harness.LogFaults,
 		} {
 			t.Run(name+suffix, func(t *testing.T) {
 				t.Parallel()
@@ -146,12 +156,15 @@ func TestEachFault(t *testing.T) {
 		}
 		t.Run("sharding"+suffix, func(t *testing.T) {
 			t.Parallel()
-			runEachFault(t, startCluster(t, harness.Options{Options: place(shardedOptions)}), slices.Concat(harness.ShardingFaults, harness.ReplacementFaults))
+			runEachFault(t, startCluster(t, harness.Options{Options: place(shardedOptions)}),
+				slices.Concat(harness.ShardingFaults, harness.ReplacementFaults))
 		})
 		t.Run("postgres"+suffix, func(t *testing.T) {
 			t.Parallel()
 			database := pgtest.StartCluster(t)
-			runEachFault(t, startCluster(t, harness.Options{Options: place(devcluster.Options{PostgresURL: database.GetURL()})}), harness.NewPostgresFaults(database))
+			runEachFault(t, startCluster(t, harness.Options{
+				Options: place(devcluster.Options{PostgresURL: database.GetURL()}),
+			}), harness.NewPostgresFaults(database))
 		})
 	}
 }

@@ -132,7 +132,8 @@ func TestKubernetesProbes(t *testing.T) {
 		return strings.TrimSpace(string(output))
 	}
 	startPod := func(pod *localPod) {
-		command := devcluster.NewCommand(append([]string{getBinary(t)}, pod.Args...), pod.getEnvironment(directory, stores))
+		command := devcluster.NewCommand(append([]string{getBinary(t)}, pod.Args...),
+			pod.getEnvironment(directory, stores))
 		var err error
 		pod.child, err = devcluster.StartChild(command, filepath.Join(directory, pod.name+".log"))
 		require.NoError(t, err)

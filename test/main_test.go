@@ -26,7 +26,8 @@ import (
 // rootDirectory holds the binary and each cluster. It is kept if a test fails.
 var rootDirectory string
 
-var prebuiltBinary = flag.String("binary", "", "path of a built test/cmd/faultseqkv, for machines without a Go toolchain")
+var prebuiltBinary = flag.String("binary", "",
+	"path of a built test/cmd/faultseqkv, for machines without a Go toolchain")
 
 var buildBinary = sync.OnceValues(func() (string, error) {
 	if *prebuiltBinary != "" {
@@ -190,7 +191,9 @@ func callUntilAnswered(t *testing.T, call func(context.Context) history.Operatio
 
 // commitWithID resends transaction until it has an outcome. It may be called on any goroutine.
 func commitWithID(t *testing.T, client *workload.Client, id string, transaction *history.Transaction) history.Outcome {
-	commit := callUntilAnswered(t, func(ctx context.Context) history.Operation { return client.Commit(ctx, id, transaction) })
+	commit := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+		return client.Commit(ctx, id, transaction)
+	})
 	if commit.Outcome == nil {
 		if !t.Failed() {
 			t.Errorf("commit through %s: %s", client.Name, commit.ErrorText)
@@ -206,7 +209,9 @@ func commit(t *testing.T, client *workload.Client, transaction *history.Transact
 
 func read(t *testing.T, client *workload.Client, keys ...string) *history.Snapshot {
 	t.Helper()
-	operation := callUntilAnswered(t, func(ctx context.Context) history.Operation { return client.Read(ctx, keys, nil) })
+	operation := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+		return client.Read(ctx, keys, nil)
+	})
 	require.NotNil(t, operation.Snapshot, operation.ErrorText)
 	return operation.Snapshot
 }

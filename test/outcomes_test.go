@@ -27,7 +27,8 @@ func TestLargeOutcomesInOneBatch(t *testing.T) {
 	skipWithRaceDetector(t)
 	failing := &history.Transaction{}
 	for index := range conditionCount {
-		failing.Conditions = append(failing.Conditions, history.Condition{Kind: history.RequireExists, Key: fmt.Sprintf("%0*d", keyBytes, index)})
+		failing.Conditions = append(failing.Conditions,
+			history.Condition{Kind: history.RequireExists, Key: fmt.Sprintf("%0*d", keyBytes, index)})
 	}
 	for _, layout := range []string{"three", "sharded", "postgres"} {
 		t.Run(layout, func(t *testing.T) {
@@ -49,7 +50,9 @@ func TestLargeOutcomesInOneBatch(t *testing.T) {
 			var group sync.WaitGroup
 			for _, id := range ids {
 				group.Go(func() {
-					operation := callUntilAnswered(t, func(ctx context.Context) history.Operation { return client.Commit(ctx, id, newPut("key", "")) })
+					operation := callUntilAnswered(t, func(ctx context.Context) history.Operation {
+						return client.Commit(ctx, id, newPut("key", ""))
+					})
 					assert.Contains(t, operation.ErrorText, txn.ErrIDReused.Message)
 				})
 			}

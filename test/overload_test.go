@@ -43,7 +43,8 @@ func TestOverloadIsRefused(t *testing.T) {
 		refusalDelay     = 200 * time.Millisecond
 	)
 	skipWithRaceDetector(t)
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreMemoryBytes: storeMemoryBytes}, EmbeddedCount: 4})
+	cluster := startCluster(t,
+		harness.Options{Options: devcluster.Options{StoreMemoryBytes: storeMemoryBytes}, EmbeddedCount: 4})
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 	require.NoError(t, cluster.SetSyncDelay(200*time.Millisecond, cluster.Stores...))
 	value := strings.Repeat("v", valueBytes)

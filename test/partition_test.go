@@ -37,9 +37,12 @@ func TestNodesLeaveFollowerThatCannotReceive(t *testing.T) {
 			}
 			cluster := startCluster(t, options)
 			leader := getStatus(t, cluster).storeLeader
-			follower := cluster.Stores[slices.IndexFunc(cluster.Stores, func(process *devcluster.Process) bool { return process != leader })]
+			follower := cluster.Stores[slices.IndexFunc(cluster.Stores, func(process *devcluster.Process) bool {
+				return process != leader
+			})]
 			releaseOtherStores := cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
-				return link.Service == store.Service && link.To != follower.Name && slices.Contains(frameTypes, link.FrameType)
+				return link.Service == store.Service && link.To != follower.Name &&
+					slices.Contains(frameTypes, link.FrameType)
 			}})
 			// Every connection is opened again, so any commit from here on has used the follower.
 			killAll(cluster.Nodes)

@@ -80,7 +80,9 @@ func TestAutomaticPlacement(t *testing.T) {
 			}))
 		}
 	}
-	waitForTopology(t, cluster, func(layout *clusterpb.Topology) error { return topologytest.CheckMerged(split, layout) })
+	waitForTopology(t, cluster, func(layout *clusterpb.Topology) error {
+		return topologytest.CheckMerged(split, layout)
+	})
 	stop()
 	checkHistory(t, cluster, withFaults)
 }

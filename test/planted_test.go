@@ -70,14 +70,16 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "no fold overlay", path: "internal/sequencer/resolver/prefetch.go",
-		original: "return r.window.overlay(o.hash, o.key, r.window.getPositionAfter(o.asOf), o.value)", replacement: "return o.value",
-		rules: []history.Rule{history.RuleSerializable},
+		original:    "return r.window.overlay(o.hash, o.key, r.window.getPositionAfter(o.asOf), o.value)",
+		replacement: "return o.value",
+		rules:       []history.Rule{history.RuleSerializable},
 	},
 	{
 		name: "verdict before commit", path: "internal/sequencer/machine/pipeline.go",
-		original: "m.environment.Commit(write)", replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
-		faults: []harness.Fault{harness.Kill.WithTarget(faultplan.Sequencer)},
-		rules:  lostCommitRules,
+		original:    "m.environment.Commit(write)",
+		replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
+		faults:      []harness.Fault{harness.Kill.WithTarget(faultplan.Sequencer)},
+		rules:       lostCommitRules,
 	},
 	{
 		name: "withheld verdict before commit", path: "internal/sequencer/machine/pipeline.go",
@@ -88,7 +90,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "deferral reported as refusal", path: "internal/node/commits.go",
-		original:    "lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)",
+		original: "lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), " +
+			"time.Since(start)",
 		replacement: "sent = n.store.Enqueue(entry, w.deliverFailure); return verdict.Result{}, txn.ErrOverloaded",
 		rules:       []history.Rule{history.RuleNoEffect}, hasContention: true,
 	},
@@ -119,17 +122,21 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stale read", path: "internal/store/bundled/router/read.go",
-		original:    "round, err := r.config.Barrier.Start()",
-		replacement: "if known := r.getKnownHead(); known.Sequence > 0 { return known, nil }; round, err := r.config.Barrier.Start()",
-		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(faultplan.AnyStore), harness.Delay.WithTarget(faultplan.AnyStore)},
-		rules:       []history.Rule{history.RuleFreshRead},
+		original: "round, err := r.config.Barrier.Start()",
+		replacement: "if known := r.getKnownHead(); known.Sequence > 0 { return known, nil }; round, err := " +
+			"r.config.Barrier.Start()",
+		faults: []harness.Fault{
+			harness.PartitionFromStores.WithTarget(faultplan.AnyStore), harness.Delay.WithTarget(faultplan.AnyStore),
+		},
+		rules: []history.Rule{history.RuleFreshRead},
 	},
 	{
 		name: "unconfirmed speculative read", path: "internal/store/bundled/feed/history.go",
-		original: "slices.ContainsFunc(hashes, filter.keys.MayContain)", replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
-		options: shardedOptions,
-		faults:  []harness.Fault{harness.Delay.WithTarget(faultplan.AnyStore)},
-		rules:   []history.Rule{history.RuleSnapshot},
+		original:    "slices.ContainsFunc(hashes, filter.keys.MayContain)",
+		replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
+		options:     shardedOptions,
+		faults:      []harness.Fault{harness.Delay.WithTarget(faultplan.AnyStore)},
+		rules:       []history.Rule{history.RuleSnapshot},
 	},
 }
 
@@ -138,14 +145,16 @@ func (b plantedBug) getSource(t *testing.T) (path, content string) {
 	require.NoError(t, err)
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), b.original), "occurrences of %q in %s; update plantedBugs", b.original, b.path)
+	require.Equal(t, 1, strings.Count(string(source), b.original), "occurrences of %q in %s; update plantedBugs",
+		b.original, b.path)
 	return path, string(source)
 }
 
 func (b plantedBug) buildBinary(t *testing.T) string {
 	path, content := b.getSource(t)
 	directory := t.TempDir()
-	patchedPath, overlayPath, binary := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
+	patchedPath, overlayPath, binary := filepath.Join(directory, "patched.go"), filepath.Join(directory,
+		"overlay.json"), filepath.Join(directory, "seqkv")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(content, b.original, b.replacement, 1)), 0o600))
@@ -201,7 +210,8 @@ func (b plantedBug) requireDetection(t *testing.T, cluster *harness.Cluster) {
 		report, err := cluster.CheckHistory(newTimeoutContext(t, harness.RecoveryTimeout), withFaults)
 		for _, violation := range report.Violations {
 			if slices.Contains(b.rules, violation.Rule) {
-				t.Logf("found in round %d with violations %v: %.300s", round+1, report.ViolationCounts, violation.Message)
+				t.Logf("found in round %d with violations %v: %.300s", round+1,
+					report.ViolationCounts, violation.Message)
 				return
 			}
 		}

@@ -37,8 +37,10 @@ func TestRollingRestart(t *testing.T) {
 	go func() {
 		var err error
 		for ctx.Err() == nil && err == nil {
-			if probe := cluster.Clients[3].Probe(context.Background()); probe.Outcome == nil || probe.Outcome.Status != history.Committed {
-				err = fmt.Errorf("%s at %d had outcome %+v and error %q", probe.Method, probe.Start, probe.Outcome, probe.ErrorText)
+			if probe := cluster.Clients[3].Probe(context.Background()); probe.Outcome == nil ||
+				probe.Outcome.Status != history.Committed {
+				err = fmt.Errorf("%s at %d had outcome %+v and error %q", probe.Method, probe.Start,
+					probe.Outcome, probe.ErrorText)
 			}
 		}
 		probes <- err
@@ -59,7 +61,9 @@ func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
 	client, leader := cluster.Clients[3], getStatus(t, cluster).storeLeader
-	followers := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store *devcluster.Process) bool { return store == leader })
+	followers := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store *devcluster.Process) bool {
+		return store == leader
+	})
 	stale, erased := followers[0], followers[1]
 	heal := cluster.Network.AddRule(harness.NewIsolationRule(stale.Name))
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
@@ -70,7 +74,8 @@ func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
 	cluster.Network.Reset(harness.NewIsolationRule(stale.Name).Matches)
 	heal()
 	require.NoError(t, errors.Join(os.RemoveAll(erased.DataDirectory), erased.Start()))
-	for deadline := time.Now().Add(2 * unavailabilityProbe); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * unavailabilityProbe); time.Now().Before(deadline); time.Sleep(
+		10 * time.Millisecond) {
 		require.Nil(t, client.Read(newTimeoutContext(t, unavailabilityProbe), []string{"trade"}, nil).Snapshot)
 	}
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
@@ -102,7 +107,8 @@ func TestForcedRecoveryOfIntactMajorityLosesNothing(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), "cluster", "recover", "--stores", strings.Join(addresses, ","))
+	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), "cluster", "recover", "--stores",
+		strings.Join(addresses, ","))
 	require.NoError(t, err)
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 
@@ -137,9 +143,12 @@ func TestClockJumpKeepsOutcomes(t *testing.T) {
 	outcomes := []history.Outcome{commit(t, client, newAdd("gold", 1))}
 	for _, offset := range []time.Duration{1000 * time.Hour, -1000 * time.Hour} {
 		for _, store := range cluster.Stores {
-			require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = offset }))
+			require.NoError(t,
+				cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = offset }))
 		}
-		for _, restarted := range [][]*devcluster.Process{nil, {getStatus(t, cluster).storeLeader}, cluster.GetProcesses()} {
+		for _, restarted := range [][]*devcluster.Process{
+			nil, {getStatus(t, cluster).storeLeader}, cluster.GetProcesses(),
+		} {
 			time.Sleep(10 * faultfs.PollInterval)
 			killAll(restarted)
 			require.NoError(t, cluster.WaitForRecovery(t.Context()))
@@ -162,7 +171,8 @@ func TestClusterTimeBehindNodes(t *testing.T) {
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 	killAll(cluster.Stores)
 	for _, store := range cluster.Stores {
-		require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = -time.Hour }))
+		require.NoError(t,
+			cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = -time.Hour }))
 	}
 	time.Sleep(outage)
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
@@ -178,20 +188,25 @@ func TestClusterTimeAheadOfNode(t *testing.T) {
 	heal := cluster.Network.AddRule(harness.NewIsolationRule(stale.Name))
 	killAll(cluster.Stores)
 	for _, store := range cluster.Stores {
-		require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = time.Hour }))
+		require.NoError(t,
+			cluster.UpdateSettings(store, func(settings *faultfs.Settings) { settings.ClockOffset = time.Hour }))
 		require.NoError(t, store.Start())
 	}
 	require.NoError(t, harness.WaitForCommits(t.Context(), []*workload.Client{current}))
 	time.AfterFunc(100*time.Millisecond, heal)
-	require.Equal(t, history.Committed, commitWithID(t, stale, cluster.Recorder.NewID(0), newPut("key", "value")).Status)
+	require.Equal(t, history.Committed,
+		commitWithID(t, stale, cluster.Recorder.NewID(0), newPut("key", "value")).Status)
 }
 
 func TestExpiredIDNeverRuns(t *testing.T) {
 	t.Parallel()
 	const retention = 10 * time.Second
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreFlags: []string{"--outcome-retention", retention.String()}}})
+	cluster := startCluster(t,
+		harness.Options{Options: devcluster.Options{StoreFlags: []string{"--outcome-retention", retention.String()}}})
 	db, start := cluster.Clients[3].DB, time.Now()
-	transaction := &seqkv.Transaction{ID: db.NewID(), Mutations: []seqkv.Mutation{{Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 1}}}
+	transaction := &seqkv.Transaction{
+		ID: db.NewID(), Mutations: []seqkv.Mutation{{Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 1}},
+	}
 	first, err := db.Commit(t.Context(), transaction)
 	require.NoError(t, err)
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {

@@ -102,7 +102,8 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 	}
 	group.Wait()
 	require.NoError(t, cluster.SetSyncDelay(0, cluster.Stores...))
-	require.Greater(t, slices.Max(verdictTimes)-slices.Min(verdictTimes), leaseDuration, "the drain must outlast the lease")
+	require.Greater(t, slices.Max(verdictTimes)-slices.Min(verdictTimes), leaseDuration,
+		"the drain must outlast the lease")
 	roles.requireNoFailover(func(after clusterStatus) bool { return after.epoch == roles.epoch })
 	checkHistory(t, cluster, withFaults)
 }
@@ -135,7 +136,8 @@ func TestPausedSequencerResumesWithBatchesInFlight(t *testing.T) {
 
 	for _, outcome := range outcomes {
 		if outcome.Status == history.Committed {
-			require.Greater(t, outcome.CommitTime, pauseTime.UnixMicro(), "the outcome was decided by the paused sequencer")
+			require.Greater(t, outcome.CommitTime, pauseTime.UnixMicro(),
+				"the outcome was decided by the paused sequencer")
 		}
 	}
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
@@ -154,7 +156,9 @@ func TestHeldSubmissionLosesToQuery(t *testing.T) {
 	require.Eventually(t, isHeld, harness.RecoveryTimeout, time.Millisecond)
 
 	aborted := history.Outcome{ID: id, Status: history.Aborted}
-	require.Equal(t, &aborted, callUntilAnswered(t, func(ctx context.Context) history.Operation { return querier.GetOutcome(ctx, id) }).Outcome)
+	require.Equal(t, &aborted, callUntilAnswered(t, func(ctx context.Context) history.Operation {
+		return querier.GetOutcome(ctx, id)
+	}).Outcome)
 	release()
 	require.Equal(t, aborted, <-submitted)
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
@@ -209,9 +213,12 @@ func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 	time.Sleep(500 * time.Millisecond)
 	before := watchRoles(t, cluster)
 	without := func(processes []*devcluster.Process, leader *devcluster.Process) []*devcluster.Process {
-		return slices.DeleteFunc(slices.Clone(processes), func(process *devcluster.Process) bool { return process == leader })
+		return slices.DeleteFunc(slices.Clone(processes), func(process *devcluster.Process) bool {
+			return process == leader
+		})
 	}
-	paused := slices.Concat(without(cluster.Nodes, before.sequencer)[:pausedNodeCount], without(cluster.Stores, before.storeLeader)[:1])
+	paused := slices.Concat(without(cluster.Nodes, before.sequencer)[:pausedNodeCount],
+		without(cluster.Stores, before.storeLeader)[:1])
 	for _, process := range paused {
 		require.NoError(t, process.Signal(syscall.SIGSTOP))
 	}
@@ -223,7 +230,8 @@ func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 			var longest time.Duration
 			for range commitsPerClient {
 				operation := client.Commit(t.Context(), cluster.Recorder.NewID(0), newPut("large/"+client.Name, value))
-				if !assert.NotNil(t, operation.Outcome, operation.ErrorText) || !assert.Equal(t, history.Committed, operation.Outcome.Status) {
+				if !assert.NotNil(t, operation.Outcome, operation.ErrorText) ||
+					!assert.Equal(t, history.Committed, operation.Outcome.Status) {
 					return
 				}
 				longest = max(longest, operation.End-operation.Start)
@@ -269,8 +277,12 @@ func TestOutcomesAreEqualOnEveryPath(t *testing.T) {
 		for _, client := range cluster.Clients {
 			for _, expected := range pushed {
 				require.Equal(t, expected, commitWithID(t, client, expected.ID, transactions[expected.ID]))
-				for _, call := range []func(context.Context, string) history.Operation{client.GetOutcome, client.LookupOutcome} {
-					require.Equal(t, &expected, callUntilAnswered(t, func(ctx context.Context) history.Operation { return call(ctx, expected.ID) }).Outcome)
+				for _, call := range []func(context.Context, string) history.Operation{
+					client.GetOutcome, client.LookupOutcome,
+				} {
+					require.Equal(t, &expected, callUntilAnswered(t, func(ctx context.Context) history.Operation {
+						return call(ctx, expected.ID)
+					}).Outcome)
 				}
 			}
 		}
@@ -293,7 +305,11 @@ func listEveryStatus(key string, version uint64) []expectedStatus {
 		{history.Committed, winner},
 		{history.Duplicate, winner},
 		{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadKeys: []string{key}}},
-		{history.Conflicted, &history.Transaction{ReadVersion: &version, ReadRanges: []history.Range{{Start: key[:1], End: key + "0"}}}},
+		{
+			history.Conflicted, &history.Transaction{
+				ReadVersion: &version, ReadRanges: []history.Range{{Start: key[:1], End: key + "0"}},
+			},
+		},
 		{history.ConditionFailed, &history.Transaction{
 			Conditions: []history.Condition{{Kind: history.RequireAbsent, Key: key}},
 			Mutations:  []history.Mutation{{Kind: history.Add, Key: key, Delta: -6, Min: new(int64(0))}},

@@ -64,9 +64,12 @@ func TestLongSnapshotOutlivesVersionAndCopy(t *testing.T) {
 				}
 				last := expected.Entries[len(expected.Entries)-1]
 				response, err := embedded.Read(t.Context(),
-					seqkv.ReadRequest{Keys: [][]byte{last.Key, []byte("absent")}, SnapshotID: snapshot.GetID().String()})
+					seqkv.ReadRequest{
+						Keys: [][]byte{last.Key, []byte("absent")}, SnapshotID: snapshot.GetID().String(),
+					})
 				require.NoError(t, err)
-				require.Equal(t, []uint64{last.Version, 0}, []uint64{response.Entries[0].Version, response.Entries[1].Version})
+				require.Equal(t, []uint64{last.Version, 0},
+					[]uint64{response.Entries[0].Version, response.Entries[1].Version})
 			}
 			checkContent()
 			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {

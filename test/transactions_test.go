@@ -52,11 +52,14 @@ func TestPhantomIsRefused(t *testing.T) {
 		return transaction
 	}
 
-	require.Equal(t, history.Committed, commit(t, cluster.Clients[0], newPut(inventory.End, "outside the range")).Status)
+	require.Equal(t, history.Committed,
+		commit(t, cluster.Clients[0], newPut(inventory.End, "outside the range")).Status)
 	winner := commit(t, cluster.Clients[1], newInsert("inventory/sword"))
 	require.Equal(t, history.Committed, winner.Status)
 	loser := commit(t, cluster.Clients[2], newInsert("inventory/shield"))
-	require.Equal(t, history.Conflict{Reason: history.ConflictRange, Range: inventory, Version: winner.Version, WinnerID: winner.ID}, loser.Conflict)
+	require.Equal(t, history.Conflict{
+		Reason: history.ConflictRange, Range: inventory, Version: winner.Version, WinnerID: winner.ID,
+	}, loser.Conflict)
 	checkHistory(t, cluster, faultFree)
 }
 
@@ -84,7 +87,8 @@ func TestBuyersGetExactlyTheStock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{})
-			require.Equal(t, history.Committed, commit(t, cluster.Clients[0], newPut("stock", strconv.Itoa(stock))).Status)
+			require.Equal(t, history.Committed,
+				commit(t, cluster.Clients[0], newPut("stock", strconv.Itoa(stock))).Status)
 			var soldCount atomic.Int32
 			var buyers sync.WaitGroup
 			for buyer := range buyerCount {
@@ -162,7 +166,8 @@ func TestCommitIsVisibleOnEveryNode(t *testing.T) {
 		var readers sync.WaitGroup
 		for _, client := range cluster.Clients {
 			readers.Go(func() {
-				if operation := client.Read(t.Context(), []string{"score"}, nil); assert.NotNil(t, operation.Snapshot, operation.ErrorText) {
+				if operation := client.Read(t.Context(), []string{"score"}, nil); assert.NotNil(t, operation.Snapshot,
+					operation.ErrorText) {
 					assert.Equal(t, expected, operation.Snapshot.Items, client.Name)
 				}
 			})
@@ -177,7 +182,8 @@ func TestFutureReadVersionIsRefused(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
 	future := commit(t, cluster.Clients[0], newPut("key", "1")).Version + 100
 	for _, client := range cluster.Clients {
-		_, err := client.DB.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte("key")}, ReadVersion: future, HasReadVersion: true})
+		_, err := client.DB.Read(t.Context(),
+			seqkv.ReadRequest{Keys: [][]byte{[]byte("key")}, ReadVersion: future, HasReadVersion: true})
 		require.ErrorIs(t, err, seqkv.ErrSnapshotUnknown)
 		transaction := newPut("key", "2")
 		transaction.ReadVersion, transaction.ReadKeys = &future, []string{"key"}
@@ -208,7 +214,8 @@ func TestAcknowledgedCommitsSurviveSIGKILLOfAllProcesses(t *testing.T) {
 		last := commit(t, cluster.Clients[0], newPut(key, "acknowledged"))
 		killAll(cluster.GetProcesses())
 		require.NoError(t, cluster.WaitForRecovery(t.Context()))
-		require.Equal(t, history.Item{Key: key, Value: "acknowledged", Version: last.Version, Exists: true}, read(t, cluster.Clients[1], key).Items[0])
+		require.Equal(t, history.Item{Key: key, Value: "acknowledged", Version: last.Version, Exists: true},
+			read(t, cluster.Clients[1], key).Items[0])
 	}
 	stop()
 	checkHistory(t, cluster, withFaults)
@@ -223,7 +230,9 @@ func TestWorkloadWithoutFaults(t *testing.T) {
 	time.Sleep(8 * time.Second)
 	stop()
 	report := checkHistory(t, cluster, faultFree)
-	for _, status := range []history.Status{history.Committed, history.Conflicted, history.ConditionFailed, history.Duplicate} {
+	for _, status := range []history.Status{
+		history.Committed, history.Conflicted, history.ConditionFailed, history.Duplicate,
+	} {
 		require.Positive(t, report.StatusCounts[status], "the workload had no outcome %s", status)
 	}
 }

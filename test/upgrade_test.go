@@ -34,7 +34,10 @@ var buildPreviousBinary = sync.OnceValues(func() (string, error) {
 	}
 	source, archive := filepath.Join(rootDirectory, "previous-source"), filepath.Join(rootDirectory, "previous.tar")
 	for _, command := range [][]string{
-		{"git", "-C", "..", "archive", "--prefix", "previous-source/", "--output", archive, strings.TrimSpace(string(commit))},
+		{
+			"git", "-C", "..", "archive", "--prefix", "previous-source/", "--output", archive,
+			strings.TrimSpace(string(commit)),
+		},
 		{"tar", "-x", "-f", archive, "-C", rootDirectory},
 	} {
 		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
@@ -65,7 +68,10 @@ func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
 	require.NoError(t, err)
 	options.Binary = oldBinary
 	cluster := startCluster(t, harness.Options{Options: options})
-	return &mixedCluster{Cluster: cluster, t: t, oldBinary: oldBinary, newBinary: getBinary(t), decided: map[string]*history.Transaction{}}
+	return &mixedCluster{
+		Cluster: cluster, t: t, oldBinary: oldBinary, newBinary: getBinary(t),
+		decided: map[string]*history.Transaction{},
+	}
 }
 
 func (c *mixedCluster) swapBinary(binary string, processes ...*devcluster.Process) {
@@ -110,7 +116,9 @@ func (c *mixedCluster) decideEveryStatus() (conflicts []history.Conflict) {
 		for _, test := range listEveryStatus(key, read(c.t, client, key).Version) {
 			id := client.DB.NewID().String()
 			if test.expected == history.Aborted {
-				callUntilAnswered(c.t, func(ctx context.Context) history.Operation { return client.GetOutcome(ctx, id) })
+				callUntilAnswered(c.t, func(ctx context.Context) history.Operation {
+					return client.GetOutcome(ctx, id)
+				})
 			}
 			outcome := commitWithID(c.t, client, id, test.transaction)
 			require.Equal(c.t, test.expected, outcome.Status)
@@ -131,7 +139,9 @@ func (c *mixedCluster) checkOutcomesUnchanged() {
 		checks.Go(func() {
 			client := c.Clients[index%len(c.Clients)]
 			actual[index][0] = commitWithID(c.t, client, expected.ID, c.decided[expected.ID])
-			if found := callUntilAnswered(c.t, func(ctx context.Context) history.Operation { return client.LookupOutcome(ctx, expected.ID) }).Outcome; found != nil {
+			if found := callUntilAnswered(c.t, func(ctx context.Context) history.Operation {
+				return client.LookupOutcome(ctx, expected.ID)
+			}).Outcome; found != nil {
 				actual[index][1] = *found
 			}
 		})
@@ -159,7 +169,8 @@ func (c *mixedCluster) checkPairings() {
 }
 
 func (c *mixedCluster) runCommand(binary string, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(newTimeoutContext(c.t, harness.RecoveryTimeout), binary, arguments...).CombinedOutput()
+	output, err := exec.CommandContext(newTimeoutContext(c.t, harness.RecoveryTimeout), binary,
+		arguments...).CombinedOutput()
 	return string(output), err
 }
 
@@ -206,7 +217,8 @@ func TestRollingUpgrade(t *testing.T) {
 	getStatus(t, c.Cluster).sequencer.Kill()
 	require.NoError(t, c.WaitForRecovery(t.Context()))
 	c.checkOutcomesUnchanged()
-	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores", strings.Join(c.StoreAddresses, ","))
+	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores",
+		strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
 	require.Regexp(t, `"late" speaks protocol versions 1 to 3, but "store-\d" speaks 4 to 4`, output)
 	stop()
@@ -247,7 +259,9 @@ func TestUpgradeOpensQueuedTransactions(t *testing.T) {
 	// A lookup enqueues nothing, so an outcome proves that the new sequencer decoded the old entry.
 	// It is an abort if the restart took longer than an entry may wait.
 	for _, id := range ids {
-		require.NotNil(t, callUntilAnswered(t, func(ctx context.Context) history.Operation { return c.Clients[1].LookupOutcome(ctx, id) }).Outcome)
+		require.NotNil(t, callUntilAnswered(t, func(ctx context.Context) history.Operation {
+			return c.Clients[1].LookupOutcome(ctx, id)
+		}).Outcome)
 	}
 	c.checkOutcomesUnchanged()
 	checkHistory(t, c.Cluster, withFaults)
@@ -277,7 +291,8 @@ func TestUnparseableVerdictsAreLookedUp(t *testing.T) {
 			require.Equal(t, history.Committed, commit(t, client, newAdd("counter", 1)).Status)
 		}
 	}
-	stop := workload.Start(cluster.Clients, workload.Options{Seed: 1, WorkersPerClient: 4, MeanPause: 10 * time.Millisecond})
+	stop := workload.Start(cluster.Clients,
+		workload.Options{Seed: 1, WorkersPerClient: 4, MeanPause: 10 * time.Millisecond})
 	time.Sleep(time.Second)
 	stop()
 	for _, node := range cluster.Nodes {

@@ -36,7 +36,8 @@ func TestWatchOutlastsFaults(t *testing.T) {
 			stop := startWorkload(t, cluster.Clients, 1)
 			injector := harness.NewInjector(cluster, 1)
 			for _, fault := range []harness.Fault{
-				harness.Kill.WithTarget(faultplan.Sequencer), harness.Pause.WithTarget(faultplan.AnyStore), harness.KillAll,
+				harness.Kill.WithTarget(faultplan.Sequencer),
+				harness.Pause.WithTarget(faultplan.AnyStore), harness.KillAll,
 			} {
 				require.NoError(t, injector.RunRound(ctx, fault))
 			}

@@ -29,7 +29,8 @@ func TestExportOfSeveralPages(t *testing.T) {
 func TestExportedLinesCanBeImported(t *testing.T) {
 	source := newRunner(t, "SEQKV_ENDPOINT="+seqkvtest.StartCluster(t).Endpoint)
 	target := newRunner(t, "SEQKV_ENDPOINT="+seqkvtest.StartCluster(t).Endpoint)
-	const input = "\ufeff" + `{"key":"p/é","value":"a\u0000\"\n"}` + "\r\n\r\n" + `{"key_base64":"cC//","value_base64":"/g=="}
+	const input = "\ufeff" + `{"key":"p/é","value":"a\u0000\"\n"}` + "\r\n\r\n" +
+		`{"key_base64":"cC//","value_base64":"/g=="}
 {"key":"q","value":""}`
 	const expected = `{"exists":true,"key":"p/é","value":"a\u0000\"\n","version":1}
 {"exists":true,"key_base64":"cC//","value_base64":"/g==","version":1}

@@ -19,22 +19,25 @@ func TestClusterCommands(t *testing.T) {
 	r.requireExit(0, "put", "apple", "2")
 	require.Regexp(t, `(?s)apple.*zebra`, r.requireExit(0, "scan", ""))
 	require.Regexp(t, `(?s)PARTITION.*\n1 .*SHARD FROM.*"m\\x1b"`, r.requireExit(0, "cluster", "status"))
-	require.Len(t, parseJSON(t, r.requireExit(0, "cluster", "status", "--json"))["reports"], len(cluster.StoreAddresses))
+	require.Len(t, parseJSON(t, r.requireExit(0, "cluster", "status", "--json"))["reports"],
+		len(cluster.StoreAddresses))
 	withoutStores := newRunner(t, "SEQKV_ENDPOINT="+cluster.Endpoint)
 	require.Contains(t, withoutStores.requireExit(0, "cluster", "status"), "SHARD FROM")
 	require.Contains(t, withoutStores.requireExit(2, "cluster", "recover"), "--stores is required")
 
 	for expected, arguments := range map[string][]string{
-		`no store named "absent"`:           {"cluster", "remove", "absent"},
-		"queue partition count is 1":        {"cluster", "set-partitions", "1"},
-		"replica count is 4":                {"cluster", "set-replicas", "4"},
-		"3 store processes for its shards":  {"cluster", "set-replicas", "5"},
-		`COUNT is "x"`:                      {"cluster", "set-replicas", "x"},
-		`"nowhere", expected HOST:PORT`:     {"cluster", "add", "nowhere"},
-		"expected a positive size":          {"store", "--name", "s", "--memory", "much"},
-		"--memory is 1MiB, minimum is":      {"store", "--name", "s", "--listen", "127.0.0.1:0", "--memory", "1MiB"},
-		"requires --data-dir and --peers":   {"store", "--name", "s", "--listen", "127.0.0.1:0"},
-		"which other processes cannot dial": {"store", "--name", "s", "--listen", "127.0.0.1:0", "--advertise", ":7500"},
+		`no store named "absent"`:          {"cluster", "remove", "absent"},
+		"queue partition count is 1":       {"cluster", "set-partitions", "1"},
+		"replica count is 4":               {"cluster", "set-replicas", "4"},
+		"3 store processes for its shards": {"cluster", "set-replicas", "5"},
+		`COUNT is "x"`:                     {"cluster", "set-replicas", "x"},
+		`"nowhere", expected HOST:PORT`:    {"cluster", "add", "nowhere"},
+		"expected a positive size":         {"store", "--name", "s", "--memory", "much"},
+		"--memory is 1MiB, minimum is":     {"store", "--name", "s", "--listen", "127.0.0.1:0", "--memory", "1MiB"},
+		"requires --data-dir and --peers":  {"store", "--name", "s", "--listen", "127.0.0.1:0"},
+		"which other processes cannot dial": {
+			"store", "--name", "s", "--listen", "127.0.0.1:0", "--advertise", ":7500",
+		},
 	} {
 		require.Contains(t, r.requireExit(2, arguments...), expected)
 	}

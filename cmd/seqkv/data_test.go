@@ -23,7 +23,8 @@ func TestDataCommands(t *testing.T) {
 
 	require.Contains(t, cli.requireExit(0, "put", "item", "iron sword"), "STATUS_COMMITTED version=1 ")
 	require.Equal(t, "iron sword\n", cli.requireExit(0, "get", "item"))
-	require.Contains(t, cli.requireExit(5, "put", "item", "wood", "--if-version", "0"), `conditions[0]: key "item" has version 1`)
+	require.Contains(t, cli.requireExit(5, "put", "item", "wood", "--if-version", "0"),
+		`conditions[0]: key "item" has version 1`)
 	cli.requireExit(0, "put", "empty", "")
 	require.Equal(t, "\n", cli.requireExit(0, "get", "empty"))
 	cli.requireExit(0, "delete", "empty")
@@ -31,12 +32,15 @@ func TestDataCommands(t *testing.T) {
 
 	require.Contains(t, cli.requireExit(0, "add", "gold", "-50", "--min", "-60"), "gold = -50")
 	require.Contains(t, cli.requireExit(5, "add", "--min", "-60", "gold", "-50"), "is -50 and the sum is below min")
-	require.Contains(t, cli.requireExit(0, "add", "gold", "--clamp", "-50", "--min=-60", "--idempotency-key", "once"), "gold = -60")
+	require.Contains(t, cli.requireExit(0, "add", "gold", "--clamp", "-50", "--min=-60", "--idempotency-key", "once"),
+		"gold = -60")
 	require.Contains(t, cli.requireExit(0, "add", "gold", "1", "--idempotency-key", "once"), "STATUS_DUPLICATE")
 
-	require.Contains(t, cli.withStdin("read-version 1\nread-key gold\nput a b").requireExit(4, "txn"), `key "gold" was written`)
+	require.Contains(t, cli.withStdin("read-version 1\nread-key gold\nput a b").requireExit(4, "txn"),
+		`key "gold" was written`)
 	require.Contains(t, cli.withStdin("put a b\nput c").requireExit(2, "txn"), "line 2")
-	require.Contains(t, cli.requireExit(2, "put", strings.Repeat("k", seqkv.MaxKeyBytes+1), "v"), "key has 1025 bytes, limit is 1024")
+	require.Contains(t, cli.requireExit(2, "put", strings.Repeat("k", seqkv.MaxKeyBytes+1), "v"),
+		"key has 1025 bytes, limit is 1024")
 
 	committed := parseJSON(t, cli.requireExit(0, "add", "gold", "1", "--json"))
 	committedID := committed["transaction_id"].(string)
@@ -66,7 +70,8 @@ func TestOutputEscapesData(t *testing.T) {
 	cli.withStdin(value).requireExit(0, "put", key, "--value-file", "-")
 	require.Equal(t, value, cli.requireExit(0, "get", key, "--raw"))
 	require.Equal(t, `"k\t\x1b[2J\u009b"`+"\t"+`"\xff\x00\n\u202e"`+"\n", cli.requireExit(0, "scan"))
-	require.Equal(t, `{"exists":true,"key":"k\t\u001b[2J\u009b","read_version":1,"value_base64":"/wAK4oCu","version":1}`+"\n",
+	require.Equal(t,
+		`{"exists":true,"key":"k\t\u001b[2J\u009b","read_version":1,"value_base64":"/wAK4oCu","version":1}`+"\n",
 		cli.requireExit(0, "get", key, "--json"))
 	require.NotContains(t, cli.requireExit(5, "add", key, "1"), "\x1b")
 }
@@ -81,7 +86,8 @@ func TestScanPrintsEveryPage(t *testing.T) {
 		cli.withStdin(file.String()).requireExit(0, "txn")
 	}
 	require.Equal(t, 2*seqkv.MaxOperations, strings.Count(cli.requireExit(0, "scan", "row/"), "\n"))
-	require.Equal(t, "row/b0000\t0\nrow/a9999\t9999\n", cli.requireExit(0, "scan", "--end", "row/b0001", "--reverse", "--limit", "2"))
+	require.Equal(t, "row/b0000\t0\nrow/a9999\t9999\n",
+		cli.requireExit(0, "scan", "--end", "row/b0001", "--reverse", "--limit", "2"))
 	page := parseJSON(t, cli.requireExit(0, "scan", "--reverse", "--limit", "10001", "--json"))
 	require.Len(t, page["entries"], 10001)
 	require.Equal(t, true, page["more"])

@@ -36,14 +36,16 @@ func TestREADMEExamples(t *testing.T) {
 	}
 	require.NoError(t, os.Symlink(os.Args[0], filepath.Join(directory, "seqkv")))
 	runProgram := func(t *testing.T, program string, arguments ...string) string {
-		result := newRunner(t, "SEQKV_ENDPOINT="+endpoint, "PATH="+directory+":"+os.Getenv("PATH")).runProgram(program, arguments...)
+		result := newRunner(t, "SEQKV_ENDPOINT="+endpoint, "PATH="+directory+":"+os.Getenv("PATH")).runProgram(program,
+			arguments...)
 		require.Zero(t, result.exitCode, result)
 		return result.stdout
 	}
 
 	t.Run("command line", func(t *testing.T) {
 		script := findBlock(t, "seqkv txn")
-		require.Contains(t, runProgram(t, "sh", "-ec", script), "player/alice/gold\t50\nplayer/bob/gold\t50\nplayer/bob/item/sword\tiron\n")
+		require.Contains(t, runProgram(t, "sh", "-ec", script),
+			"player/alice/gold\t50\nplayer/bob/gold\t50\nplayer/bob/item/sword\tiron\n")
 		require.Contains(t, runProgram(t, "sh", "-ec", script), "STATUS_DUPLICATE version=3 ")
 	})
 	t.Run("curl", func(t *testing.T) {
@@ -71,11 +73,15 @@ func TestDocumentedMetricsExist(t *testing.T) {
 	for description := range descriptions {
 		registered.WriteString(description.String())
 	}
-	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md", "docs/security.md"} {
-		matches := regexp.MustCompile(`\b(seqkv_[a-z0-9_]+?)(_bucket|_sum|_count)?\b`).FindAllStringSubmatch(readRepositoryFile(t, path), -1)
+	for _, path := range []string{
+		"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations.md", "docs/security.md",
+	} {
+		matches := regexp.MustCompile(`\b(seqkv_[a-z0-9_]+?)(_bucket|_sum|_count)?\b`).FindAllStringSubmatch(
+			readRepositoryFile(t, path), -1)
 		require.NotEmpty(t, matches, path)
 		for _, match := range matches {
-			require.True(t, strings.Contains(registered.String(), `"`+match[1]+`"`), "%s names the unknown metric %s", path, match[0])
+			require.True(t, strings.Contains(registered.String(), `"`+match[1]+`"`),
+				"%s names the unknown metric %s", path, match[0])
 		}
 	}
 }

@@ -22,7 +22,8 @@ import (
 // handling of unknown outcomes keeps the counter exact.
 func TestDialAppliesEachTransactionOnceAcrossNodeFailures(t *testing.T) {
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: os.Args[0], Directory: t.TempDir(), NodeCount: 4, StoreMemoryBytes: 256 << 20, Environment: []string{runMainVariable + "=1"},
+		Binary: os.Args[0], Directory: t.TempDir(), NodeCount: 4, StoreMemoryBytes: 256 << 20,
+		Environment: []string{runMainVariable + "=1"},
 	})
 	require.NoError(t, err)
 	defer cluster.Close()
@@ -39,7 +40,10 @@ func TestDialAppliesEachTransactionOnceAcrossNodeFailures(t *testing.T) {
 		callers.Go(func() error {
 			for ctx.Err() == nil {
 				startTime := time.Now()
-				if _, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error { tx.Add(key, 1); return nil }); err != nil {
+				if _, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+					tx.Add(key, 1)
+					return nil
+				}); err != nil {
 					return err
 				}
 				commitCount.Add(1)
@@ -52,7 +56,9 @@ func TestDialAppliesEachTransactionOnceAcrossNodeFailures(t *testing.T) {
 	}
 	waitForCommits := func() {
 		target := commitCount.Load() + 200
-		require.Eventually(t, func() bool { return commitCount.Load() >= target || ctx.Err() != nil }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool {
+			return commitCount.Load() >= target || ctx.Err() != nil
+		}, time.Minute, time.Millisecond)
 	}
 	waitForCommits()
 	for index, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGSTOP} {

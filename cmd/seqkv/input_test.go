@@ -36,7 +36,8 @@ func TestArgumentsAreReadAsWritten(t *testing.T) {
 	require.Contains(t, cli.requireExit(2, "add", "sum", "1", "--idempotency-key", "sum"), "writes idempotency_key")
 	require.Contains(t, cli.requireExit(2, "add", "sum", "1", "--idempotency-key", ""), "key is empty")
 	for _, variable := range []string{"SEQKV_IDEMPOTENCY_KEY", "SEQKV_IF_VERSION", "SEQKV_MIN", "SEQKV_MAX"} {
-		require.Contains(t, newRunner(t, endpoint, variable+"=").requireExit(2, "add", "sum", "1"), variable+" is empty")
+		require.Contains(t, newRunner(t, endpoint, variable+"=").requireExit(2, "add", "sum", "1"),
+			variable+" is empty")
 	}
 	cli.requireExit(3, "get", "sum")
 }

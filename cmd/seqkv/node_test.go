@@ -40,13 +40,16 @@ func TestListenersBeyondLoopbackAreRefused(t *testing.T) {
 	cli.requireExit(0, "token", "admin", "--tokens", tokenPath)
 	node := []string{"node", "--stores", reserveAddress(t), "--listen", "127.0.0.1:0"}
 	for _, flags := range [][]string{
-		{"--listen", ":0"}, {"--listen", "0.0.0.0:0", "--tls-dir", directory}, {"--listen", ":0", "--tokens", tokenPath},
+		{"--listen", ":0"}, {"--listen", "0.0.0.0:0", "--tls-dir", directory},
+		{"--listen", ":0", "--tokens", tokenPath},
 		{"--verdict-listen", ":0"}, {"--admin-listen", ":0"},
 	} {
-		require.Regexp(t, flags[0]+": .* is not a loopback address; .*--insecure", cli.requireExit(2, append(node, flags...)...))
+		require.Regexp(t, flags[0]+": .* is not a loopback address; .*--insecure",
+			cli.requireExit(2, append(node, flags...)...))
 	}
 	address := reserveAddress(t)
-	require.Contains(t, cli.requireExit(2, "store", "--name", "a", "--data-dir", t.TempDir(), "--listen", ":0", "--advertise", address, "--peers", address), "--insecure")
+	require.Contains(t, cli.requireExit(2, "store", "--name", "a", "--data-dir", t.TempDir(), "--listen", ":0",
+		"--advertise", address, "--peers", address), "--insecure")
 }
 
 func TestNodeWaitsForStoreAndStopsOnSIGTERM(t *testing.T) {
@@ -66,13 +69,15 @@ func TestNodeWaitsForStoreAndStopsOnSIGTERM(t *testing.T) {
 
 func TestStatusExplainsStoreThatCannotServe(t *testing.T) {
 	cli, address := newRunner(t), reserveAddress(t)
-	store := cli.newProcess(os.Args[0], "store", "--name", "store-1", "--listen", address, "--peers", address, "--data-dir", t.TempDir(), "--memory", "256MiB")
+	store := cli.newProcess(os.Args[0], "store", "--name", "store-1", "--listen", address, "--peers", address,
+		"--data-dir", t.TempDir(), "--memory", "256MiB")
 	require.NoError(t, store.Start())
 	defer func() { _, _ = store.Process.Kill(), store.Wait() }()
 	require.Eventually(t, func() bool {
 		return cli.runProgram(os.Args[0], "status", "--ask-stores", address).exitCode == 0
 	}, 30*time.Second, 50*time.Millisecond)
-	require.Regexp(t, `(?s)Health +unavailable.*seqkv init`, cli.requireExit(1, "status", "--ask-stores", address, "--check"))
+	require.Regexp(t, `(?s)Health +unavailable.*seqkv init`,
+		cli.requireExit(1, "status", "--ask-stores", address, "--check"))
 }
 
 func TestSecuredCluster(t *testing.T) {
@@ -85,7 +90,8 @@ func TestSecuredCluster(t *testing.T) {
 	readToken := createToken("read-only")
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Binary: os.Args[0], Directory: directory, NodeCount: 2, TLSDirectory: tlsDirectory, StoreMemoryBytes: 256 << 20,
-		NodeFlags: []string{"--tokens", tokenPath, "--log-level", "debug"}, Environment: []string{runMainVariable + "=1"},
+		NodeFlags:   []string{"--tokens", tokenPath, "--log-level", "debug"},
+		Environment: []string{runMainVariable + "=1"},
 	})
 	require.NoError(t, err)
 	defer cluster.Close()

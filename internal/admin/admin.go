@@ -45,8 +45,10 @@ func NewHandler(policy security.Policy, checkReady func() error, enablePprof boo
 		})
 	}
 	processMetrics := prometheus.NewRegistry()
-	processMetrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handle("GET /metrics", security.RoleReadOnly, promhttp.HandlerFor(prometheus.Gatherers{metrics.Registry, processMetrics},
+	processMetrics.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	handle("GET /metrics", security.RoleReadOnly, promhttp.HandlerFor(
+		prometheus.Gatherers{metrics.Registry, processMetrics},
 		promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}).ServeHTTP)
 	if enablePprof {
 		// pprof.Cmdline is left out because a command line can contain a database password.

@@ -37,7 +37,9 @@ func TestEndpointsNeedTheirRole(t *testing.T) {
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, test.path, nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+test.token)
-		NewHandler(security.Policy{Tokens: tokens}, func() error { return errors.New("catching up") }, test.enablePprof).ServeHTTP(response, request)
+		NewHandler(security.Policy{Tokens: tokens}, func() error {
+			return errors.New("catching up")
+		}, test.enablePprof).ServeHTTP(response, request)
 		require.Equal(t, test.expectedStatus, response.Code, test.path)
 		require.Contains(t, response.Body.String(), test.expectedText)
 	}

@@ -42,8 +42,9 @@ const (
 
 var (
 	writtenBytes = metrics.NewCounter("seqkv_archive_written_bytes_total", "Compressed bytes written to the archive.")
-	gapCount     = metrics.NewCounter("seqkv_archive_gaps_total", "Times that the archiver fell behind the retained log.")
-	lagSeconds   = metrics.NewGauge("seqkv_archive_lag_seconds",
+	gapCount     = metrics.NewCounter("seqkv_archive_gaps_total",
+		"Times that the archiver fell behind the retained log.")
+	lagSeconds = metrics.NewGauge("seqkv_archive_lag_seconds",
 		"Time since the last moment whose acknowledged commits are all in the archive.")
 	hasBase = metrics.NewGauge("seqkv_archive_has_base", "1 if a complete base and the log reach the present.")
 )
@@ -137,7 +138,8 @@ func (a *Archiver) Run(ctx context.Context) error {
 func retry(ctx context.Context, action string, attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil || ctx.Err() != nil || errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, txn.ErrIncompatible) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, txn.ErrPermissionDenied) ||
+			errors.Is(err, txn.ErrIncompatible) {
 			return err
 		}
 		slog.Warn("archiver will try again to "+action, "error", err)
@@ -176,7 +178,8 @@ func (a *Archiver) claimDestination(ctx context.Context) (Position, error) {
 	if err != nil {
 		return Position{}, fmt.Errorf("cannot use the destination: %w", err)
 	} else if !slices.Equal(names, []string{marker}) {
-		return Position{}, fmt.Errorf("the destination has %q, and this is cluster %s; use a new one", names, a.clusterID)
+		return Position{}, fmt.Errorf("the destination has %q, and this is cluster %s; use a new one",
+			names, a.clusterID)
 	}
 	c, err := a.loadCatalog(ctx)
 	if err != nil {

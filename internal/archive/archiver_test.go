@@ -135,7 +135,8 @@ func TestEveryVersionIsRestored(t *testing.T) {
 	waitForVersion(t, objects, 60)
 	for version, expected := range states {
 		for _, foldBytes := range []int{1, 1 << 20} {
-			require.Equal(t, expected, replayState(t, objects, RestorePoint{Version: new(uint64(version))}, foldBytes), version)
+			require.Equal(t, expected,
+				replayState(t, objects, RestorePoint{Version: new(uint64(version))}, foldBytes), version)
 		}
 	}
 }

@@ -114,7 +114,8 @@ func (d *decoder) readFrame() ([]byte, error) {
 	d.checksum = crc32.Update(d.checksum, checksumTable, prefix)
 	length := int64(binary.LittleEndian.Uint32(prefix))
 	if length > maxPayloadBytes {
-		return nil, fmt.Errorf("%w: frame at byte %d has length %d, limit is %d", ErrDamaged, offset, length, maxPayloadBytes)
+		return nil, fmt.Errorf("%w: frame at byte %d has length %d, limit is %d", ErrDamaged, offset,
+			length, maxPayloadBytes)
 	}
 	rest, err := d.read(length + 4)
 	if err != nil {
@@ -162,9 +163,11 @@ func (d *decoder) readHeader() error {
 
 func checkChunk(dump *pb.Dump) error {
 	for _, row := range dump.Rows {
-		if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes || row.Version == 0 ||
+		if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes ||
+			row.Version == 0 ||
 			row.Version > dump.Version {
-			return fmt.Errorf("row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
+			return fmt.Errorf(
+				"row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
 				len(row.Key), len(row.Value), row.Version, dump.Version)
 		}
 	}
@@ -198,7 +201,8 @@ func Read(input io.Reader, visit func(dump *pb.Dump, byteCount int) error) (Summ
 		}
 		if dump.Last {
 			if count, err := io.ReadFull(input, make([]byte, 1)); count > 0 {
-				return Summary{}, fmt.Errorf("%w: data follows the end marker at byte %d", ErrDamaged, d.summary.ByteCount)
+				return Summary{}, fmt.Errorf("%w: data follows the end marker at byte %d", ErrDamaged,
+					d.summary.ByteCount)
 			} else if !errors.Is(err, io.EOF) {
 				return Summary{}, err
 			}

@@ -46,7 +46,9 @@ func newFixedSource() *fixedSource {
 	return &fixedSource{dumps: []*pb.Dump{
 		{
 			Version: 9,
-			Rows:    []*pb.Row{{Key: []byte("a"), Value: []byte("first"), Version: 3}, {Key: []byte("empty"), Version: 9}},
+			Rows: []*pb.Row{
+				{Key: []byte("a"), Value: []byte("first"), Version: 3}, {Key: []byte("empty"), Version: 9},
+			},
 		},
 		{Version: 9, Rows: []*pb.Row{{Key: []byte("z"), Value: []byte("other"), Version: 4}}},
 		{Version: 9, Outcomes: [][]byte{txn.AppendRecord(nil, txn.ID{1}, txn.Hash{2}, txn.StatusCommitted, 9, 5, nil)}},

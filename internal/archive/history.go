@@ -45,7 +45,8 @@ func ReadHistory(
 	var failure error
 	skipTo := func(version uint64) {
 		if version > position.Version {
-			failure = errors.Join(failure, fmt.Errorf("%w: it lacks versions %d to %d", ErrDamaged, position.Version+1, version))
+			failure = errors.Join(failure,
+				fmt.Errorf("%w: it lacks versions %d to %d", ErrDamaged, position.Version+1, version))
 		}
 	}
 	load := func(ctx context.Context, s segment) ([]*pb.ChangeBatch, error) {

@@ -81,7 +81,8 @@ func PlanRestore(
 	case first != nil:
 		return nil, errors.Join(failure, fmt.Errorf("the archive has no usable base before %s", first))
 	default:
-		return nil, errors.Join(failure, fmt.Errorf("%w: it has no usable base, and can restore no version", ErrDamaged))
+		return nil, errors.Join(failure,
+			fmt.Errorf("%w: it has no usable base, and can restore no version", ErrDamaged))
 	}
 }
 
@@ -110,7 +111,8 @@ func (p *Plan) verify(
 			for _, batch := range batches {
 				if batch.Sequence <= p.Target.Sequence {
 					continue
-				} else if point.Time != nil && batch.Time > point.Time.UnixMicro() && p.Target.Version >= p.base.End.Version {
+				} else if point.Time != nil && batch.Time > point.Time.UnixMicro() &&
+					p.Target.Version >= p.base.End.Version {
 					return errReached
 				}
 				if p.Target, p.horizon = getPositionAfter(batch), batch.Horizon; isReached() {

@@ -65,7 +65,9 @@ func (a *auditor) resolveUndecided(ctx context.Context) error {
 	group.SetLimit(outcomeQueryConcurrency)
 	for _, record := range records {
 		group.Go(func() error {
-			outcome, err := retryTransient(ctx, func() (*seqkv.Outcome, error) { return a.db.GetOutcome(ctx, record.ID) })
+			outcome, err := retryTransient(ctx, func() (*seqkv.Outcome, error) {
+				return a.db.GetOutcome(ctx, record.ID)
+			})
 			if err == nil && outcome.Status == seqkv.StatusCommitted {
 				record.State, record.Version = loadgen.StateCommitted, outcome.Version
 				a.observe(&record)
@@ -82,7 +84,9 @@ func (a *auditor) readCounters(ctx context.Context, sign int64) (uint64, error) 
 	for index := range keys {
 		keys[index] = workload.AppendCounterKey(nil, index)
 	}
-	response, err := retryTransient(ctx, func() (*seqkv.ReadResponse, error) { return a.db.Read(ctx, seqkv.ReadRequest{Keys: keys}) })
+	response, err := retryTransient(ctx, func() (*seqkv.ReadResponse, error) {
+		return a.db.Read(ctx, seqkv.ReadRequest{Keys: keys})
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -141,7 +145,8 @@ func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {
 	var totals workload.Totals
 	var violation error
 	if page.ReadVersion != a.auditData.EndVersion {
-		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion, a.auditData.EndVersion)
+		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion,
+			a.auditData.EndVersion)
 	}
 	for _, item := range page.Entries {
 		if err := dataset.AddRow(&totals, item.Key, item.Value); err != nil {

@@ -22,7 +22,8 @@ func newTestAuditData(rowCount int64, versions ...uint64) *AuditData {
 func TestCheckFindsEachViolation(t *testing.T) {
 	require.NoError(t, newTestAuditData(20, 14, 11, 13, 12).check(tradeDataset, 2))
 	require.ErrorContains(t, newTestAuditData(20, 11, 12, 13).check(tradeDataset, 2), "clients counted 3 commits")
-	require.ErrorContains(t, newTestAuditData(20, 11, 12, 13, 14, 14).check(tradeDataset, 2), "clients counted 5 commits")
+	require.ErrorContains(t, newTestAuditData(20, 11, 12, 13, 14, 14).check(tradeDataset, 2),
+		"clients counted 5 commits")
 	require.ErrorContains(t, newTestAuditData(20, 11, 11, 14, 14).check(tradeDataset, 2), "not 11 to 14 once each")
 	require.ErrorContains(t, newTestAuditData(19, 11, 12, 13, 14).check(tradeDataset, 2), "19 rows, expected 20")
 	for message, plantBug := range map[string]func(*AuditData){
@@ -49,7 +50,8 @@ func TestMergedAuditDataFindsAVersionReportedByTwoParts(t *testing.T) {
 func TestFaultNames(t *testing.T) {
 	faults, ok := parseFaults("pause-both+kill-standby")
 	require.True(t, ok)
-	require.Equal(t, []fault{{actionPause, targetSequencer}, {actionPause, targetStoreLeader}, {actionKill, targetStandby}}, faults)
+	require.Equal(t,
+		[]fault{{actionPause, targetSequencer}, {actionPause, targetStoreLeader}, {actionKill, targetStandby}}, faults)
 	for _, name := range []string{"", "kill", "kill-node", "stop-sequencer", "kill-both+pause-sequencer"} {
 		_, ok := parseFaults(name)
 		require.False(t, ok, name)

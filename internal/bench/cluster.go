@@ -86,7 +86,8 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	options.ServesRESP = r.options.Connection.Transport == transportRESP
 	if r.options.UseTLS && r.options.Connection.TLSDirectory == "" {
 		r.options.Connection.TLSDirectory = filepath.Join(r.directory, "tls")
-		if _, err := security.GenerateCertificates(r.options.Connection.TLSDirectory, nil, certificateValidity); err != nil {
+		if _, err := security.GenerateCertificates(r.options.Connection.TLSDirectory, nil,
+			certificateValidity); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,10 @@ import (
 func TestMain(m *testing.M) { clitest.Main(m) }
 
 // smallRun has few players, so that conflicts occur. Later flags override these.
-var smallRun = []string{"bench", "--json", "--nodes=3", "--players=500", "--duration=1s", "--warmup=0s", "--rate=200", "--store-memory-mib=256"}
+var smallRun = []string{
+	"bench", "--json", "--nodes=3", "--players=500", "--duration=1s", "--warmup=0s", "--rate=200",
+	"--store-memory-mib=256",
+}
 
 func runCommand(t *testing.T, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
@@ -56,7 +59,8 @@ func runBench(t *testing.T, arguments ...string) *bench.Report {
 
 // startStores returns a cluster without nodes and the flag that selects it.
 func startStores(t *testing.T) (*devcluster.Cluster, string) {
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), StoreMemoryBytes: 256 << 20})
+	cluster, err := devcluster.Start(t.Context(),
+		devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), StoreMemoryBytes: 256 << 20})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	return cluster, "--stores=" + strings.Join(cluster.StoreAddresses, ",")
@@ -100,11 +104,14 @@ func TestSoakReportsTrend(t *testing.T) {
 func TestShardedRunWithTLSHasRequiredFieldsAndProfiles(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	output, err := runCommand(t, slices.Concat(smallRun, []string{"--stores=4", "--tls", "--rate=100", nodeSequencerFlag, "--profile-dir=" + directory})...)
+	output, err := runCommand(t, slices.Concat(smallRun,
+		[]string{"--stores=4", "--tls", "--rate=100", nodeSequencerFlag, "--profile-dir=" + directory})...)
 	require.NoError(t, err)
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(output, &fields))
-	for _, name := range []string{"committed_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms", "over_100ms", "failed", "conflict_rate"} {
+	for _, name := range []string{
+		"committed_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms", "over_100ms", "failed", "conflict_rate",
+	} {
 		require.IsType(t, 0.0, fields[name], name)
 	}
 	require.Equal(t, []any{"ok", 4.0, true}, []any{fields["check"], fields["stores"], fields["tls"]})
@@ -155,11 +162,13 @@ const electionMilliseconds = 70.0
 
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
-	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s", "--old-binary="+os.Args[0],
+	report := runBench(t, "--event=kill-both,pause-sequencer,rolling-upgrade,overload", "--event-duration=1s",
+		"--old-binary="+os.Args[0],
 		nodeSequencerFlag)
 	require.Len(t, report.Events, 4)
 	require.Len(t, report.Events[0].Trials[0].Victims, 2)
-	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds, "a paused sequencer must stall commits until its standby takes over")
+	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds,
+		"a paused sequencer must stall commits until its standby takes over")
 	require.Positive(t, report.ExcludedCount)
 	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
 }
@@ -213,7 +222,10 @@ func TestPartsMergeIntoOneCheckedReport(t *testing.T) {
 	var group errgroup.Group
 	for index, path := range paths {
 		group.Go(func() error {
-			arguments := []string{storesFlag, startFlag, "--warmup=5s", "--workload=hotkey", fmt.Sprintf("--part=%d/2", index+1), "--output=" + path}
+			arguments := []string{
+				storesFlag, startFlag, "--warmup=5s", "--workload=hotkey", fmt.Sprintf("--part=%d/2", index+1),
+				"--output=" + path,
+			}
 			_, err := runCommand(t, slices.Concat(smallRun, arguments)...)
 			return err
 		})

@@ -59,7 +59,12 @@ func fetchMetrics(ctx context.Context, process *devcluster.Process) (map[string]
 }
 
 // addStoreCounters is addCounters for the metrics of each store.
-func addStoreCounters(ctx context.Context, counters map[string]float64, stores []*devcluster.Process, factor float64) error {
+func addStoreCounters(
+	ctx context.Context,
+	counters map[string]float64,
+	stores []*devcluster.Process,
+	factor float64,
+) error {
 	for _, store := range stores {
 		families, err := fetchMetrics(ctx, store)
 		if err != nil {

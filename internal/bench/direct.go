@@ -79,7 +79,8 @@ func runDirectly(
 			err = &seqkv.OutcomeError{Outcome: outcome}
 		}
 		isRetryable := !errors.Is(err, seqkv.ErrOutcomeUnknown) && (errors.Is(err, seqkv.ErrOverloaded) ||
-			errors.Is(err, seqkv.ErrConflict) || errors.Is(err, seqkv.ErrAborted) || errors.Is(err, seqkv.ErrSnapshotExpired))
+			errors.Is(err, seqkv.ErrConflict) || errors.Is(err, seqkv.ErrAborted) || errors.Is(err,
+			seqkv.ErrSnapshotExpired))
 		if !isRetryable || time.Since(start) >= workload.RetryTimeout {
 			return outcome, err
 		}

@@ -109,7 +109,8 @@ func (o *Options) NeedsNamespaces() bool {
 }
 
 func (o *Options) validateEvents() error {
-	if o.NeedsNamespaces() && (o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
+	if o.NeedsNamespaces() &&
+		(o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
 		return errors.New("a partition or drop event and --link-mbit exclude TLS and --backend postgres")
 	}
 	for _, name := range o.Events {
@@ -132,8 +133,10 @@ func (o *Options) validateEvents() error {
 			return fmt.Errorf("--nodes is %d, expected at least 3 with --event %s", o.NodeCount, name)
 		case name == eventRollingUpgrade && o.OldBinary == "":
 			return errors.New("--event rolling-upgrade requires --old-binary")
-		case o.Cluster.Backend == devcluster.BackendPostgres && (strings.Contains(name, targetStoreLeader) || strings.Contains(name, targetBoth)):
-			return fmt.Errorf("--event %s needs a store leader, which --backend postgres does not have; use store-follower for a gateway", name)
+		case o.Cluster.Backend == devcluster.BackendPostgres &&
+			(strings.Contains(name, targetStoreLeader) || strings.Contains(name, targetBoth)):
+			return fmt.Errorf("--event %s needs a store leader, which --backend postgres does not have; use "+
+				"store-follower for a gateway", name)
 		}
 	}
 	return nil
@@ -241,8 +244,10 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 func (t *TrialResult) getSummary() string {
 	parts := slices.Clone(t.Victims)
 	for _, phase := range t.Phases {
-		parts = append(parts, fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s, failed %d",
-			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry, loadgen.FormatLatency(phase.P99), phase.FailedCount))
+		parts = append(parts, fmt.Sprintf(
+			"%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s, failed %d",
+			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry,
+			loadgen.FormatLatency(phase.P99), phase.FailedCount))
 	}
 	if t.RoleMoveSeconds > 0 {
 		parts = append(parts, fmt.Sprintf("roles moved after %.2f s", t.RoleMoveSeconds))

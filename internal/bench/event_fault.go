@@ -51,7 +51,8 @@ func parseFaults(name string) (faults []fault, ok bool) {
 		}
 		for _, target := range targets {
 			if !slices.Contains(actions, action) ||
-				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower}, target) ||
+				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower},
+					target) ||
 				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
 				return nil, false
 			}
@@ -85,7 +86,9 @@ func (t *trial) findVictim(target string) (string, victim, error) {
 	case targetStandby:
 		name = t.status.GetStandby()
 	case targetStoreFollower:
-		if index := slices.IndexFunc(t.cluster.Stores, func(store *devcluster.Process) bool { return store.Name != name }); index >= 0 {
+		if index := slices.IndexFunc(t.cluster.Stores, func(store *devcluster.Process) bool {
+			return store.Name != name
+		}); index >= 0 {
 			name = t.cluster.Stores[index].Name
 		}
 	}

@@ -91,7 +91,8 @@ func claimDataset(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, 
 			}
 			if marker.Exists {
 				if string(marker.Value) != expected {
-					return fmt.Errorf("--players is %d, but the cluster has a data set of %.20q players", playerCount, marker.Value)
+					return fmt.Errorf("--players is %d, but the cluster has a data set of %.20q players",
+						playerCount, marker.Value)
 				}
 				return nil
 			}
@@ -101,7 +102,8 @@ func claimDataset(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, 
 					return err
 				}
 				if len(page.Entries) > 0 {
-					return fmt.Errorf("the cluster has key %q, which no benchmark wrote; the data set would overwrite keys from %q to %q",
+					return fmt.Errorf("the cluster has key %q, which no benchmark wrote; the data set would "+
+						"overwrite keys from %q to %q",
 						page.Entries[0].Key, keys.Start, keys.End)
 				}
 			}
@@ -123,7 +125,8 @@ func checkKeyNames(ctx context.Context, db *seqkv.DB, workloadName string) error
 			marker, err := tx.Get(ctx, []byte(renamedKey))
 			switch isInventory := workloadName == workload.Inventory; {
 			case err == nil && marker.Exists && !isInventory:
-				return fmt.Errorf("--workload %s needs a new data set, because the inventory workload has renamed this one's keys", workloadName)
+				return fmt.Errorf("--workload %s needs a new data set, because the inventory workload has renamed "+
+					"this one's keys", workloadName)
 			case err == nil && !marker.Exists && isInventory:
 				tx.Put([]byte(renamedKey), nil)
 			}

@@ -19,7 +19,12 @@ const profiledNodeCount = 32
 
 // startProfiles records CPU profiles until end, and then allocation profiles. finish waits for the
 // files.
-func (r *runner) startProfiles(ctx context.Context, rate float64, processes []process, end loadgen.Time) (finish func() error) {
+func (r *runner) startProfiles(
+	ctx context.Context,
+	rate float64,
+	processes []process,
+	end loadgen.Time,
+) (finish func() error) {
 	directory := r.options.ProfileDirectory
 	if directory == "" {
 		return func() error { return nil }
@@ -48,7 +53,8 @@ func (r *runner) startProfiles(ctx context.Context, rate float64, processes []pr
 		}
 		group.Go(func() error {
 			worker, path := r.workerPool.FindWorker(process.name), filepath.Join(directory, name)
-			if err := cmp.Or(worker.Call(ctx, loadgen.Request{StartProfile: path + ".cpu"}), loadgen.SleepUntil(ctx, end)); err != nil {
+			if err := cmp.Or(worker.Call(ctx, loadgen.Request{StartProfile: path + ".cpu"}),
+				loadgen.SleepUntil(ctx, end)); err != nil {
 				return err
 			}
 			return worker.Call(ctx, loadgen.Request{StopProfile: true, HeapProfile: path + ".allocs"})

@@ -20,8 +20,13 @@ type ChunkOptions struct {
 }
 
 // ForEachChunk calls process for each chunk of players and shows a progress bar.
-func ForEachChunk(ctx context.Context, options ChunkOptions, process func(ctx context.Context, first, end int) error) error {
-	advance, finish := progress.Start(options.Progress, options.Description, int64(options.End-options.First), "players")
+func ForEachChunk(
+	ctx context.Context,
+	options ChunkOptions,
+	process func(ctx context.Context, first, end int) error,
+) error {
+	advance, finish := progress.Start(options.Progress, options.Description,
+		int64(options.End-options.First), "players")
 	defer finish()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency)

@@ -70,7 +70,8 @@ func decodeRecording(content []byte) (*Recording, error) {
 		return nil, err
 	}
 	if recording.Format != recordingFormat || len(recording.Steps) == 0 || slices.Contains(recording.Steps, nil) {
-		return nil, fmt.Errorf("format is %d with %d steps, expected format %d from 'seqkv bench --output'", recording.Format, len(recording.Steps), recordingFormat)
+		return nil, fmt.Errorf("format is %d with %d steps, expected format %d from 'seqkv bench --output'",
+			recording.Format, len(recording.Steps), recordingFormat)
 	}
 	for _, step := range recording.Steps {
 		if err := step.Measurement.Validate(); err != nil {
@@ -115,7 +116,8 @@ func (r *Recording) merge(other *Recording) error {
 	// The store count may change during a run, and parts may see it at different times.
 	other.Settings.StoreCount = r.Settings.StoreCount
 	if other.Settings != r.Settings || len(other.Steps) != len(r.Steps) {
-		return fmt.Errorf("it has %d steps of %+v, expected %d of %+v", len(other.Steps), other.Settings, len(r.Steps), r.Settings)
+		return fmt.Errorf("it has %d steps of %+v, expected %d of %+v", len(other.Steps), other.Settings,
+			len(r.Steps), r.Settings)
 	}
 	for index, step := range r.Steps {
 		if err := step.Measurement.Merge(other.Steps[index].Measurement); err != nil {

@@ -54,8 +54,9 @@ func (r *Recording) GetReport() *Report {
 	}
 	for _, step := range r.Steps {
 		result := StepReport{
-			Result: step.Measurement.GetResult(), FallbackLookups: sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
-			Usage: step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
+			Result:          step.Measurement.GetResult(),
+			FallbackLookups: sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
+			Usage:           step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
 		}
 		if r.Settings.IsSoak {
 			result.Trend = step.getTrend()
@@ -98,13 +99,16 @@ func (r *Report) WriteText(output io.Writer) error {
 		if step.Usage != nil {
 			busy = fmt.Sprintf("%.0f%%", step.Usage.BusyPercent)
 		}
-		fmt.Fprintf(table, "%.0f\t%.0f\t%s\t%s\t%s\t%s\t%d\t%d\t%.2f%%\t%s\t%t\n", step.Rate, step.CommittedPerSecond, format(step.P50),
-			format(step.P99), format(step.P999), format(step.Max), step.SlowCount, step.FailedCount, 100*step.ConflictRate, busy, step.IsSustained)
+		fmt.Fprintf(table, "%.0f\t%.0f\t%s\t%s\t%s\t%s\t%d\t%d\t%.2f%%\t%s\t%t\n", step.Rate,
+			step.CommittedPerSecond, format(step.P50),
+			format(step.P99), format(step.P999), format(step.Max), step.SlowCount, step.FailedCount,
+			100*step.ConflictRate, busy, step.IsSustained)
 	}
 	fmt.Fprintln(table)
 	r.writeDetails(table)
 	if w := r.Watches; w != nil {
-		fmt.Fprintf(table, "  %d watches of players\t%s\n  watch of all keys\t%s\n", w.WatchCount, w.Players, w.Keyspace)
+		fmt.Fprintf(table, "  %d watches of players\t%s\n  watch of all keys\t%s\n", w.WatchCount,
+			w.Players, w.Keyspace)
 	}
 	r.writeTrend(table)
 	r.writeEvents(table)
@@ -131,7 +135,8 @@ func (s *StepReport) writeDetails(table io.Writer) {
 	fmt.Fprintf(table, "  longest stall\t%.1f ms\n", s.Longest)
 	for index, class := range []*loadgen.LatencySummary{s.Small, s.Large} {
 		if class != nil {
-			fmt.Fprintf(table, "  %s transactions\t%d, p50 %s, p99 %s, longest %.1f ms, failed %d, at most %d attempts\n",
+			fmt.Fprintf(table,
+				"  %s transactions\t%d, p50 %s, p99 %s, longest %.1f ms, failed %d, at most %d attempts\n",
 				[]string{"small", "large"}[index], class.TransactionCount, loadgen.FormatLatency(class.P50),
 				loadgen.FormatLatency(class.P99), class.Longest, class.FailedCount, class.MaxAttempts)
 		}
@@ -143,14 +148,16 @@ func (s *StepReport) writeDetails(table io.Writer) {
 			fmt.Fprintf(table, "  flood's example of %s\t%.300q\n", state, flood.Errors[state])
 		}
 	}
-	fmt.Fprintf(table, "  generator lateness\tp50 %.3f ms, p99 %.3f ms\n", s.GeneratorLatenessP50, s.GeneratorLatenessP99)
+	fmt.Fprintf(table, "  generator lateness\tp50 %.3f ms, p99 %.3f ms\n", s.GeneratorLatenessP50,
+		s.GeneratorLatenessP99)
 	fmt.Fprintf(table, "  fallback lookups\t%.0f\n", s.FallbackLookups)
 	if usage := s.Usage; usage != nil && len(usage.Samples) > 0 {
 		fmt.Fprintf(table, "  CPU µs per transaction\t%s\n", formatMap(usage.CPUMicroseconds, "%.1f"))
 		fmt.Fprintf(table, "  per transaction\t%s\n", formatMap(usage.PerTransaction, "%.1f"))
 		fmt.Fprintf(table, "  peak RSS in MB\t%s\n", formatMap(usage.PeakResidentMegabytes, "%.0f"))
 		fmt.Fprintf(table, "  private RSS in MB\t%s\n", formatMap(usage.PrivateMegabytes, "%.0f"))
-		fmt.Fprintf(table, "  store directories in MB\t%s\n", formatMap(usage.Samples[len(usage.Samples)-1].DirectoryMegabytes, "%.0f"))
+		fmt.Fprintf(table, "  store directories in MB\t%s\n",
+			formatMap(usage.Samples[len(usage.Samples)-1].DirectoryMegabytes, "%.0f"))
 	}
 	fmt.Fprintln(table)
 }
@@ -160,10 +167,12 @@ func (s *StepReport) writeEvents(table io.Writer) {
 		return
 	}
 	fmt.Fprintln(table, "event\ttrials\tlongest stall\tmedian stall\tworst p99\tfailed")
-	fmt.Fprintf(table, "none\t-\t%.1f ms\t-\t%s\t%d\n", s.Steady.Longest, loadgen.FormatLatency(s.Steady.P99), s.Steady.FailedCount)
+	fmt.Fprintf(table, "none\t-\t%.1f ms\t-\t%s\t%d\n", s.Steady.Longest, loadgen.FormatLatency(s.Steady.P99),
+		s.Steady.FailedCount)
 	for _, event := range s.Events {
 		fmt.Fprintf(table, "%s\t%d\t%.1f ms\t%.1f ms\t%s\t%d\n",
-			event.Name, len(event.Trials), event.Longest, event.MedianStall, loadgen.FormatLatency(event.WorstP99), event.FailedCount)
+			event.Name, len(event.Trials), event.Longest, event.MedianStall,
+			loadgen.FormatLatency(event.WorstP99), event.FailedCount)
 	}
 	fmt.Fprintln(table)
 }

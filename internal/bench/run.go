@@ -60,8 +60,9 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		Transport: options.Connection.Transport,
 		Workload:  options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
 		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
-		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(), IsSearch: options.Search,
-		IsSoak: options.Soak,
+		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(),
+		IsSearch: options.Search,
+		IsSoak:   options.Soak,
 	}}
 	if err := r.createDirectory(); err != nil {
 		return nil, err
@@ -95,7 +96,8 @@ func (r *runner) logf(format string, arguments ...any) {
 }
 
 func (r *runner) markTimeline(format string, arguments ...any) {
-	fmt.Fprintf(r.timeline, "time=%s msg=%q\n", time.Now().Format(loadgen.LogTimeFormat), fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(r.timeline, "time=%s msg=%q\n", time.Now().Format(loadgen.LogTimeFormat),
+		fmt.Sprintf(format, arguments...))
 }
 
 // getNodeRange returns this part's share of the nodes.
@@ -164,7 +166,8 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 	playerCount := r.options.Workload.PlayerCount
 	if r.options.Part.Count > 1 {
 		if player, err := findUnloadedPlayer(ctx, r.db, r.dataset, 0); err != nil || player != playerCount {
-			return cmp.Or(err, fmt.Errorf("--players is %d, but %d are loaded; with --part, run 'seqkv load' first", playerCount, player))
+			return cmp.Or(err, fmt.Errorf("--players is %d, but %d are loaded; with --part, run 'seqkv load' first",
+				playerCount, player))
 		}
 	} else {
 		options := LoadOptions{
@@ -183,7 +186,9 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 
 func (r *runner) runSteps(ctx context.Context) error {
 	if r.options.Search {
-		return loadgen.SearchRate(r.options.Rates[0], func(rate float64) (*loadgen.Result, error) { return r.runStep(ctx, rate) })
+		return loadgen.SearchRate(r.options.Rates[0], func(rate float64) (*loadgen.Result, error) {
+			return r.runStep(ctx, rate)
+		})
 	}
 	for _, rate := range r.options.Rates {
 		if _, err := r.runStep(ctx, rate); err != nil {
@@ -228,7 +233,8 @@ func (r *runner) getStatus(ctx context.Context) (*seqkv.ClusterStatus, error) {
 // waitUntilStable waits for a sequencer. In a cluster of its own it also waits for a standby and
 // for every store.
 func (r *runner) waitUntilStable(ctx context.Context) (*seqkv.ClusterStatus, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, stableTimeout, fmt.Errorf("no sequencer, standby or ready stores after %s", stableTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, stableTimeout,
+		fmt.Errorf("no sequencer, standby or ready stores after %s", stableTimeout))
 	defer cancel()
 	for {
 		if r.cluster != nil {
@@ -257,7 +263,8 @@ func (r *runner) checkProcesses() error {
 		if child == nil || child.IsRunning() {
 			return nil
 		}
-		return fmt.Errorf("%s exited (%s); end of its log:\n%s", name, child.GetExitStatus(), devcluster.ReadLogTail(r.getLogPath(name)))
+		return fmt.Errorf("%s exited (%s); end of its log:\n%s", name, child.GetExitStatus(),
+			devcluster.ReadLogTail(r.getLogPath(name)))
 	}
 	for _, worker := range r.workerPool.Workers {
 		if err := describeExit(worker.Name, worker.GetChild()); err != nil {

@@ -26,7 +26,8 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	first, end := r.getNodeRange()
 	schedule := loadgen.Schedule{Start: r.getStepStart(), Rate: rate * float64(end-first) / float64(options.NodeCount)}
 	if lateness := loadgen.Now().Sub(schedule.Start); lateness > options.Warmup {
-		return nil, fmt.Errorf("step %d is ready %s after its start; choose a later --start-at", len(r.recording.Steps)+1, lateness.Round(time.Millisecond))
+		return nil, fmt.Errorf("step %d is ready %s after its start; choose a later --start-at",
+			len(r.recording.Steps)+1, lateness.Round(time.Millisecond))
 	}
 	start := schedule.Start.Add(options.Warmup)
 	steadyEnd := start.Add(options.Duration)

@@ -89,8 +89,12 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	}
 	usage.Samples = append(usage.Samples, r.takeSample(ctx, end.Sub(start), roles))
 	roles = r.getRoles(ctx)
-	usage.PeakResidentMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.VmHWM })
-	usage.PrivateMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 { return status.RssAnon })
+	usage.PeakResidentMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 {
+		return status.VmHWM
+	})
+	usage.PrivateMegabytes = r.getResidentMegabytes(roles, func(status *procfs.ProcStatus) uint64 {
+		return status.RssAnon
+	})
 
 	var finishedCount int64
 	r.workerPool.Collect()
@@ -100,7 +104,8 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 		}
 	})
 	// The snapshots are slightly apart from start and end, so the count is scaled to their distance.
-	usage.setDifference(&before, &after, float64(finishedCount)*after.time.Sub(before.time).Seconds()/end.Sub(start).Seconds())
+	usage.setDifference(&before, &after,
+		float64(finishedCount)*after.time.Sub(before.time).Seconds()/end.Sub(start).Seconds())
 	return usage, finishProfiles()
 }
 
@@ -124,7 +129,8 @@ func (r *runner) getRoles(ctx context.Context) []process {
 		processes = append(processes, process{name: worker.Name, role: role, pid: worker.GetChild().GetPID()})
 	}
 	for _, node := range r.getAPINodes() {
-		processes = append(processes, process{name: node.Name, role: getNodeRole(status, node.Name), pid: node.GetPID()})
+		processes = append(processes,
+			process{name: node.Name, role: getNodeRole(status, node.Name), pid: node.GetPID()})
 	}
 	for _, store := range r.getStores() {
 		processes = append(processes, process{name: store.Name, role: roleStores, pid: store.GetPID()})
@@ -200,7 +206,8 @@ func (u *Usage) setDifference(before, after *snapshot, transactionCount float64)
 		}
 		return result
 	}
-	u.CPUMicroseconds, u.PerTransaction = divide(before.cpuSeconds, after.cpuSeconds, 1e6), divide(before.counts, after.counts, 1)
+	u.CPUMicroseconds, u.PerTransaction = divide(before.cpuSeconds, after.cpuSeconds,
+		1e6), divide(before.counts, after.counts, 1)
 	coreSeconds := after.time.Sub(before.time).Seconds() * float64(u.CoreCount)
 	u.BusyPercent = roundToTenths(100 * (after.cpuSeconds[roleMachine] - before.cpuSeconds[roleMachine]) / coreSeconds)
 	u.StealPercent = roundToTenths(100 * (after.machine.Steal - before.machine.Steal) / coreSeconds)
@@ -226,8 +233,10 @@ func (r *runner) getResidentMegabytes(processes []process, field func(*procfs.Pr
 
 func (r *runner) takeSample(ctx context.Context, elapsed time.Duration, processes []process) Sample {
 	sample := Sample{
-		Second:             int(elapsed.Seconds()),
-		ResidentMegabytes:  r.getResidentMegabytes(processes, func(status *procfs.ProcStatus) uint64 { return status.VmRSS }),
+		Second: int(elapsed.Seconds()),
+		ResidentMegabytes: r.getResidentMegabytes(processes, func(status *procfs.ProcStatus) uint64 {
+			return status.VmRSS
+		}),
 		DirectoryMegabytes: map[string]float64{},
 	}
 	for _, store := range r.getStores() {

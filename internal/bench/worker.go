@@ -180,7 +180,8 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		case outcome.ID.IsZero():
 			return loadgen.StateReadOnly, nil
 		case outcome.Status != seqkv.StatusCommitted || outcome.ID != record.ID:
-			return loadgen.StateWrongAnswer, fmt.Errorf("transaction %s got %s for ID %s", seqkv.ID(record.ID), outcome.Status, outcome.ID)
+			return loadgen.StateWrongAnswer, fmt.Errorf("transaction %s got %s for ID %s", seqkv.ID(record.ID),
+				outcome.Status, outcome.ID)
 		}
 		record.Version = outcome.Version
 		return loadgen.StateCommitted, nil
@@ -195,7 +196,8 @@ func classifyFailure(record *loadgen.Record, err error) loadgen.State {
 	}
 	record.ID = seqkv.ID{}
 	switch {
-	case errors.Is(err, workload.ErrWrongAnswer), errors.Is(err, seqkv.ErrConditionFailed), errors.Is(err, seqkv.ErrIDReused):
+	case errors.Is(err, workload.ErrWrongAnswer), errors.Is(err, seqkv.ErrConditionFailed),
+		errors.Is(err, seqkv.ErrIDReused):
 		return loadgen.StateWrongAnswer
 	case errors.Is(err, seqkv.ErrOverloaded), errors.Is(err, seqkv.ErrDiskFull):
 		return loadgen.StateRefused

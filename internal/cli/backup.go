@@ -33,7 +33,8 @@ func (app *application) addStoreClientFlags(command *cobra.Command) *storeClient
 
 func addStoreAddressFlag(flagSet *pflag.FlagSet, connection *clientFlags) *storeClientFlags {
 	flags := &storeClientFlags{clientFlags: connection}
-	flagSet.StringSliceVar(&flags.addresses, "stores", nil, "addresses of store processes (default: ask the node at --endpoint)")
+	flagSet.StringSliceVar(&flags.addresses, "stores", nil,
+		"addresses of store processes (default: ask the node at --endpoint)")
 	return flags
 }
 
@@ -81,7 +82,8 @@ The file appears under its name only when it is complete.`,
 	}
 	storeFlags := app.addStoreClientFlags(command)
 	path := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
-	rateMiBytes := command.Flags().Int64("max-rate", archive.DefaultBytesPerSecond>>20, "limit in MiB per second, or 0 for none")
+	rateMiBytes := command.Flags().Int64("max-rate", archive.DefaultBytesPerSecond>>20,
+		"limit in MiB per second, or 0 for none")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
 			return newUsageError("--output is required")
@@ -98,7 +100,8 @@ The file appears under its name only when it is complete.`,
 		report := command.OutOrStdout()
 		if *path == "-" {
 			report = command.ErrOrStderr()
-			summary, err = archive.Write(command.Context(), source, command.OutOrStdout(), *rateMiBytes<<20, command.ErrOrStderr())
+			summary, err = archive.Write(command.Context(), source, command.OutOrStdout(), *rateMiBytes<<20,
+				command.ErrOrStderr())
 		} else {
 			summary, err = archive.Create(command.Context(), source, *path, *rateMiBytes<<20, command.ErrOrStderr())
 		}
@@ -118,6 +121,8 @@ func newBackupJSON(summary archive.Summary) jsonObject {
 }
 
 func formatBackup(summary archive.Summary) string {
-	return fmt.Sprintf("backup of cluster %s at version %d (%s): %d keys, %d outcomes, %d bytes", formatBytes([]byte(summary.ClusterID)),
-		summary.Version, time.UnixMicro(summary.Time).UTC().Format(time.RFC3339), summary.RowCount, summary.OutcomeCount, summary.ByteCount)
+	return fmt.Sprintf("backup of cluster %s at version %d (%s): %d keys, %d outcomes, %d bytes",
+		formatBytes([]byte(summary.ClusterID)),
+		summary.Version, time.UnixMicro(summary.Time).UTC().Format(time.RFC3339), summary.RowCount,
+		summary.OutcomeCount, summary.ByteCount)
 }

@@ -16,7 +16,8 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	expectExit := func(expectedCode int, expectedText string, arguments ...string) {
 		t.Helper()
 		var output bytes.Buffer
-		code := RunCommand(t.Context(), Environment{}, append(arguments, "--log-level=error"), strings.NewReader(""), &output, &output)
+		code := RunCommand(t.Context(), Environment{}, append(arguments, "--log-level=error"),
+			strings.NewReader(""), &output, &output)
 		require.Equal(t, expectedCode, code, "%v: %s", arguments, &output)
 		require.Contains(t, output.String(), expectedText, arguments)
 	}

@@ -51,20 +51,27 @@ check fails.`,
 	flags.SortFlags = false
 	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.Names, ", "))
 	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes, or of client processes with --transport")
-	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded, strings.Join(bench.Transports, ", "))
+	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded,
+		strings.Join(bench.Transports, ", "))
 	apiNodes := flags.StringSlice("api-nodes", nil,
-		"number of 'seqkv node' processes for --transport (default: one per 50 clients, at least 4), or their addresses")
-	flags.IntVar(&options.APINodeProcs, "api-node-procs", 0, "GOMAXPROCS of each of --api-nodes (default: its share of the cores)")
-	flags.StringVar(&options.Connection.Token, "token", "", "bearer token for the addresses of --api-nodes; prefer SEQKV_TOKEN")
-	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000}, "offered transactions per second; several rates run in turn")
+		"number of 'seqkv node' processes for --transport (default: one per 50 clients, at least 4), "+
+			"or their addresses")
+	flags.IntVar(&options.APINodeProcs, "api-node-procs", 0,
+		"GOMAXPROCS of each of --api-nodes (default: its share of the cores)")
+	flags.StringVar(&options.Connection.Token, "token", "",
+		"bearer token for the addresses of --api-nodes; prefer SEQKV_TOKEN")
+	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000},
+		"offered transactions per second; several rates run in turn")
 	flags.Lookup("rate").DefValue = "2000"
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time per rate")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured time before each rate")
 	flags.BoolVar(&options.Soak, "soak", false,
 		"add a client whose IDs are dated 0.5s in the past, and report the trend of latency, memory and disk")
 	flags.BoolVar(&options.Search, "search", false, "find the sustained rate, starting from --rate")
-	flags.IntVar(&options.Workload.PlayerCount, "players", 0, "number of players (default 1000000, or 4000000 above 100000/s)")
-	flags.IntVar(&options.Workload.OnlineCount, "online-players", 0, "trade among only this many players at a time (default: all)")
+	flags.IntVar(&options.Workload.PlayerCount, "players", 0,
+		"number of players (default 1000000, or 4000000 above 100000/s)")
+	flags.IntVar(&options.Workload.OnlineCount, "online-players", 0,
+		"trade among only this many players at a time (default: all)")
 	flags.Float64Var(&options.Workload.LoginRate, "login-rate", 0, "online players that are replaced per second")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "seed of arrivals and keys (default: a new one)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
@@ -84,22 +91,27 @@ check fails.`,
 	flags.IntVar(&options.SequencerNodeCount, "sequencer-nodes", 0,
 		"start 1 or 2 'seqkv node --priority 2' processes without load, as the sequencer and its standby")
 	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
-	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second, "least duration of a fault or an overload")
+	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second,
+		"least duration of a fault or an overload")
 	flags.Float64Var(&options.OverloadFactor, "overload-factor", bench.DefaultOverloadFactor,
 		"multiple of --rate that --event overload offers")
 	flags.DurationVar(&options.RefusalRetryTimeout, "retry-refusals", 0,
 		"retry a refused transaction at once until it is this old")
 	flags.StringVar(&options.OldBinary, "old-binary", "", "release that runs before and after --event rolling-upgrade")
 
-	stores := flags.StringSlice("stores", nil, "number of store processes to start (default 3), or addresses of a running cluster")
-	flags.IntVar(&options.ShardCount, "shards", 0, "shards of equal player counts (default: one per store if there are more stores than replicas)")
+	stores := flags.StringSlice("stores", nil,
+		"number of store processes to start (default 3), or addresses of a running cluster")
+	flags.IntVar(&options.ShardCount, "shards", 0,
+		"shards of equal player counts (default: one per store if there are more stores than replicas)")
 	addLayoutFlags(flags, &options.Cluster)
 	flags.Var((*mebibytes)(&options.Cluster.StoreMemoryBytes), "store-memory-mib",
 		"memory budget of each store (default: a share of 60% of memory)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates and use mutual TLS on every link")
 	flags.IntVar(&options.NodeCores, "node-cores", bench.AutomaticNodeCores,
-		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about half of 16 or more cores")
-	flags.IntVar(&options.NodeProcs, "node-procs", 0, "GOMAXPROCS of a node that is not sequencing (default 1, or 2 if cores allow)")
+		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about "+
+			"half of 16 or more cores")
+	flags.IntVar(&options.NodeProcs, "node-procs", 0,
+		"GOMAXPROCS of a node that is not sequencing (default 1, or 2 if cores allow)")
 	addMachineFlags(flags, &options.Connection, &options.Part)
 	startSeconds := flags.Int64("start-at", 0, "Unix time in seconds at which every part begins its warm-up")
 
@@ -136,7 +148,8 @@ check fails.`,
 		ctx, cancel := cancelWithGoRun(command.Context(), options.Binary)
 		defer cancel()
 		if len(options.Connection.StoreAddresses) == 0 {
-			stopPostgres, err := startPostgres(ctx, &options.Cluster, options.Cluster.Directory == "", devcluster.GetStoreMemoryShare(benchPostgresShareCount))
+			stopPostgres, err := startPostgres(ctx, &options.Cluster, options.Cluster.Directory == "",
+				devcluster.GetStoreMemoryShare(benchPostgresShareCount))
 			if err != nil {
 				return err
 			}
@@ -159,8 +172,10 @@ check fails.`,
 // addMachineFlags adds the flags that bench and load need on one of several machines.
 func addMachineFlags(flags *pflag.FlagSet, connection *bench.Connection, part *bench.Part) {
 	flags.Var(part, "part", "do only share I of N, with one process per share")
-	flags.StringVar(&connection.VerdictHost, "verdict-host", "", "this machine's host name or IP address, on which its nodes listen (default loopback)")
-	flags.BoolVar(&connection.ExcludeFromLease, "exclude-from-lease", false, "keep this machine's nodes from becoming the sequencer")
+	flags.StringVar(&connection.VerdictHost, "verdict-host", "",
+		"this machine's host name or IP address, on which its nodes listen (default loopback)")
+	flags.BoolVar(&connection.ExcludeFromLease, "exclude-from-lease", false,
+		"keep this machine's nodes from becoming the sequencer")
 }
 
 func printBenchReport(command *cobra.Command, recording *bench.Recording, isJSON bool) (err error) {

@@ -110,7 +110,9 @@ func (s *session) importLines(
 	} else if err != nil {
 		return err
 	}
-	result := jsonObject{"line_count": summary.LineCount, "key_count": summary.KeyCount, "byte_count": summary.ByteCount}
+	result := jsonObject{
+		"line_count": summary.LineCount, "key_count": summary.KeyCount, "byte_count": summary.ByteCount,
+	}
 	return printResult(s.stdout, s.isJSON, result,
 		fmt.Sprintf("%s %d keys, %d bytes", verb, summary.KeyCount, summary.ByteCount))
 }

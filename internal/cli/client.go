@@ -38,8 +38,10 @@ func (app *application) addClientFlags(command *cobra.Command) *clientFlags {
 
 func (app *application) addConnectionFlags(flags *pflag.FlagSet) *clientFlags {
 	client := &clientFlags{app: app}
-	flags.StringSliceVar(&client.endpoints, "endpoint", []string{defaultEndpoint}, "API address of a node, or several for failover")
-	flags.StringVar(&client.token, "token", "", "bearer token; prefer SEQKV_TOKEN or --token-file, which other users cannot see")
+	flags.StringSliceVar(&client.endpoints, "endpoint", []string{defaultEndpoint},
+		"API address of a node, or several for failover")
+	flags.StringVar(&client.token, "token", "",
+		"bearer token; prefer SEQKV_TOKEN or --token-file, which other users cannot see")
 	flags.StringVar(&client.tokenFile, "token-file", "", "file that contains the bearer token")
 	return client
 }
@@ -65,7 +67,8 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(context.Contex
 		return err
 	}
 	defer db.Close()
-	return run(command.Context(), &session{db: db, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), isJSON: f.isJSON})
+	return run(command.Context(),
+		&session{db: db, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), isJSON: f.isJSON})
 }
 
 // readInput returns the content of the file at path, or of standard input for "-".

@@ -37,7 +37,9 @@ func newClusterCommand(app *application) *cobra.Command {
 continue if the command is interrupted.`,
 		GroupID: groupOperate,
 	}
-	c := &clusterCommand{addStoreAddressFlag(command.PersistentFlags(), app.addConnectionFlags(command.PersistentFlags()))}
+	c := &clusterCommand{
+		addStoreAddressFlag(command.PersistentFlags(), app.addConnectionFlags(command.PersistentFlags())),
+	}
 	command.AddCommand(
 		c.newStatusCommand(),
 		c.newChangeCommand(&cobra.Command{
@@ -47,19 +49,22 @@ continue if the command is interrupted.`,
 			return checkAddresses("ADDRESS", arguments)
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "remove NAME...", Short: "Move all copies off stores, running or lost, and remove them", Args: cobra.MinimumNArgs(1),
+			Use: "remove NAME...", Short: "Move all copies off stores, running or lost, and remove them",
+			Args: cobra.MinimumNArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.RemoveNames = arguments
 			return nil
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "replace NAME ADDRESS", Short: "Add the store at ADDRESS and remove the store NAME", Args: cobra.ExactArgs(2),
+			Use: "replace NAME ADDRESS", Short: "Add the store at ADDRESS and remove the store NAME",
+			Args: cobra.ExactArgs(2),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.RemoveNames, request.AddAddresses = arguments[:1], arguments[1:]
 			return checkAddresses("ADDRESS", request.AddAddresses)
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "split KEY...", Short: "Start a new shard at each key; such shards are never merged", Args: cobra.MinimumNArgs(1),
+			Use: "split KEY...", Short: "Start a new shard at each key; such shards are never merged",
+			Args: cobra.MinimumNArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.SplitKeys = convertKeys(arguments)
 			return nil
@@ -71,7 +76,8 @@ continue if the command is interrupted.`,
 			return nil
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "set-replicas COUNT", Short: "Keep 3 or 5 copies of each shard and queue partition", Args: cobra.ExactArgs(1),
+			Use: "set-replicas COUNT", Short: "Keep 3 or 5 copies of each shard and queue partition",
+			Args: cobra.ExactArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
 			request.ReplicaCount, err = parseCount(arguments[0])
 			return err
@@ -106,8 +112,12 @@ func parseCount(text string) (uint32, error) {
 }
 
 // newChangeCommand makes command send the request that fillRequest builds and wait for its copies.
-func (c *clusterCommand) newChangeCommand(command *cobra.Command, fillRequest func(*clusterpb.ChangeRequest, []string) error) *cobra.Command {
-	skipsWait := command.Flags().Bool("no-wait", false, "return once the change is committed, without waiting for its copies")
+func (c *clusterCommand) newChangeCommand(
+	command *cobra.Command,
+	fillRequest func(*clusterpb.ChangeRequest, []string) error,
+) *cobra.Command {
+	skipsWait := command.Flags().Bool("no-wait", false,
+		"return once the change is committed, without waiting for its copies")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := &clusterpb.ChangeRequest{}
 		if err := fillRequest(request, arguments); err != nil {
@@ -129,7 +139,8 @@ func (c *clusterCommand) newChangeCommand(command *cobra.Command, fillRequest fu
 		var lastPrinted time.Time
 		lastCount := 0
 		err = operator.WaitUntilSettled(command.Context(), version, func(progress bundled.Progress) {
-			if count := len(progress.Pending); count > 0 && (count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
+			if count := len(progress.Pending); count > 0 &&
+				(count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
 				lastPrinted, lastCount = time.Now(), count
 				fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %d pending, %d MiB in running copies  %s\n",
 					time.Since(start).Seconds(), count, progress.CopiedBytes>>20, progress.Pending[0])

@@ -14,7 +14,9 @@ import (
 )
 
 func (c *clusterCommand) newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the stores, shards, queue partitions and pending copies", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "status", Short: "Show the stores, shards, queue partitions and pending copies", Args: cobra.NoArgs,
+	}
 	isJSON := command.Flags().Bool("json", false, "print the topology and each store's report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		operator, err := c.openOperator(command)
@@ -73,7 +75,8 @@ func formatCluster(description *clusterpb.Description) string {
 	}
 	fmt.Fprint(table, "\nPARTITION\tLEADER\tSTORES\n")
 	for index, partition := range topology.Partitions {
-		fmt.Fprintf(table, "%d\t%s\t%s\n", index, formatBytes([]byte(leaders[uint32(index)])), formatPlacement(partition.Placement))
+		fmt.Fprintf(table, "%d\t%s\t%s\n", index, formatBytes([]byte(leaders[uint32(index)])),
+			formatPlacement(partition.Placement))
 	}
 	fmt.Fprint(table, "\nSHARD FROM\tSTORES\n")
 	for _, shard := range topology.Shards {

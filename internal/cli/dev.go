@@ -63,7 +63,8 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 	flags.IntVar(&options.StoreCount, "stores", 0, "number of store processes (default 3)")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort,
 		"first of the cluster's consecutive ports, and the API port of the first node; 0 selects free ports")
-	flags.StringSliceVar(&options.SplitKeys, "split-keys", nil, "first keys of the second and later shards of a new cluster")
+	flags.StringSliceVar(&options.SplitKeys, "split-keys", nil,
+		"first keys of the second and later shards of a new cluster")
 	options.StoreMemoryBytes = devStoreMemoryBytes
 	flags.Var((*mebibytes)(&options.StoreMemoryBytes), "store-memory-mib", "memory budget of each store")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -78,13 +79,18 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 
 // addLayoutFlags adds the flags that dev and bench share.
 func addLayoutFlags(flags *pflag.FlagSet, options *devcluster.Options) {
-	flags.StringVar(&options.Directory, "dir", "", "directory for data and logs, kept after the exit (default: a temporary one)")
-	flags.StringVar(&options.Backend, "backend", devcluster.BackendBundled, "bundled, or postgres with the PostgreSQL programs on PATH")
+	flags.StringVar(&options.Directory, "dir", "",
+		"directory for data and logs, kept after the exit (default: a temporary one)")
+	flags.StringVar(&options.Backend, "backend", devcluster.BackendBundled,
+		"bundled, or postgres with the PostgreSQL programs on PATH")
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "use this PostgreSQL database instead of starting one")
 	flags.IntVar(&options.Replicas, "replicas", 0, "copies of each log in a new cluster, 3 or 5 (default 3)")
-	flags.IntVar(&options.QueuePartitions, "queue-partitions", 0, "queue partitions of a new cluster (default: as 'seqkv init')")
-	flags.BoolVar(&options.HasDedicatedLog, "dedicated-log", false, "reserve the first --replicas stores of a new cluster for the commit log")
-	flags.StringArrayVar(&options.StoreFlags, "store-flag", nil, "extra argument of each store, such as --store-flag=--lease-duration=1s")
+	flags.IntVar(&options.QueuePartitions, "queue-partitions", 0,
+		"queue partitions of a new cluster (default: as 'seqkv init')")
+	flags.BoolVar(&options.HasDedicatedLog, "dedicated-log", false,
+		"reserve the first --replicas stores of a new cluster for the commit log")
+	flags.StringArrayVar(&options.StoreFlags, "store-flag", nil,
+		"extra argument of each store, such as --store-flag=--lease-duration=1s")
 }
 
 func runDevCluster(ctx context.Context, options devcluster.Options, output io.Writer) (err error) {
@@ -144,7 +150,12 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 
 // startPostgres starts a primary and two standbys and sets options.PostgresURL, if options needs a
 // database. stop also removes a temporary one. Zero sharedBuffersBytes selects a small default.
-func startPostgres(ctx context.Context, options *devcluster.Options, isTemporary bool, sharedBuffersBytes int64) (stop func(), err error) {
+func startPostgres(
+	ctx context.Context,
+	options *devcluster.Options,
+	isTemporary bool,
+	sharedBuffersBytes int64,
+) (stop func(), err error) {
 	if options.Backend != devcluster.BackendPostgres || options.PostgresURL != "" {
 		return func() {}, nil
 	}

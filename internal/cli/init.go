@@ -29,10 +29,13 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 	addresses := flags.StringSlice("stores", nil, "addresses of all store processes (required)")
 	layout := &clusterpb.InitRequest{}
 	flags.Uint32Var(&layout.ReplicaCount, "replicas", 3, "copies of each shard and queue partition: 3 or 5")
-	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0, "Raft groups that hold the queue (default 1, or one per store if there are more stores than --replicas)")
-	flags.BoolVar(&layout.HasDedicatedLog, "dedicated-log", false, "reserve the first --replicas stores for the commit log, which lowers latency in a large cluster")
+	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0,
+		"Raft groups that hold the queue (default 1, or one per store if there are more stores than --replicas)")
+	flags.BoolVar(&layout.HasDedicatedLog, "dedicated-log", false,
+		"reserve the first --replicas stores for the commit log, which lowers latency in a large cluster")
 	flags.BoolVar(&layout.IsManual, "manual-placement", false, "split, merge and rebalance shards only by command")
-	splitKeys := flags.StringSlice("split-keys", nil, "first key of each shard but the first (default: split automatically)")
+	splitKeys := flags.StringSlice("split-keys", nil,
+		"first key of each shard but the first (default: split automatically)")
 	timeout := flags.Duration("timeout", defaultInitTimeout, "longest wait for the stores")
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {

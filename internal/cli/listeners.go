@@ -76,7 +76,10 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 
 // openHTTPListener opens a listener for the network API or the admin endpoints. It refuses an
 // address beyond loopback unless both --tls-dir and --tokens, or --insecure, are set.
-func (app *application) openHTTPListener(flagName, address string, flags *adminFlags) (net.Listener, security.Policy, error) {
+func (app *application) openHTTPListener(
+	flagName, address string,
+	flags *adminFlags,
+) (net.Listener, security.Policy, error) {
 	policy := security.Policy{AllowAnyHost: app.insecure}
 	var err error
 	if err = app.checkClientAddress(flagName, address, flags); err != nil {

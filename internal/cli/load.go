@@ -27,10 +27,12 @@ already is skipped, and a cluster with other keys in the players' range is refus
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Connection.StoreAddresses, "stores", nil, "addresses of store processes")
 	workloadName := flags.String("workload", workload.Trade, "workload whose data set to load")
-	flags.IntVar(&options.PlayerCount, "players", workload.GetDefaultPlayerCount(0), "number of players in all parts together")
+	flags.IntVar(&options.PlayerCount, "players", workload.GetDefaultPlayerCount(0),
+		"number of players in all parts together")
 	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "transactions of 0.5 MB in flight")
 	addMachineFlags(flags, &options.Connection, &options.Part)
-	shardCount := flags.Int("print-split-keys", 0, "load nothing; print the --split-keys of 'seqkv init' for this many shards")
+	shardCount := flags.Int("print-split-keys", 0,
+		"load nothing; print the --split-keys of 'seqkv init' for this many shards")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		spec := workload.Spec{Name: *workloadName, PlayerCount: options.PlayerCount}
 		options.Dataset = workload.GetDataset(spec.Name)
@@ -38,7 +40,8 @@ already is skipped, and a cluster with other keys in the players' range is refus
 		case err != nil:
 			return newUsageError("%w", err)
 		case *shardCount < 0 || *shardCount > options.PlayerCount:
-			return newUsageError("--print-split-keys is %d, expected 1 to --players (%d)", *shardCount, options.PlayerCount)
+			return newUsageError("--print-split-keys is %d, expected 1 to --players (%d)", *shardCount,
+				options.PlayerCount)
 		case *shardCount > 0:
 			keys := options.Dataset.GetSplitKeys(options.PlayerCount, *shardCount)
 			_, err := fmt.Fprintln(command.OutOrStdout(), strings.Join(keys, ","))

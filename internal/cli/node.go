@@ -38,9 +38,10 @@ func newNodeCommand(app *application) *cobra.Command {
 	config := seqkv.Config{AdmissionTimeout: frontend.AdmissionTimeout}
 	var listenAddress, respAddress string
 	command := &cobra.Command{
-		Use:     "node",
-		Short:   "Run a node that serves the gRPC and HTTP/JSON API",
-		Long:    "Run a node that serves the gRPC and HTTP/JSON API. It keeps no state on disk.\nSIGTERM finishes the calls in progress and hands over the sequencer lease.",
+		Use:   "node",
+		Short: "Run a node that serves the gRPC and HTTP/JSON API",
+		Long: "Run a node that serves the gRPC and HTTP/JSON API. It keeps no state on disk.\n" +
+			"SIGTERM finishes the calls in progress and hands over the sequencer lease.",
 		Example: "  seqkv node --stores 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502",
 		GroupID: groupProcess,
 		Args:    cobra.NoArgs,
@@ -49,17 +50,20 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "addresses of store processes (required)")
 	flags.StringVar(&config.Name, "name", "", "process name in status reports (default hostname-pid)")
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
-	flags.StringVar(&respAddress, "resp-listen", "", "address of the Redis protocol, for client libraries (default off)")
+	flags.StringVar(&respAddress, "resp-listen", "",
+		"address of the Redis protocol, for client libraries (default off)")
 	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0",
 		"address where other nodes connect while this node is the sequencer, below cluster version 4")
-	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "", "--verdict-listen as other nodes dial it, if it differs")
+	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "",
+		"--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
 	nice := flags.Int("nice", defaultNodeNice, "nice value that the node takes if it may and was started without one")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0, app.tlsDirectory, app.insecure
+		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0,
+			app.tlsDirectory, app.insecure
 		if app.ownsProcess {
 			platform.SetDefaultNice(*nice)
 		}
@@ -108,7 +112,8 @@ func (app *application) runNode(
 		return err
 	}
 	gateway.SetDatabase(db)
-	slog.Info("node is serving", "name", config.Name, "address", listener.Addr().String(), "version", buildinfo.GetVersion(),
+	slog.Info("node is serving", "name", config.Name, "address", listener.Addr().String(), "version",
+		buildinfo.GetVersion(),
 		"tls", policy.Identity != nil, "tokens", policy.Tokens != nil)
 
 	<-ctx.Done()
@@ -129,7 +134,8 @@ func (app *application) runNode(
 func openWithRetry(ctx context.Context, config seqkv.Config) (*seqkv.DB, error) {
 	for ctx.Err() == nil {
 		db, err := seqkv.Open(ctx, config)
-		if !errors.Is(err, seqkv.ErrUnavailable) && !errors.Is(err, seqkv.ErrDeadlineExceeded) && (err == nil || ctx.Err() == nil) {
+		if !errors.Is(err, seqkv.ErrUnavailable) && !errors.Is(err, seqkv.ErrDeadlineExceeded) &&
+			(err == nil || ctx.Err() == nil) {
 			return db, err
 		}
 		if ctx.Err() == nil {

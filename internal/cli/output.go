@@ -19,7 +19,8 @@ import (
 // stored data can neither control a terminal nor imitate a line of output.
 func formatBytes(data []byte) string {
 	text := string(data)
-	isPrintable := utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) })
+	isPrintable := utf8.ValidString(text) &&
+		!strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) })
 	if isPrintable && !strings.HasPrefix(text, `"`) {
 		return text
 	}
@@ -92,12 +93,14 @@ func newOutcomeJSON(outcome *seqkv.Outcome) jsonObject {
 		if !conflict.WinnerID.IsZero() {
 			fields["winner_transaction_id"] = conflict.WinnerID
 		}
-		object["conflict"] = fields.setBytes("key", conflict.Key).setBytes("start", conflict.Range.Start).setBytes("end", conflict.Range.End)
+		object["conflict"] = fields.setBytes("key", conflict.Key).setBytes("start", conflict.Range.Start).setBytes(
+			"end", conflict.Range.End)
 	}
 	if len(outcome.Failures) > 0 {
 		object["failures"] = mapToJSON(outcome.Failures, func(failure seqkv.Failure) jsonObject {
 			return jsonObject{
-				"reason": seqkvv1.Failure_Reason(failure.Reason).String(), "index": failure.Index, "version": failure.Version, "number": failure.Number,
+				"reason": seqkvv1.Failure_Reason(failure.Reason).String(), "index": failure.Index,
+				"version": failure.Version, "number": failure.Number,
 			}.setBytes("key", failure.Key)
 		})
 	}

@@ -20,9 +20,10 @@ func init() {
 
 func newGetCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "get KEY",
-		Short:   "Print the value of a key",
-		Long:    "Print the value of a key. A value that is not printable text is quoted. Exits with 3 if the key is absent.",
+		Use:   "get KEY",
+		Short: "Print the value of a key",
+		Long: "Print the value of a key. A value that is not printable text is quoted. Exits with 3 if " +
+			"the key is absent.",
 		Example: "  seqkv get player/bob/gold",
 		GroupID: groupData,
 		Args:    cobra.ExactArgs(1),
@@ -70,7 +71,9 @@ func newScanCommand(app *application) *cobra.Command {
 	limit := flags.Uint("limit", 0, "maximum row count; 0 prints all")
 	reverse := flags.Bool("reverse", false, "print in descending key order")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request := seqkv.ScanRequest{Prefix: []byte(*prefix), Start: []byte(*start), End: []byte(*end), Reverse: *reverse}
+		request := seqkv.ScanRequest{
+			Prefix: []byte(*prefix), Start: []byte(*start), End: []byte(*end), Reverse: *reverse,
+		}
 		if len(arguments) > 0 {
 			if isOnCommandLine(flags, "prefix") {
 				return newUsageError("expected either the argument PREFIX or --prefix")

@@ -125,7 +125,8 @@ The exception is the flags with which 'dev' and 'bench' select a cluster.`,
 		},
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&app.tlsDirectory, "tls-dir", "", "directory with ca.crt, tls.crt and tls.key (see 'seqkv certs'); turns TLS on")
+	flags.StringVar(&app.tlsDirectory, "tls-dir", "",
+		"directory with ca.crt, tls.crt and tls.key (see 'seqkv certs'); turns TLS on")
 	flags.BoolVar(&app.insecure, "insecure", false, "allow traffic beyond loopback without TLS or tokens")
 	flags.StringVar(&app.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&app.logFormat, "log-format", "text", "text or json")

@@ -31,7 +31,8 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 		Args:    cobra.NoArgs,
 	}
 	clientFlags := app.addClientFlags(command)
-	storeAddresses := command.Flags().StringSlice("ask-stores", nil, "ask these store processes instead of a node; omits node versions and hot keys")
+	storeAddresses := command.Flags().StringSlice("ask-stores", nil,
+		"ask these store processes instead of a node; omits node versions and hot keys")
 	isCheck := command.Flags().Bool("check", false, "exit with 1 unless the cluster is healthy")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var status *seqkv.ClusterStatus
@@ -93,10 +94,12 @@ func getHealth(status *seqkv.ClusterStatus) string {
 
 func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
 	return jsonObject{
-		"health": getHealth(status), "cluster_id": status.ClusterId, "backend": status.Backend, "cluster_version": status.ClusterVersion,
-		"sequencer": status.Sequencer, "standby": status.Standby, "store_leader": status.StoreLeader,
-		"epoch": status.Epoch, "version": status.Version, "queue_depth": status.QueueDepth, "node_count": status.NodeCount,
-		"warnings": append([]string{}, status.Warnings...),
+		"health": getHealth(status), "cluster_id": status.ClusterId, "backend": status.Backend,
+		"cluster_version": status.ClusterVersion,
+		"sequencer":       status.Sequencer, "standby": status.Standby, "store_leader": status.StoreLeader,
+		"epoch": status.Epoch, "version": status.Version, "queue_depth": status.QueueDepth,
+		"node_count": status.NodeCount,
+		"warnings":   append([]string{}, status.Warnings...),
 		"stores": mapToJSON(status.Stores, func(store *seqkvv1.ClusterStatus_Store) jsonObject {
 			return jsonObject{
 				"name": store.Name, "address": store.Address, "role": store.Role, "health": store.Health,
@@ -104,7 +107,9 @@ func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
 			}
 		}),
 		"node_versions": mapToJSON(status.NodeVersions, func(version *seqkvv1.ClusterStatus_NodeVersion) jsonObject {
-			return jsonObject{"build": version.Build, "protocol_version": version.ProtocolVersion, "node_count": version.NodeCount}
+			return jsonObject{
+				"build": version.Build, "protocol_version": version.ProtocolVersion, "node_count": version.NodeCount,
+			}
 		}),
 		"hot_keys": mapToJSON(status.HotKeys, func(hotKey *seqkvv1.ClusterStatus_HotKey) jsonObject {
 			return jsonObject{"conflict_count": hotKey.ConflictCount}.setBytes("key", hotKey.Key)
@@ -123,8 +128,10 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 		fmt.Fprintln(table, strings.Join(formatted, "\t"))
 	}
 	printRow("Health", getHealth(status))
-	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %d)", cmp.Or(status.ClusterId, "none"), status.Backend, status.ClusterVersion))
-	printRow("Sequencer", fmt.Sprintf("%s (epoch %d, standby %s)", cmp.Or(status.Sequencer, "none"), status.Epoch, cmp.Or(status.Standby, "none")))
+	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %d)", cmp.Or(status.ClusterId, "none"),
+		status.Backend, status.ClusterVersion))
+	printRow("Sequencer", fmt.Sprintf("%s (epoch %d, standby %s)", cmp.Or(status.Sequencer, "none"), status.Epoch,
+		cmp.Or(status.Standby, "none")))
 	printRow("Store leader", cmp.Or(status.StoreLeader, "none"))
 	printRow("Version", status.Version)
 	printRow("Queue depth", status.QueueDepth)
@@ -134,7 +141,8 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 	printRow()
 	printRow("STORE", "ADDRESS", "ROLE", "BATCH", "BUILD", "PROTOCOL", "HEALTH")
 	for _, store := range status.Stores {
-		printRow(store.Name, store.Address, store.Role, store.Sequence, store.Build, store.ProtocolVersion, store.Health)
+		printRow(store.Name, store.Address, store.Role, store.Sequence, store.Build,
+			store.ProtocolVersion, store.Health)
 	}
 	if len(status.NodeVersions) > 0 {
 		printRow()

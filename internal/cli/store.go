@@ -57,7 +57,8 @@ type storeSettings struct {
 func (s *storeSettings) applyMemoryBudget() error {
 	s.memoryBytes = cmp.Or(s.memoryBytes, platform.GetMemoryBytes()/4, fallbackMemoryBytes)
 	if s.memoryBytes < bundled.MinMemoryBytes {
-		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes), new(byteSize(bundled.MinMemoryBytes)))
+		return newUsageError("--memory is %s, minimum is %s", (*byteSize)(&s.memoryBytes),
+			new(byteSize(bundled.MinMemoryBytes)))
 	}
 	if s.sequencerPriority > 0 {
 		s.sequencerBytes = node.GetEmbeddedMemoryBytes(s.memoryBytes)
@@ -103,10 +104,12 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	listenAddress := flags.String("listen", defaultStoreAddress, "address for nodes and other stores")
 	flags.StringVar(&settings.address, "advertise", "", "--listen as other processes dial it, if it differs")
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
-	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration, "time after which a silent sequencer is replaced")
+	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration,
+		"time after which a silent sequencer is replaced")
 	flags.DurationVar(&settings.feedRetention, "feed-retention", store.DefaultFeedRetention,
 		"time for which a watch or the archiver can resume, if the log of that time fits its size limit")
-	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention, "time for which outcomes can be queried")
+	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention,
+		"time for which outcomes can be queried")
 	flags.Var((*byteSize)(&settings.memoryBytes), "memory",
 		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")
 	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
@@ -130,7 +133,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		case settings.feedRetention < 0:
 			return newUsageError("--feed-retention is %s, expected 0 or more", settings.feedRetention)
 		case settings.outcomeRetention < minOutcomeRetention:
-			return newUsageError("--outcome-retention is %s, minimum is %s", settings.outcomeRetention, minOutcomeRetention)
+			return newUsageError("--outcome-retention is %s, minimum is %s", settings.outcomeRetention,
+				minOutcomeRetention)
 		}
 		if err := settings.applyMemoryBudget(); err != nil {
 			return err
@@ -143,7 +147,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return err
 		}
 		defer listener.Close()
-		if settings.address, err = selectAdvertisedAddress(settings.address, *listenAddress, listener.Addr()); err != nil {
+		if settings.address, err = selectAdvertisedAddress(settings.address, *listenAddress,
+			listener.Addr()); err != nil {
 			return err
 		}
 		if app.ownsProcess {
@@ -157,7 +162,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		if app.ownsProcess {
 			go setNiceAfterCatchUp(command.Context(), backend, *nice)
 		}
-		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version", buildinfo.GetVersion())
+		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version",
+			buildinfo.GetVersion())
 		stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
 		if err == nil {
 			err = storeprocess.Serve(command.Context(), storeprocess.Config{
@@ -190,7 +196,8 @@ func selectAdvertisedAddress(advertised, listenAddress string, bound net.Addr) (
 		flagName, advertised = "--listen", net.JoinHostPort(host, port)
 	}
 	if host, _, err := net.SplitHostPort(advertised); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", newUsageError("%s is %q, which other processes cannot dial; set --advertise to HOST:PORT", flagName, advertised)
+		return "", newUsageError("%s is %q, which other processes cannot dial; set --advertise to HOST:PORT",
+			flagName, advertised)
 	}
 	return advertised, nil
 }

@@ -21,11 +21,14 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		MinShardBytes: bundled.DefaultMinShardBytes,
 	}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
-	flags.StringSliceVar(&config.Peers, "peers", nil, "addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
+	flags.StringSliceVar(&config.Peers, "peers", nil,
+		"addresses of stores from which an empty --data-dir learns the cluster (required for the bundled backend)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention",
 		"most log to keep for a store that is down; one that needs more is rebuilt from its peers")
-	flags.Var((*byteSize)(&config.CopyRate), "copy-rate", "bytes per second that this store reads for rebuilds, moves and backups")
-	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay, "time after which the copies of an unreachable store are rebuilt on the others")
+	flags.Var((*byteSize)(&config.CopyRate), "copy-rate",
+		"bytes per second that this store reads for rebuilds, moves and backups")
+	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay,
+		"time after which the copies of an unreachable store are rebuilt on the others")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", bundled.DefaultScrubInterval,
 		"time between two verifications of the checksums of all stored data")
 	flags.StringVar(&config.Zone, "zone", "",
@@ -50,9 +53,11 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		if err := checkAddresses("--peers", config.Peers); err != nil {
 			return nil, err
 		}
-		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address, app.FS, app.WallClock
+		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address,
+			app.FS, app.WallClock
 		config.FeedRetention = settings.feedRetention
-		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
+		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
+			settings.leaseDuration, settings.outcomeRetention
 		settings.limitHeap(config.GetOffHeapBytes())
 		return bundled.Open(config)
 	}

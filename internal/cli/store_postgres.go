@@ -20,9 +20,11 @@ func init() { storeBackends["postgres"] = addPostgresFlags }
 
 func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	var config postgres.Config
-	flags.StringVar(&config.URL, "postgres-url", "", "URL of the primary and its standbys (required for the postgres backend); "+
-		"pass a password in SEQKV_POSTGRES_URL or a passfile, which other users cannot see")
-	flags.StringVar(&config.Schema, "postgres-schema", postgres.DefaultSchema, "schema of the cluster's tables, created on the first start")
+	flags.StringVar(&config.URL, "postgres-url", "",
+		"URL of the primary and its standbys (required for the postgres backend); "+
+			"pass a password in SEQKV_POSTGRES_URL or a passfile, which other users cannot see")
+	flags.StringVar(&config.Schema, "postgres-schema", postgres.DefaultSchema,
+		"schema of the cluster's tables, created on the first start")
 	flags.StringSliceVar(&config.IgnoredSettings, "postgres-ignore-setting", nil,
 		"start although this setting is unsafe: "+strings.Join(postgres.IgnorableSettings, " or "))
 	flags.StringVar(&config.AcceptLostCommits, "postgres-accept-lost-commits", "",
@@ -36,7 +38,8 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		}
 		config.Name, config.Address, config.WallClock = settings.endpoint.Name, settings.address, app.WallClock
 		config.FeedRetention = settings.feedRetention
-		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes, settings.leaseDuration, settings.outcomeRetention
+		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
+			settings.leaseDuration, settings.outcomeRetention
 		gateway, err := postgres.Open(ctx, config)
 		if err != nil {
 			return nil, err

@@ -35,7 +35,8 @@ That turns new stored formats on. Older binaries are refused afterwards, so this
 		if err != nil {
 			return err
 		}
-		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"cluster_version": version}, fmt.Sprintf("cluster version is %d", version))
+		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"cluster_version": version},
+			fmt.Sprintf("cluster version is %d", version))
 	}
 	command := &cobra.Command{Use: "upgrade", Short: "Complete a rolling upgrade", GroupID: groupOperate}
 	command.AddCommand(finalize)

@@ -19,7 +19,8 @@ func newVersionCommand(*application) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "seqkv %s (protocol versions %d to %d, %s, %s/%s)\n",
-				buildinfo.GetVersion(), wire.MinVersion, wire.MaxVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				buildinfo.GetVersion(), wire.MinVersion, wire.MaxVersion, runtime.Version(),
+				runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -22,10 +22,14 @@ func init() {
 }
 
 // newMutationCommand completes command, which commits the one mutation that its arguments describe.
-func (app *application) newMutationCommand(command *cobra.Command, parseMutation func(arguments []string) (seqkv.Mutation, error)) *cobra.Command {
+func (app *application) newMutationCommand(
+	command *cobra.Command,
+	parseMutation func(arguments []string) (seqkv.Mutation, error),
+) *cobra.Command {
 	command.GroupID = groupData
 	client := app.addClientFlags(command)
-	idempotencyKey := command.Flags().String("idempotency-key", "", "key that names this operation; repeating it then has no effect")
+	idempotencyKey := command.Flags().String("idempotency-key", "",
+		"key that names this operation; repeating it then has no effect")
 	idempotencyTTL := command.Flags().Duration("idempotency-ttl", 0, "time after which the idempotency key expires")
 	version := command.Flags().Uint64("if-version", 0, "commit only if KEY has this version; 0 means absent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -44,7 +48,9 @@ func (app *application) newMutationCommand(command *cobra.Command, parseMutation
 			}
 		}
 		if command.Flags().Changed("if-version") {
-			transaction.Conditions = []seqkv.Condition{{Kind: seqkv.ConditionVersion, Key: mutation.Key, Version: *version}}
+			transaction.Conditions = []seqkv.Condition{
+				{Kind: seqkv.ConditionVersion, Key: mutation.Key, Version: *version},
+			}
 		}
 		return client.commitTransaction(command, transaction)
 	}
@@ -74,7 +80,8 @@ func newPutCommand(app *application) *cobra.Command {
 		Example: "  seqkv put player/alice/item/sword iron\n  seqkv put player/alice/avatar --value-file avatar.png",
 		Args:    cobra.RangeArgs(1, 2),
 	}
-	valuePath := command.Flags().String("value-file", "", "file whose bytes replace the argument VALUE; - is standard input")
+	valuePath := command.Flags().String("value-file", "",
+		"file whose bytes replace the argument VALUE; - is standard input")
 	ttl := command.Flags().Duration("ttl", 0, "time after which the key expires, such as 30s; without it, never")
 	return app.newMutationCommand(command, func(arguments []string) (mutation seqkv.Mutation, err error) {
 		mutation.Kind, mutation.TTL = seqkv.MutationPut, *ttl
@@ -162,14 +169,16 @@ EOF`,
 
 func newOutcomeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "outcome ID",
-		Short:   "Print the outcome of a transaction",
-		Long:    "Print the outcome of a transaction, with the exit code of its commit. Exits with 3 while it is undecided.",
+		Use:   "outcome ID",
+		Short: "Print the outcome of a transaction",
+		Long: "Print the outcome of a transaction, with the exit code of its commit. Exits with 3 " +
+			"while it is undecided.",
 		GroupID: groupData,
 		Args:    cobra.ExactArgs(1),
 	}
 	client := app.addClientFlags(command)
-	finalize := command.Flags().Bool("finalize", false, "abort the transaction if it is undecided, so that the answer is final")
+	finalize := command.Flags().Bool("finalize", false,
+		"abort the transaction if it is undecided, so that the answer is final")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := seqkv.ParseID(arguments[0])
 		if err != nil {
@@ -188,7 +197,8 @@ func newOutcomeCommand(app *application) *cobra.Command {
 				return s.reportOutcome(outcome, nil)
 			}
 			text := fmt.Sprintf("UNDECIDED transaction_id=%s\n  It can still commit. --finalize aborts it.", id)
-			if err := printResult(s.stdout, s.isJSON, jsonObject{"status": "UNDECIDED", "transaction_id": id}, text); err != nil {
+			if err := printResult(s.stdout, s.isJSON, jsonObject{"status": "UNDECIDED", "transaction_id": id},
+				text); err != nil {
 				return err
 			}
 			return &exitError{code: exitNotFound}

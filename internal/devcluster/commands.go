@@ -34,7 +34,8 @@ func (c *Cluster) createProcesses() error {
 	for index, store := range c.Stores {
 		c.setStoreCommand(store, c.StoreAddresses[index])
 		if c.options.ZoneCount > 0 {
-			store.Command = append(store.Command, "--zone", "zone-"+strconv.Itoa(index*c.options.ZoneCount/len(c.Stores)))
+			store.Command = append(store.Command, "--zone",
+				"zone-"+strconv.Itoa(index*c.options.ZoneCount/len(c.Stores)))
 		}
 	}
 	for range c.options.NodeCount {
@@ -68,7 +69,8 @@ func (c *Cluster) createNode() error {
 	if node.VerdictAddress, err = c.reserveAddress(node.Name, "verdict"); err != nil {
 		return err
 	}
-	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","), "--verdict-listen", node.VerdictAddress)
+	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","), "--verdict-listen",
+		node.VerdictAddress)
 	if advertised := c.getAdvertisedAddress(node.Name, node.VerdictAddress); advertised != node.VerdictAddress {
 		node.Command = append(node.Command, "--verdict-advertise", advertised)
 	}
@@ -94,7 +96,9 @@ func (c *Cluster) createProcess(role Role, index int) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	command := []string{c.options.Binary, string(role), "--name", name, "--listen", address, "--admin-listen", adminAddress}
+	command := []string{
+		c.options.Binary, string(role), "--name", name, "--listen", address, "--admin-listen", adminAddress,
+	}
 	_, launcher := c.getHost(name)
 	return &Process{
 		Launcher:     launcher,
@@ -119,9 +123,11 @@ func (c *Cluster) setStoreCommand(store *Process, advertised string) {
 		store.DataDirectory = c.getPath(store.Name)
 		// A user's shell may run this command with another backend in its environment.
 		store.Command = append(store.Command, "--backend", BackendBundled)
-		store.Command = append(store.Command, "--data-dir", store.DataDirectory, "--peers", strings.Join(c.StoreAddresses, ","))
+		store.Command = append(store.Command, "--data-dir", store.DataDirectory, "--peers",
+			strings.Join(c.StoreAddresses, ","))
 		if c.options.StoreMemoryBytes != 0 {
-			store.Command = append(store.Command, "--memory", strconv.FormatInt(c.options.StoreMemoryBytes>>20, 10)+"MiB")
+			store.Command = append(store.Command, "--memory",
+				strconv.FormatInt(c.options.StoreMemoryBytes>>20, 10)+"MiB")
 		}
 	}
 	store.Command = append(store.Command, c.options.StoreFlags...)

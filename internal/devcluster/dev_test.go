@@ -60,7 +60,9 @@ func isListening(address string) bool {
 }
 
 func waitUntilListening(t *testing.T, address string, expected bool) {
-	require.Eventually(t, func() bool { return isListening(address) == expected }, waitTimeout, 10*time.Millisecond, address)
+	require.Eventually(t, func() bool {
+		return isListening(address) == expected
+	}, waitTimeout, 10*time.Millisecond, address)
 }
 
 func runClient(t *testing.T, node manifestEntry, arguments ...string) string {
@@ -119,7 +121,8 @@ func TestDevNamesABusyPort(t *testing.T) {
 
 func TestStartReportsTheLogOfAFailedProcess(t *testing.T) {
 	t.Parallel()
-	_, err := devcluster.Start(t.Context(), devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), StoreFlags: []string{"--no-such-flag"}})
+	_, err := devcluster.Start(t.Context(),
+		devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), StoreFlags: []string{"--no-such-flag"}})
 	require.ErrorContains(t, err, "unknown flag: --no-such-flag")
 }
 

@@ -86,9 +86,11 @@ func loadLayout(options *Options) (*layout, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	case result.Backend != options.Backend:
-		return nil, fmt.Errorf("directory %s has a cluster with backend %s, not %s", options.Directory, result.Backend, options.Backend)
+		return nil, fmt.Errorf("directory %s has a cluster with backend %s, not %s", options.Directory,
+			result.Backend, options.Backend)
 	case options.StoreCount != 0 && options.StoreCount != result.StoreCount:
-		return nil, fmt.Errorf("directory %s has a cluster of %d stores, not %d", options.Directory, result.StoreCount, options.StoreCount)
+		return nil, fmt.Errorf("directory %s has a cluster of %d stores, not %d", options.Directory, result.StoreCount,
+			options.StoreCount)
 	}
 	result.setBasePort(options.BasePort, options.ExcludedPorts)
 	return result, nil

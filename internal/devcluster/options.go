@@ -103,7 +103,8 @@ func (o *Options) Normalize() error {
 	case o.NodeCount < 0 || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("--nodes is %d, expected 0 to %d", o.NodeCount, maxNodeCount)
 	case o.BasePort < 0 || o.BasePort != 0 && o.BasePort > o.getMaxBasePort():
-		return fmt.Errorf("--base-port is %d, expected 1 to %d for %d nodes", o.BasePort, o.getMaxBasePort(), o.NodeCount)
+		return fmt.Errorf("--base-port is %d, expected 1 to %d for %d nodes", o.BasePort,
+			o.getMaxBasePort(), o.NodeCount)
 	}
 	for _, path := range []*string{&o.Binary, &o.Directory, &o.TLSDirectory} {
 		if *path == "" {

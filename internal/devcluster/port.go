@@ -24,7 +24,8 @@ const (
 var getFreePortCount = sync.OnceValue(func() int {
 	var firstEphemeralPort int
 	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	if _, err := fmt.Sscan(string(content), &firstEphemeralPort); err != nil || firstEphemeralPort < firstFreePort+maxPortAttempts {
+	if _, err := fmt.Sscan(string(content), &firstEphemeralPort); err != nil ||
+		firstEphemeralPort < firstFreePort+maxPortAttempts {
 		return freePortCount
 	}
 	return min(freePortCount, firstEphemeralPort-firstFreePort)

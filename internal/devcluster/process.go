@@ -163,9 +163,11 @@ func (p *Process) waitForProbe(ctx context.Context, path string) error {
 		}
 		select {
 		case <-child.Exited():
-			return fmt.Errorf("%s exited (%s); end of %s:\n%s", p.Name, child.GetExitStatus(), p.LogPath, ReadLogTail(p.LogPath))
+			return fmt.Errorf("%s exited (%s); end of %s:\n%s", p.Name, child.GetExitStatus(), p.LogPath,
+				ReadLogTail(p.LogPath))
 		case <-ctx.Done():
-			return fmt.Errorf("wait for %s: %w: %w; end of %s:\n%s", p.Name, ctx.Err(), err, p.LogPath, ReadLogTail(p.LogPath))
+			return fmt.Errorf("wait for %s: %w: %w; end of %s:\n%s", p.Name, ctx.Err(), err, p.LogPath,
+				ReadLogTail(p.LogPath))
 		case <-time.After(readyPollInterval):
 		}
 	}
@@ -184,7 +186,8 @@ func (p *Process) Fetch(ctx context.Context, path string) ([]byte, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s returned %s: %.*s", path, response.Status, maxReasonBytes, strings.TrimSpace(string(body)))
+		return nil, fmt.Errorf("%s returned %s: %.*s", path, response.Status, maxReasonBytes,
+			strings.TrimSpace(string(body)))
 	}
 	return body, err
 }

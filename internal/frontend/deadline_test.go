@@ -25,7 +25,9 @@ func TestDeadlineMovesWithAnswersUpToItsLimit(t *testing.T) {
 			})
 		},
 	} {
-		for answerCount, expected := range []time.Duration{3 * time.Second, 5 * time.Second, 7 * time.Second, 8 * time.Second} {
+		for answerCount, expected := range []time.Duration{
+			3 * time.Second, 5 * time.Second, 7 * time.Second, 8 * time.Second,
+		} {
 			synctest.Test(t, func(t *testing.T) {
 				var activity frontend.Activity
 				for index := range answerCount {

@@ -22,8 +22,9 @@ func (s *Session) CreateSnapshot(ctx context.Context) (txn.SnapshotID, error) {
 
 // ReleaseSnapshot implements Database.
 func (s *Session) ReleaseSnapshot(ctx context.Context, id txn.SnapshotID) error {
-	_, err := runCall(s, MethodReleaseSnapshot, false, func(database Database, _ *security.Principal) (*struct{}, error) {
-		return nil, database.ReleaseSnapshot(ctx, id)
-	})
+	_, err := runCall(s, MethodReleaseSnapshot, false,
+		func(database Database, _ *security.Principal) (*struct{}, error) {
+			return nil, database.ReleaseSnapshot(ctx, id)
+		})
 	return err
 }

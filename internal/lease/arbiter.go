@@ -104,7 +104,8 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 	}
 	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= acquireTimeout
 	// A deposed standby has the rank of the new leader's candidate, and would keep that out until it expires.
-	if standby != nil && (isAcquireLate || standby.Renewal == a.deposedRenewal || now-a.standbyRenewed >= a.leaseDuration/2) {
+	if standby != nil &&
+		(isAcquireLate || standby.Renewal == a.deposedRenewal || now-a.standbyRenewed >= a.leaseDuration/2) {
 		updates = append(updates, NewVacateUpdate(standby))
 	}
 	if len(updates) > 0 {

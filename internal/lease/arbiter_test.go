@@ -20,7 +20,8 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return &fixture{t: t, replicated: &pb.State{}} }
 
 func (f *fixture) apply(now time.Duration, kind pb.Update_Kind, candidate *pb.Candidate) {
-	require.NoError(f.t, store.ApplyUpdate(f.replicated, &pb.Update{Kind: kind, Candidate: candidate, Epoch: f.replicated.Epoch}))
+	require.NoError(f.t,
+		store.ApplyUpdate(f.replicated, &pb.Update{Kind: kind, Candidate: candidate, Epoch: f.replicated.Epoch}))
 	f.Observe(now, &pb.View{State: f.replicated.CloneVT(), LeaseDuration: 2_000_000})
 }
 
@@ -39,7 +40,8 @@ func TestHolderExpiresOneLeaseAfterItsLastRenewal(t *testing.T) {
 
 	renewed := f.replicated.CloneVT()
 	require.NoError(t, store.ApplyUpdate(renewed, &pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: holder}))
-	require.ErrorIs(t, store.ApplyUpdate(renewed, updates[0]), txn.ErrFenced, "an arbiter that missed a renewal must change nothing")
+	require.ErrorIs(t, store.ApplyUpdate(renewed, updates[0]), txn.ErrFenced,
+		"an arbiter that missed a renewal must change nothing")
 	require.NoError(t, store.ApplyUpdate(f.replicated, updates[0]))
 	require.Nil(t, f.replicated.Holder)
 }

@@ -108,7 +108,8 @@ func TestAdmissionRefusesOnlyTheExcessAndRecovers(t *testing.T) {
 				require.Zero(t, before.refusalCount.Load()+after.refusalCount.Load())
 				require.Less(t, overload.lastLatency, 500*time.Millisecond)
 				require.Less(t, after.lastLatency, 10*time.Millisecond)
-				require.EqualValues(t, 60_000, overload.commitCount.Load()+overload.refusalCount.Load(), "one refusal each")
+				require.EqualValues(t, 60_000, overload.commitCount.Load()+overload.refusalCount.Load(),
+					"one refusal each")
 				commitCount := before.commitCount.Load() + overload.commitCount.Load() + after.commitCount.Load()
 				require.Equal(t, 4*commitCount, cluster.requestCount.Load(), "a refused transaction costs no request")
 			})

@@ -125,7 +125,8 @@ func checkResult(result verdict.Result, hash txn.Hash) (*txn.Outcome, error) {
 
 func (n *Node) checkIDLead(id txn.ID) error {
 	if lead := id.Time() - n.store.Now(); lead > txn.MaxIDLead.Microseconds() {
-		return txn.ErrInvalidArgument.Withf("transaction_id %s is dated %d s ahead of cluster time, limit is %s", id, lead/1e6, txn.MaxIDLead)
+		return txn.ErrInvalidArgument.Withf("transaction_id %s is dated %d s ahead of cluster time, limit is %s", id,
+			lead/1e6, txn.MaxIDLead)
 	}
 	return nil
 }
@@ -183,7 +184,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				// The sequencer may have withheld a conflict.
-				if lastErr == nil && lastExplainedAge == 0 && !isLarge && event.result.Outcome.Status != txn.StatusConflict {
+				if lastErr == nil && lastExplainedAge == 0 && !isLarge &&
+					event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
 				}
 				return event.result, nil

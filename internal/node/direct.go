@@ -85,7 +85,8 @@ func selectVerdictAddress(listenAddress, storeAddress string) (string, error) {
 	// Connecting a UDP socket selects the route and sends nothing.
 	route, err := net.Dial("udp", storeAddress)
 	if err != nil {
-		return "", txn.ErrUnavailable.Withf("cannot find the local address that reaches store %s: %w", storeAddress, err)
+		return "", txn.ErrUnavailable.Withf("cannot find the local address that reaches store %s: %w",
+			storeAddress, err)
 	}
 	defer route.Close()
 	return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), nil

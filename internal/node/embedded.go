@@ -75,7 +75,8 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	}
 	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {
 		e.candidate = &pb.Candidate{
-			Origin: previous.Origin, Name: previous.Name, Address: e.config.Address, Priority: priority, Placement: placement,
+			Origin: previous.Origin, Name: previous.Name, Address: e.config.Address, Priority: priority,
+			Placement: placement,
 		}
 		e.SetCandidate(e.candidate)
 	}

@@ -11,14 +11,19 @@ func newCounter(name, help string) prometheus.Counter {
 }
 
 var (
-	fallbackLookups     = newCounter("seqkv_fallback_lookups_total", "Outcome lookups started by the last-resort timer.")
-	unparseableVerdicts = newCounter("seqkv_unparseable_verdicts_total", "Verdicts that could not be parsed and were looked up instead.")
-	lookupVerdicts      = newCounter("seqkv_lookup_verdicts_total", "Verdicts that arrived by a lookup instead of a push.")
-	resends             = newCounter("seqkv_resends_total", "Queue entries sent again after a failure.")
-	admissionRefusals   = newCounter("seqkv_admission_refusals_total", "Reads and commits refused by the node's admission control.")
+	fallbackLookups = newCounter("seqkv_fallback_lookups_total",
+		"Outcome lookups started by the last-resort timer.")
+	unparseableVerdicts = newCounter("seqkv_unparseable_verdicts_total",
+		"Verdicts that could not be parsed and were looked up instead.")
+	lookupVerdicts = newCounter("seqkv_lookup_verdicts_total",
+		"Verdicts that arrived by a lookup instead of a push.")
+	resends           = newCounter("seqkv_resends_total", "Queue entries sent again after a failure.")
+	admissionRefusals = newCounter("seqkv_admission_refusals_total",
+		"Reads and commits refused by the node's admission control.")
 
 	requestSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "seqkv_node_request_seconds", Help: "Time from sending a read or commit to its answer.", Buckets: metrics.LatencyBuckets,
+		Name: "seqkv_node_request_seconds", Help: "Time from sending a read or commit to its answer.",
+		Buckets: metrics.LatencyBuckets,
 	}, []string{"stage"})
 	readSeconds   = requestSeconds.WithLabelValues("read")
 	commitSeconds = requestSeconds.WithLabelValues("commit")

@@ -77,7 +77,10 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		host, _ := os.Hostname()
 		config.Name = fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
 	}
-	n := &Node{origin: newOrigin(), lookups: newLookupQueue(), fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate)}
+	n := &Node{
+		origin: newOrigin(), lookups: newLookupQueue(),
+		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
+	}
 	n.admission = newAdmissionController(config.AdmissionTimeout, n.getConsumedCount)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}

@@ -112,7 +112,8 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 		return nil, err
 	}
 	storeRequest := &pb.ReadRequest{Scan: &pb.ScanRange{
-		Start: keyRange.Start, End: keyRange.End, Limit: uint32(cmp.Or(request.Limit, txn.MaxScanRows)), Reverse: request.Reverse,
+		Start: keyRange.Start, End: keyRange.End, Limit: uint32(cmp.Or(request.Limit, txn.MaxScanRows)),
+		Reverse: request.Reverse,
 	}}
 	if request.HasReadVersion {
 		storeRequest.Version = new(request.ReadVersion)
@@ -125,7 +126,9 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 		return nil, err
 	}
 	response := &txn.ScanResponse{Covered: keyRange, More: result.More && len(result.Rows) > 0}
-	response.ReadResponse = txn.ReadResponse{ReadVersion: result.Version, TransactionID: n.NewID(), Entries: make([]txn.Item, len(result.Rows))}
+	response.ReadResponse = txn.ReadResponse{
+		ReadVersion: result.Version, TransactionID: n.NewID(), Entries: make([]txn.Item, len(result.Rows)),
+	}
 	for index, row := range result.Rows {
 		// The rows share one buffer, so a caller's append must not extend into the next row.
 		response.Entries[index] = txn.Item{

@@ -58,7 +58,8 @@ func (a *account) createDataDirectory(preferred string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	slog.Info("PostgreSQL data is outside the directory, which its user cannot access", "user", a.name, "directory", filepath.Dir(preferred), "data_directory", path)
+	slog.Info("PostgreSQL data is outside the directory, which its user cannot access", "user", a.name, "directory",
+		filepath.Dir(preferred), "data_directory", path)
 	return path, errors.Join(a.changeOwner(path), os.Symlink(path, preferred))
 }
 

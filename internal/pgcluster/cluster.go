@@ -71,7 +71,8 @@ type Cluster struct {
 func FindPrograms() (string, error) {
 	path, err := exec.LookPath("initdb")
 	if err != nil {
-		return "", errors.New("initdb is not on PATH; install PostgreSQL 15 or later and add its programs to PATH (on Debian, /usr/lib/postgresql/*/bin)")
+		return "", errors.New("initdb is not on PATH; install PostgreSQL 15 or later and add its programs to PATH " +
+			"(on Debian, /usr/lib/postgresql/*/bin)")
 	}
 	path, err = filepath.EvalSymlinks(path)
 	return filepath.Dir(path), err
@@ -137,7 +138,8 @@ func (c *Cluster) prepareDirectory() (err error) {
 		return err
 	}
 	return errors.Join(os.WriteFile(c.getPath(layoutFileName), content, 0o600),
-		os.WriteFile(c.getPath(passwordFileName), fmt.Appendf(nil, "*:*:*:%s:%s\n", roleName, c.layout.Password), 0o600))
+		os.WriteFile(c.getPath(passwordFileName),
+			fmt.Appendf(nil, "*:*:*:%s:%s\n", roleName, c.layout.Password), 0o600))
 }
 
 func (c *Cluster) startServers(ctx context.Context) error {
@@ -167,7 +169,8 @@ func (c *Cluster) startServers(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return c.primary.waitUntil(ctx, "SELECT count(*) > 0 FROM pg_stat_replication WHERE sync_state = 'quorum' AND state = 'streaming'")
+	return c.primary.waitUntil(ctx,
+		"SELECT count(*) > 0 FROM pg_stat_replication WHERE sync_state = 'quorum' AND state = 'streaming'")
 }
 
 // GetURL returns the URL of all servers. It names a password file instead of the password.
@@ -210,7 +213,8 @@ func (c *Cluster) Promote(ctx context.Context) error {
 		if err := standby.setPrimary(ctx, ""); err != nil {
 			return err
 		}
-		if err := standby.waitUntil(ctx, "SELECT current_setting('primary_conninfo') = '' AND NOT EXISTS (SELECT FROM pg_stat_wal_receiver)"); err != nil {
+		if err := standby.waitUntil(ctx, "SELECT current_setting('primary_conninfo') = '' AND NOT EXISTS (SELECT "+
+			"FROM pg_stat_wal_receiver)"); err != nil {
 			return err
 		}
 		const query = "SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint"

@@ -28,7 +28,8 @@ func TestDataSurvivesKillPromotionAndReopening(t *testing.T) {
 	require.NotSame(t, first, second)
 	shortContext, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
-	require.Error(t, first.Query(shortContext, "INSERT INTO numbers VALUES (100)"), "the deposed primary confirmed a commit")
+	require.Error(t, first.Query(shortContext, "INSERT INTO numbers VALUES (100)"),
+		"the deposed primary confirmed a commit")
 	require.NoError(t, second.Query(ctx, "INSERT INTO numbers VALUES (4)"))
 
 	cluster.Close()

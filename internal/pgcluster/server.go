@@ -69,12 +69,15 @@ func (s *Server) Start(ctx context.Context) error {
 		return fmt.Errorf("%s is already running", s.Name)
 	}
 	arguments := []string{"-D", s.DataDirectory, "-p", strconv.Itoa(s.port.Number)}
-	for _, setting := range slices.Concat([]string{fmt.Sprintf("shared_buffers=%dkB", s.cluster.options.SharedBuffersBytes>>10)}, s.cluster.options.Settings) {
+	for _, setting := range slices.Concat([]string{
+		fmt.Sprintf("shared_buffers=%dkB", s.cluster.options.SharedBuffersBytes>>10),
+	}, s.cluster.options.Settings) {
 		arguments = append(arguments, "-c", setting)
 	}
 	for deadline := time.Now().Add(restartTimeout); ; time.Sleep(pollInterval) {
 		var err error
-		if s.child, err = devcluster.StartChild(s.newCommand(context.Background(), "postgres", arguments...), s.LogPath); err != nil {
+		if s.child, err = devcluster.StartChild(s.newCommand(context.Background(), "postgres", arguments...),
+			s.LogPath); err != nil {
 			return fmt.Errorf("start %s: %w", s.Name, err)
 		}
 		if err = s.waitUntil(ctx, "SELECT true"); err == nil || s.IsRunning() || time.Now().After(deadline) {
@@ -122,14 +125,16 @@ func (s *Server) Rebuild(ctx context.Context) error {
 	}
 	s.stop(immediateShutdown)
 	err := s.createDataDirectory(func(directory string) error {
-		err := s.runProgram(ctx, "pg_basebackup", "--pgdata", directory, "--dbname", s.formatConnectionInfo(), "--checkpoint=fast", "--no-manifest")
+		err := s.runProgram(ctx, "pg_basebackup", "--pgdata", directory, "--dbname", s.formatConnectionInfo(),
+			"--checkpoint=fast", "--no-manifest")
 		if err != nil {
 			return err
 		}
 		account := s.cluster.account
 		return errors.Join(account.writeFile(filepath.Join(directory, standbyFileName), ""),
 			account.writeFile(filepath.Join(directory, "postgresql.auto.conf"),
-				fmt.Sprintf("primary_conninfo = '%s password=%s'\n", s.formatConnectionInfo(), s.cluster.layout.Password)))
+				fmt.Sprintf("primary_conninfo = '%s password=%s'\n", s.formatConnectionInfo(),
+					s.cluster.layout.Password)))
 	})
 	if err != nil {
 		return err
@@ -179,7 +184,8 @@ func (s *Server) createDataDirectory(populate func(directory string) error) erro
 // formatConnectionInfo returns the connection string with which s reaches the primary, without
 // the password.
 func (s *Server) formatConnectionInfo() string {
-	return fmt.Sprintf("host=127.0.0.1 port=%d user=%s application_name=%s", s.cluster.primary.port.Number, roleName, s.Name)
+	return fmt.Sprintf("host=127.0.0.1 port=%d user=%s application_name=%s",
+		s.cluster.primary.port.Number, roleName, s.Name)
 }
 
 // setPrimary makes a standby replicate from connectionInfo, or from nowhere if that is empty.
@@ -192,7 +198,8 @@ func (s *Server) setPrimary(ctx context.Context, connectionInfo string) error {
 
 // SetSetting changes a setting with ALTER SYSTEM and requests a reload.
 func (s *Server) SetSetting(ctx context.Context, name, value string) error {
-	statement := fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", pgx.Identifier{name}.Sanitize(), strings.ReplaceAll(value, "'", "''"))
+	statement := fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", pgx.Identifier{name}.Sanitize(),
+		strings.ReplaceAll(value, "'", "''"))
 	if err := s.Query(ctx, statement); err != nil {
 		return err
 	}
@@ -223,7 +230,8 @@ func (s *Server) waitUntil(ctx context.Context, condition string) error {
 		}
 		if !s.IsRunning() || ctx.Err() != nil {
 			return fmt.Errorf("%s did not satisfy %q (running=%t, error=%w); end of %s:\n%s",
-				s.Name, condition, s.IsRunning(), errors.Join(ctx.Err(), err), s.LogPath, devcluster.ReadLogTail(s.LogPath))
+				s.Name, condition, s.IsRunning(), errors.Join(ctx.Err(),
+					err), s.LogPath, devcluster.ReadLogTail(s.LogPath))
 		}
 		time.Sleep(pollInterval)
 	}
@@ -238,7 +246,9 @@ func (s *Server) newCommand(ctx context.Context, program string, arguments ...st
 	command := exec.CommandContext(ctx, filepath.Join(s.cluster.programDirectory, program), arguments...)
 	command.Dir = s.cluster.layout.DataDirectory
 	// The caller's PG* variables and home directory must not configure the servers.
-	command.Env = []string{"LC_ALL=C", "HOME=" + command.Dir, "PATH=" + os.Getenv("PATH"), "PGPASSWORD=" + s.cluster.layout.Password}
+	command.Env = []string{
+		"LC_ALL=C", "HOME=" + command.Dir, "PATH=" + os.Getenv("PATH"), "PGPASSWORD=" + s.cluster.layout.Password,
+	}
 	s.cluster.account.apply(command)
 	return command
 }

@@ -10,7 +10,9 @@ import (
 // apply makes command run as a.
 func (a *account) apply(command *exec.Cmd) {
 	if a != nil {
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(a.userID), Gid: uint32(a.groupID)}}
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Credential: &syscall.Credential{Uid: uint32(a.userID), Gid: uint32(a.groupID)},
+		}
 	}
 }
 

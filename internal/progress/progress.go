@@ -32,13 +32,16 @@ func Start(output io.Writer, description string, total int64, unit string) (adva
 		lines.Allow()
 		return func(count int) {
 			if current := done.Add(int64(count)); lines.Allow() {
-				fmt.Fprintf(output, "%s: %d of %d %s in %.1f s\n", description, current, max(total, current), unit, time.Since(start).Seconds())
+				fmt.Fprintf(output, "%s: %d of %d %s in %.1f s\n", description, current, max(total, current), unit,
+					time.Since(start).Seconds())
 			}
 		}, finish
 	}
 	options := []progressbar.Option{
-		progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description), progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100 * time.Millisecond), progressbar.OptionClearOnFinish(), progressbar.OptionShowBytes(unit == Bytes),
+		progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description),
+		progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100 * time.Millisecond), progressbar.OptionClearOnFinish(),
+		progressbar.OptionShowBytes(unit == Bytes),
 	}
 	if unit != Bytes {
 		options = append(options, progressbar.OptionShowIts(), progressbar.OptionSetItsString(unit))

@@ -154,7 +154,9 @@ func TestTokensReload(t *testing.T) {
 
 func TestTokenFileErrorsOmitSecrets(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
-	for _, line := range []string{"secret", "secret admin", "admin secret", "admin sha256:secret", "admin secret secret"} {
+	for _, line := range []string{
+		"secret", "secret admin", "admin secret", "admin sha256:secret", "admin secret secret",
+	} {
 		require.NoError(t, os.WriteFile(path, []byte("\n"+line), 0o600))
 		_, err := LoadTokens(path)
 		require.ErrorContains(t, err, "line 2")
@@ -165,7 +167,8 @@ func TestTokenFileErrorsOmitSecrets(t *testing.T) {
 func TestCheckLoopback(t *testing.T) {
 	for address, isLoopback := range map[string]bool{
 		"127.0.0.1:1": true, "127.8.0.1:1": true, "[::1]:1": true, "localhost:1": true,
-		":1": false, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.1:1": false, "localhost.example:1": false, "127.0.0.1": false,
+		":1": false, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.1:1": false, "localhost.example:1": false,
+		"127.0.0.1": false,
 	} {
 		require.Equal(t, isLoopback, CheckLoopback(address) == nil, address)
 	}

@@ -54,7 +54,9 @@ type node struct {
 }
 
 func startCluster(t *testing.T, partitionCount int) *cluster {
-	c := &cluster{t: t, start: time.Now(), store: sequencertest.NewStore(partitionCount), commitLatency: time.Millisecond}
+	c := &cluster{
+		t: t, start: time.Now(), store: sequencertest.NewStore(partitionCount), commitLatency: time.Millisecond,
+	}
 	c.changed = sync.NewCond(&c.mutex)
 	go func() {
 		for t.Context().Err() == nil {
@@ -104,7 +106,10 @@ func (c *cluster) waitUntil(timeout time.Duration, condition func() bool) {
 }
 
 func (c *cluster) tick(partitionCount int) {
-	view := &pb.View{State: c.store.State.CloneVT(), LeaderAddresses: make([]string, partitionCount), LeaseDuration: leaseDuration.Microseconds()}
+	view := &pb.View{
+		State: c.store.State.CloneVT(), LeaderAddresses: make([]string, partitionCount),
+		LeaseDuration: leaseDuration.Microseconds(),
+	}
 	c.arbiter.Observe(time.Since(c.start), view)
 	updates, offer := c.arbiter.Tick(time.Since(c.start))
 	for _, update := range updates {
@@ -144,7 +149,9 @@ func (c *cluster) enqueue(partition int, t txn.Transaction) {
 func (c *cluster) startNode(priority uint32) *node {
 	n := &node{cluster: c}
 	c.change(func() {
-		n.candidate = &pb.Candidate{Origin: uint64(len(c.nodes) + 1), Name: fmt.Sprint("node", len(c.nodes)), Priority: priority}
+		n.candidate = &pb.Candidate{
+			Origin: uint64(len(c.nodes) + 1), Name: fmt.Sprint("node", len(c.nodes)), Priority: priority,
+		}
 		n.member = sequencer.New(sequencer.Config{
 			Candidate: n.candidate, OpenLog: n.openLog, Publish: n.publish,
 			OnSequencing: func(active bool) { c.change(func() { n.isSequencing = active }) },
@@ -202,7 +209,10 @@ func (c *connection) Update(ctx context.Context, update *pb.Update) (state *pb.S
 func emitAll[T any](ctx context.Context, c *connection, next func() *T, emit func(*T) error) error {
 	for {
 		var message *T
-		if err := c.waitFor(ctx, func() bool { message = next(); return c.isRunning() && message != nil }, func() {}); err != nil {
+		if err := c.waitFor(ctx, func() bool {
+			message = next()
+			return c.isRunning() && message != nil
+		}, func() {}); err != nil {
 			return err
 		}
 		if err := emit(message); err != nil {
@@ -242,7 +252,9 @@ func (c *connection) Commit(batch *pb.Batch, done func(error)) {
 		defer close(finished)
 		<-previous
 		var latency time.Duration
-		if err := c.waitFor(c.t.Context(), func() bool { return c.isRunning() && !c.areCommitsHeld }, func() { latency = c.commitLatency }); err != nil {
+		if err := c.waitFor(c.t.Context(), func() bool { return c.isRunning() && !c.areCommitsHeld }, func() {
+			latency = c.commitLatency
+		}); err != nil {
 			done(err)
 			return
 		}
@@ -263,7 +275,9 @@ func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (resu
 		var latency time.Duration
 		c.change(func() { latency = c.readLatencyPerKey * time.Duration(len(request.Keys)) })
 		wakeup.Sleep(ctx, latency)
-		if err := c.waitFor(ctx, c.isRunning, func() { results = append(results, c.store.Read(request, *request.MinSequence)) }); err != nil {
+		if err := c.waitFor(ctx, c.isRunning, func() {
+			results = append(results, c.store.Read(request, *request.MinSequence))
+		}); err != nil {
 			results = append(results, store.NewFailedResult(err))
 		}
 	}

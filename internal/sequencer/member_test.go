@@ -94,7 +94,9 @@ func TestBatchWhosePrefetchOutlastsTheLeaseIsSplit(t *testing.T) {
 		c.startNode(1)
 		c.change(func() { c.readLatencyPerKey, holder.isPaused = leaseDuration/20, true })
 		for index := range entryCount {
-			c.enqueue(0, txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: fmt.Append(nil, index), Delta: 1}}})
+			c.enqueue(0, txn.Transaction{
+				Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: fmt.Append(nil, index), Delta: 1}},
+			})
 		}
 		c.change(func() { holder.isPaused = false })
 		c.waitUntil(time.Minute, func() bool { return c.store.GetQueueDepth() == 0 })

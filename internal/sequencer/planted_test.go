@@ -25,14 +25,29 @@ var plantedBugs = []plantedBug{
 	{"no overlay on cached values", "resolver", "resolver/prefetch.go",
 		"w.getPositionAfter(asOf)", "w.end"},
 	{"stale prefetch is used", "resolver", "resolver/prefetch.go", "o.asOf < r.window.floor", "false"},
-	{"no duplicate check against batches in flight", "resolver", "resolver/prefetch.go", "b.copyOutcomes(earlier)", "_ = earlier"},
-	{"no duplicate check within a batch", "resolver", "resolver/resolver.go", "b.rememberOutcome(record)", "_ = record"},
+	{
+		"no duplicate check against batches in flight", "resolver", "resolver/prefetch.go",
+		"b.copyOutcomes(earlier)", "_ = earlier",
+	},
+	{
+		"no duplicate check within a batch", "resolver", "resolver/resolver.go",
+		"b.rememberOutcome(record)", "_ = record",
+	},
 	{"ID filter ignores its floor", "resolver", "resolver/idfilter.go", "return id.Time() > f.floor", "return true"},
 	{"ID filter ignores evictions", "resolver", "resolver/idfilter.go", "if tag < lowest {", "if false {"},
-	{"add ignores its own transaction", "resolver", "resolver/fold.go", "scratch.start, before)", "scratch.end, before)"},
+	{
+		"add ignores its own transaction", "resolver", "resolver/fold.go", "scratch.start, before)",
+		"scratch.end, before)",
+	},
 	{"add sees a loser", "resolver", "resolver/fold.go", "scratch.truncate(scratch.end)", ""},
-	{"range read ignores range deletes", "resolver", "resolver/window.go", "return w.rangeDeletes.find(&q)", "return 0"},
-	{"prefix index used before it has every write", "resolver", "resolver/window.go", " && q.from >= log.coveredFrom", ""},
+	{
+		"range read ignores range deletes", "resolver", "resolver/window.go",
+		"return w.rangeDeletes.find(&q)", "return 0",
+	},
+	{
+		"prefix index used before it has every write", "resolver", "resolver/window.go",
+		" && q.from >= log.coveredFrom", "",
+	},
 	{"old match in a sorted run hides a new one", "resolver", "resolver/rangeindex.go",
 		"position == 0 || position >= q.from {\n\t\t\treturn position", "position < q.from {\n\t\t\treturn 0"},
 	{"window expires early", "resolver", "resolver/window.go", "> txn.SnapshotAge;", "> txn.SnapshotAge/2;"},
@@ -60,9 +75,15 @@ var plantedBugs = []plantedBug{
 		"m.environment.Commit(write)", "m.environment.Commit(write); m.environment.Publish(b.Verdicts)"},
 	{"batch in doubt counts as durable", "machine", "machine/pipeline.go", "if e.Err != nil {", "if false {"},
 	{"horizon follows a clock jump", "machine", "machine/horizon.go", "if h.value != 0 {", "if false {"},
-	{"takeover before the replay has caught up", "machine", "machine/follower.go", " && m.resolver.GetSequence() == state.Sequence", ""},
+	{
+		"takeover before the replay has caught up", "machine", "machine/follower.go",
+		" && m.resolver.GetSequence() == state.Sequence", "",
+	},
 	{"handoff abandons batches in flight", "machine", "machine/pipeline.go", "(m.resolvedCount == 0 ||", "(true ||"},
-	{"unconditional renewal", "machine", "machine/lease.go", "Renewal: slot.GetRenewal()", "Renewal: 0 * slot.GetRenewal()"},
+	{
+		"unconditional renewal", "machine", "machine/lease.go", "Renewal: slot.GetRenewal()",
+		"Renewal: 0 * slot.GetRenewal()",
+	},
 }
 
 // TestSeededTestsDetectPlantedBugs applies each bug through a build overlay, so the product has no
@@ -74,17 +95,21 @@ func TestSeededTestsDetectPlantedBugs(t *testing.T) {
 			require.NoError(t, err)
 			source, err := os.ReadFile(path)
 			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s", bug.original, bug.file)
+			require.Equal(t, 1, strings.Count(string(source), bug.original), "occurrences of %q in %s",
+				bug.original, bug.file)
 			if !*runsPlantedBugs {
 				t.Skip("run with -planted-bugs")
 			}
 			t.Parallel()
-			modifiedPath, overlayPath := filepath.Join(t.TempDir(), "modified.go"), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(modifiedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
+			modifiedPath, overlayPath := filepath.Join(t.TempDir(),
+				"modified.go"), filepath.Join(t.TempDir(), "overlay.json")
+			require.NoError(t, os.WriteFile(modifiedPath,
+				[]byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
 			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: modifiedPath}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-failfast",
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath,
+				"-vet=off", "-failfast",
 				"-run", "^(TestPipelineEquals|TestSimulationWith)", "./"+bug.testPackage).CombinedOutput()
 			require.Error(t, err, "the bug was not detected")
 			_, replay, isSeeded := strings.Cut(string(output), "replay with ")

@@ -20,20 +20,23 @@ import (
 // maxRestorePointDraws limits the search for a version that is not in a gap or before the first base.
 const maxRestorePointDraws = 8
 
-var crashArchiver = Fault{Name: "crash-archiver", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
-	archiver := pickOne(c.archivers...)
-	archiver.process.Kill()
-	return func() { c.start(archiver) }
-}}
+var crashArchiver = Fault{Name: "crash-archiver", Target: faultplan.WholeCluster,
+	Inject: func(c *Cluster, _ *Machine) func() {
+		archiver := pickOne(c.archivers...)
+		archiver.process.Kill()
+		return func() { c.start(archiver) }
+	}}
 
-var failObjectStore = Fault{Name: "fail-object-store", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
-	c.objects.isFailing = true
-	return func() { c.objects.isFailing = false }
-}}
+var failObjectStore = Fault{Name: "fail-object-store", Target: faultplan.WholeCluster,
+	Inject: func(c *Cluster, _ *Machine) func() {
+		c.objects.isFailing = true
+		return func() { c.objects.isFailing = false }
+	}}
 
 // runWithClient calls task with a client of the current stores.
 func (c *Cluster) runWithClient(ctx context.Context, name string, task func(*client.Client) error) error {
-	source, err := client.Open(ctx, client.Config{Endpoint: &wire.Endpoint{Name: name}, Addresses: c.listStoreAddresses()})
+	source, err := client.Open(ctx,
+		client.Config{Endpoint: &wire.Endpoint{Name: name}, Addresses: c.listStoreAddresses()})
 	if err != nil {
 		return err
 	}

@@ -21,11 +21,13 @@ const (
 
 var demotionFaults = []Fault{
 	{
-		Name: "restart-while-store-is-gone", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Name: "restart-while-store-is-gone", Target: faultplan.AnyStore, IsExclusive: true,
+		IsDestructive: true, MayBlock: true,
 		Inject: restartWhileStoreIsGone,
 	},
 	{
-		Name: "rollback-after-promotion", Target: faultplan.StoreLeader, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Name: "rollback-after-promotion", Target: faultplan.StoreLeader, IsExclusive: true,
+		IsDestructive: true, MayBlock: true,
 		Inject: rollBackAfterPromotion,
 	},
 }
@@ -55,7 +57,9 @@ var losePowerAndQueueStore = Fault{
 // getRole returns the role of store in partition 0, as the store of some node knows it.
 func (c *Cluster) getRole(store *Machine) string {
 	stores := c.getStatus().Stores
-	index := slices.IndexFunc(stores, func(listed *seqkvv1.ClusterStatus_Store) bool { return listed.Name == store.name })
+	index := slices.IndexFunc(stores, func(listed *seqkvv1.ClusterStatus_Store) bool {
+		return listed.Name == store.name
+	})
 	if index < 0 {
 		return ""
 	}

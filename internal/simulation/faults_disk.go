@@ -13,10 +13,11 @@ var diskFaults = []Fault{
 		c.cutPower(target)
 		return nil
 	}},
-	{Name: "power-loss-all", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
-		c.cutPower(c.stores...)
-		return nil
-	}},
+	{Name: "power-loss-all", Target: faultplan.WholeCluster, MayBlock: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			c.cutPower(c.stores...)
+			return nil
+		}},
 	{Name: "stalled-sync", Target: faultplan.AnyStore, Inject: func(c *Cluster, target *Machine) func() {
 		target.disk.SyncDelay = pickOne(20*time.Millisecond, 300*time.Millisecond, time.Hour)
 		c.trace.Logf("sync delay is %s", target.disk.SyncDelay)
@@ -34,32 +35,35 @@ var diskFaults = []Fault{
 		target.disk.IsFull = true
 		return func() { target.disk.IsFull = false }
 	}},
-	{Name: "disk-loss", Target: faultplan.AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
-		target.process.Kill()
-		target.disk.Erase()
-		c.restartSometimes(target)
-		return nil
-	}},
-	{Name: "disk-rollback", Target: faultplan.AnyStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
-		if target.image == nil || rand.N(2) == 0 {
-			target.image = target.disk.SaveImage()
-			sleepUpTo(mediumGap)
-		}
-		target.process.Kill()
-		target.disk.RestoreImage(target.image)
-		c.restartSometimes(target)
-		return nil
-	}},
-	{Name: "file-damage", Target: faultplan.DamagedStore, IsDestructive: true, Inject: func(c *Cluster, target *Machine) func() {
-		target.process.Kill()
-		description, err := target.disk.DamageFile()
-		if err != nil {
-			c.failf("simulator: cannot damage a file of %s: %v", target.name, err)
-		}
-		c.trace.Logf("%s", description)
-		c.restartSometimes(target)
-		return nil
-	}},
+	{Name: "disk-loss", Target: faultplan.AnyStore, IsDestructive: true,
+		Inject: func(c *Cluster, target *Machine) func() {
+			target.process.Kill()
+			target.disk.Erase()
+			c.restartSometimes(target)
+			return nil
+		}},
+	{Name: "disk-rollback", Target: faultplan.AnyStore, IsDestructive: true,
+		Inject: func(c *Cluster, target *Machine) func() {
+			if target.image == nil || rand.N(2) == 0 {
+				target.image = target.disk.SaveImage()
+				sleepUpTo(mediumGap)
+			}
+			target.process.Kill()
+			target.disk.RestoreImage(target.image)
+			c.restartSometimes(target)
+			return nil
+		}},
+	{Name: "file-damage", Target: faultplan.DamagedStore, IsDestructive: true,
+		Inject: func(c *Cluster, target *Machine) func() {
+			target.process.Kill()
+			description, err := target.disk.DamageFile()
+			if err != nil {
+				c.failf("simulator: cannot damage a file of %s: %v", target.name, err)
+			}
+			c.trace.Logf("%s", description)
+			c.restartSometimes(target)
+			return nil
+		}},
 	{
 		Name: "rollback-with-stale-peer", Target: faultplan.StoreLeader, IsDestructive: true, MayBlock: true,
 		Inject: rollBackWithStalePeer,

@@ -42,14 +42,15 @@ var networkFaults = []Fault{
 		c.trace.Logf("peer is %s", peer.name)
 		return c.holdLinks(func(link network.Link) bool { return link.GetPeer(target.name) == peer.name })
 	}},
-	{Name: "partition-halves", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
-		sides := make(map[string]int)
-		for _, m := range c.listMachines() {
-			sides[m.name] = rand.N(2)
-		}
-		c.trace.Logf("sides are %v", sides)
-		return c.holdLinks(func(link network.Link) bool { return sides[link.From] != sides[link.To] })
-	}},
+	{Name: "partition-halves", Target: faultplan.WholeCluster, MayBlock: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			sides := make(map[string]int)
+			for _, m := range c.listMachines() {
+				sides[m.name] = rand.N(2)
+			}
+			c.trace.Logf("sides are %v", sides)
+			return c.holdLinks(func(link network.Link) bool { return sides[link.From] != sides[link.To] })
+		}},
 	// Two connections between the same machines then deliver in any order.
 	{Name: "stall-connections", MayBlock: true, Inject: func(c *Cluster, target *Machine) func() {
 		bit := uint64(1) << rand.N(64)

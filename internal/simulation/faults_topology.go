@@ -26,7 +26,8 @@ var (
 
 	// replaceLostStore completes before the other faults, because a replica that restarted meanwhile
 	// would rightly wait for the lost one.
-	replaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true,
+	replaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true,
+		IsDestructive: true,
 		Inject: func(c *Cluster, target *Machine) func() {
 			c.cutPower(target)
 			c.replaceStore(target)
@@ -56,11 +57,12 @@ var (
 )
 
 func newTopologyChange(name string, change func(*Cluster)) Fault {
-	return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
-		change(c)
-		c.afterRecovery = append(c.afterRecovery, func() { c.runOperatorCommand("cluster", "rebalance") })
-		return nil
-	}}
+	return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			change(c)
+			c.afterRecovery = append(c.afterRecovery, func() { c.runOperatorCommand("cluster", "rebalance") })
+			return nil
+		}}
 }
 
 // replaceStore puts a new store in the position of old, in c.stores and in the cluster.

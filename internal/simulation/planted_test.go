@@ -83,7 +83,8 @@ var plantedBugs = []plantedBug{
 		name: "recovery-without-pending-voters", directory: "internal/store",
 		original:    "if membership.Index > merged[0].Index && !slices",
 		replacement: "if false && !slices",
-		layout:      "three", faults: "rollback-after-promotion", expected: lostCommit + `|committed entry \d+ is missing`,
+		layout:      "three", faults: "rollback-after-promotion",
+		expected: lostCommit + `|committed entry \d+ is missing`,
 	},
 	{
 		name: "no-demotion", directory: "internal/store",

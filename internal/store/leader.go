@@ -15,7 +15,8 @@ func (t *LeaderTracker) IsDeposedBy(view *pb.View, slot *pb.Slot) bool {
 		return false
 	}
 	t.address = addresses[0]
-	if candidate := slot.GetCandidate(); previous == "" && candidate.GetPlacement() == pb.Candidate_PLACEMENT_LOG_LEADER {
+	if candidate := slot.GetCandidate(); previous == "" &&
+		candidate.GetPlacement() == pb.Candidate_PLACEMENT_LOG_LEADER {
 		// The change preceded the first view, as it does for a new leader that displaces the standby.
 		return candidate.Address != t.address
 	}

@@ -13,11 +13,13 @@ import (
 
 func newSampleBatch() (*pb.Batch, []txn.Entry) {
 	winner := &txn.Transaction{ID: txn.ID{1}, IdempotencyKey: []byte("trade"), Mutations: []txn.Mutation{
-		{Kind: txn.MutationPut, Key: []byte("a"), Value: []byte("1")}, {Kind: txn.MutationAdd, Key: []byte("b"), Delta: 2},
+		{Kind: txn.MutationPut, Key: []byte("a"), Value: []byte("1")},
+		{Kind: txn.MutationAdd, Key: []byte("b"), Delta: 2},
 	}}
 	loser := &txn.Transaction{ID: txn.ID{2}, Mutations: []txn.Mutation{{Kind: txn.MutationDelete, Key: []byte("c")}}}
 	results := AppendResult(nil, txn.StatusAborted, nil)
-	results = AppendResult(results, txn.StatusCommitted, txn.AppendDetail(nil, &txn.Outcome{Status: txn.StatusCommitted, AddResults: []txn.AddResult{{Index: 1, Number: 12}}}))
+	results = AppendResult(results, txn.StatusCommitted, txn.AppendDetail(nil,
+		&txn.Outcome{Status: txn.StatusCommitted, AddResults: []txn.AddResult{{Index: 1, Number: 12}}}))
 	results = AppendResult(results, StatusSkipped, nil)
 	batch := &pb.Batch{
 		Epoch: 2, Sequence: 5, FirstVersion: 11, LastVersion: 11, Time: 1000, Horizon: 10, MaxIdTime: 900,
@@ -41,13 +43,24 @@ func TestMessageFormatsAreFrozen(t *testing.T) {
 	}{
 		"commit": {TypeCommit, batch},
 		"update": {TypeUpdate, &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Candidate: candidate, Epoch: 2}},
-		"view":   {TypeView, &pb.View{State: state, StoreAddresses: []string{"s"}, LeaderAddresses: []string{"s"}, Time: 1, LeaseDuration: 2, OutcomeRetention: 3}},
-		"drain":  {TypeDrain, &pb.DrainRequest{Partition: 1, Start: 20}},
-		"chunk":  {wire.TypeReply, &pb.Chunk{Start: 20, Entries: [][]byte{entries[0]}, Times: []int64{5}}},
-		"read":   {TypeRead, &pb.ReadRequest{Keys: [][]byte{{1}}, Scan: &pb.ScanRange{Start: []byte{1}, Limit: 2}, Version: new(uint64(0))}},
-		"result": {wire.TypeReply, &pb.ReadResult{Version: 3, Values: AppendValue(AppendValue(nil, 0, nil), 2, []byte("v"))}},
+		"view": {
+			TypeView, &pb.View{State: state, StoreAddresses: []string{"s"}, LeaderAddresses: []string{
+				"s",
+			}, Time: 1, LeaseDuration: 2, OutcomeRetention: 3},
+		},
+		"drain": {TypeDrain, &pb.DrainRequest{Partition: 1, Start: 20}},
+		"chunk": {wire.TypeReply, &pb.Chunk{Start: 20, Entries: [][]byte{entries[0]}, Times: []int64{5}}},
+		"read": {
+			TypeRead, &pb.ReadRequest{
+				Keys: [][]byte{{1}}, Scan: &pb.ScanRange{Start: []byte{1}, Limit: 2}, Version: new(uint64(0)),
+			},
+		},
+		"result": {
+			wire.TypeReply, &pb.ReadResult{Version: 3, Values: AppendValue(AppendValue(nil, 0, nil), 2, []byte("v"))},
+		},
 	} {
-		golden.Check(t, name+"_v1", wire.AppendFrame(nil, wire.Frame{Type: sample.frameType, Version: 1}, sample.message))
+		golden.Check(t, name+"_v1",
+			wire.AppendFrame(nil, wire.Frame{Type: sample.frameType, Version: 1}, sample.message))
 	}
 }
 
@@ -78,7 +91,9 @@ func TestApplyBatchFence(t *testing.T) {
 	isApplied, err := ApplyBatch(state, batch)
 	require.NoError(t, err)
 	require.True(t, isApplied)
-	require.True(t, state.EqualVT(&pb.State{Epoch: 2, Sequence: 5, Version: 11, Cursors: []uint64{23}, Horizon: 10, MaxIdTime: 900}))
+	require.True(t, state.EqualVT(&pb.State{
+		Epoch: 2, Sequence: 5, Version: 11, Cursors: []uint64{23}, Horizon: 10, MaxIdTime: 900,
+	}))
 }
 
 func TestExpandWritesOnlyWinners(t *testing.T) {

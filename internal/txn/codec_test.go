@@ -19,7 +19,8 @@ func newSampleTransaction() *Transaction {
 		ReadRanges: []Range{{Start: []byte("player/2/"), End: []byte("player/20")}, {Start: []byte("z")}},
 		Conditions: []Condition{
 			{Kind: ConditionVersion, Key: []byte("a"), Version: 7}, {Kind: ConditionExists, Key: []byte("b")},
-			{Kind: ConditionAbsent, Key: []byte("c")}, {Kind: ConditionValue, Key: []byte("d"), Value: bytes.Repeat([]byte("v"), 21)},
+			{Kind: ConditionAbsent, Key: []byte("c")},
+			{Kind: ConditionValue, Key: []byte("d"), Value: bytes.Repeat([]byte("v"), 21)},
 		},
 		Mutations: []Mutation{
 			{Kind: MutationPut, Key: []byte("e"), Value: bytes.Repeat([]byte("w"), 20)},
@@ -32,20 +33,31 @@ func newSampleTransaction() *Transaction {
 }
 
 var sampleOutcomes = map[string]*Outcome{
-	"committed": {Status: StatusCommitted, Version: 301, CommitTime: 1_800_000_000_000_000, AddResults: []AddResult{{Index: 4, Number: -3}}},
-	"key":       {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299}},
-	"range":     {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictRange, Range: Range{Start: []byte("a"), End: []byte("b")}, Version: 2}},
-	"winner_v2": {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299, WinnerID: ID{7}}},
-	"too_old":   {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictTooOld}},
+	"committed": {
+		Status: StatusCommitted, Version: 301, CommitTime: 1_800_000_000_000_000,
+		AddResults: []AddResult{{Index: 4, Number: -3}},
+	},
+	"key": {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299}},
+	"range": {
+		Status:   StatusConflict,
+		Conflict: &Conflict{Reason: ConflictRange, Range: Range{Start: []byte("a"), End: []byte("b")}, Version: 2},
+	},
+	"winner_v2": {
+		Status:   StatusConflict,
+		Conflict: &Conflict{Reason: ConflictKey, Key: []byte("a"), Version: 299, WinnerID: ID{7}},
+	},
+	"too_old": {Status: StatusConflict, Conflict: &Conflict{Reason: ConflictTooOld}},
 	"failed": {Status: StatusConditionFailed, Failures: []Failure{
-		{Reason: FailureKeyExists, Index: 2, Key: []byte("c"), Version: 4}, {Reason: FailureBelowMin, Index: 4, Key: []byte("i"), Number: 1},
+		{Reason: FailureKeyExists, Index: 2, Key: []byte("c"), Version: 4},
+		{Reason: FailureBelowMin, Index: 4, Key: []byte("i"), Number: 1},
 	}},
 	"duplicate": {Status: StatusDuplicate, Version: 17},
 	"aborted":   {Status: StatusAborted},
 }
 
 func encodeOutcome(outcome *Outcome) Record {
-	return AppendRecord(nil, sampleID, Hash{1, 2, 3}, outcome.Status, outcome.Version, outcome.CommitTime, AppendDetail(nil, outcome))
+	return AppendRecord(nil, sampleID, Hash{1, 2, 3}, outcome.Status, outcome.Version, outcome.CommitTime,
+		AppendDetail(nil, outcome))
 }
 
 func TestEntryFormatIsFrozen(t *testing.T) {
@@ -96,16 +108,25 @@ func TestValidateNamesFieldAndLimit(t *testing.T) {
 	for expected, change := range map[string]func(*Transaction){
 		"is not a UUIDv7":      func(x *Transaction) { x.ID[6] = 0x40 },
 		"require read_version": func(x *Transaction) { x.HasReadVersion = false },
-		"read_keys[1]: key has 1025 bytes, limit is 1024":         func(x *Transaction) { x.ReadKeys[1] = make([]byte, 1025) },
-		"conditions[0]: key is empty":                             func(x *Transaction) { x.Conditions[0].Key = nil },
-		"mutations[0]: value has 262145 bytes, limit is 262144":   func(x *Transaction) { x.Mutations[0].Value = make([]byte, MaxValueBytes+1) },
-		"mutations[3]: delete_range requires a non-empty end":     func(x *Transaction) { x.Mutations[3].End = nil },
-		"mutations[4]: min 10 is greater than max 9":              func(x *Transaction) { x.Mutations[4].Min = 10 },
-		`read_ranges[0]: start "player/2/" is after end "player"`: func(x *Transaction) { x.ReadRanges[0].End = []byte("player") },
-		"operations, limit is 10000":                              func(x *Transaction) { x.ReadKeys = make([][]byte, MaxOperations) },
+		"read_keys[1]: key has 1025 bytes, limit is 1024": func(x *Transaction) {
+			x.ReadKeys[1] = make([]byte, 1025)
+		},
+		"conditions[0]: key is empty": func(x *Transaction) { x.Conditions[0].Key = nil },
+		"mutations[0]: value has 262145 bytes, limit is 262144": func(x *Transaction) {
+			x.Mutations[0].Value = make([]byte, MaxValueBytes+1)
+		},
+		"mutations[3]: delete_range requires a non-empty end": func(x *Transaction) { x.Mutations[3].End = nil },
+		"mutations[4]: min 10 is greater than max 9":          func(x *Transaction) { x.Mutations[4].Min = 10 },
+		`read_ranges[0]: start "player/2/" is after end "player"`: func(x *Transaction) {
+			x.ReadRanges[0].End = []byte("player")
+		},
+		"operations, limit is 10000": func(x *Transaction) {
+			x.ReadKeys = make([][]byte, MaxOperations)
+		},
 		"bytes of keys and values, limit is 4194304": func(x *Transaction) {
 			for range 16 {
-				x.Mutations = append(x.Mutations, Mutation{Kind: MutationPut, Key: []byte("k"), Value: make([]byte, MaxValueBytes)})
+				x.Mutations = append(x.Mutations,
+					Mutation{Kind: MutationPut, Key: []byte("k"), Value: make([]byte, MaxValueBytes)})
 			}
 		},
 	} {

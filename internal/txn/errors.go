@@ -43,7 +43,8 @@ var (
 	ErrIDExpired        = define(CodeOutOfRange, "ID_EXPIRED", "transaction ID is older than outcome retention")
 	ErrSnapshotExpired  = define(CodeOutOfRange, "SNAPSHOT_EXPIRED", "snapshot is gone")
 	ErrSnapshotUnknown  = define(CodeOutOfRange, "SNAPSHOT_UNKNOWN", "version is in the future or inside a batch")
-	ErrHistoryTruncated = define(CodeOutOfRange, "HISTORY_TRUNCATED", "changes after this version are no longer retained")
+	ErrHistoryTruncated = define(CodeOutOfRange, "HISTORY_TRUNCATED",
+		"changes after this version are no longer retained")
 	ErrOverloaded       = define(CodeResourceExhausted, "OVERLOADED", "overloaded; the request was not enqueued")
 	ErrDiskFull         = define(CodeResourceExhausted, "DISK_FULL", "store disk is full; the request was not enqueued")
 	ErrUnavailable      = define(CodeUnavailable, "UNAVAILABLE", "unavailable")

@@ -24,7 +24,15 @@ func (r Record) Status() Status { return Status(r[32]) }
 
 // AppendRecord appends a Record. version and commitTime are used for StatusCommitted only, and
 // detail is the output of AppendDetail.
-func AppendRecord(buffer []byte, id ID, hash Hash, status Status, version uint64, commitTime int64, detail []byte) []byte {
+func AppendRecord(
+	buffer []byte,
+	id ID,
+	hash Hash,
+	status Status,
+	version uint64,
+	commitTime int64,
+	detail []byte,
+) []byte {
 	buffer = append(append(append(buffer, id[:]...), hash[:]...), byte(status))
 	if status == StatusCommitted {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, version), uint64(commitTime))

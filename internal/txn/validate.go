@@ -53,7 +53,8 @@ func (t *Transaction) Validate() error {
 		}
 	}
 	if size := t.GetSize(); size > MaxTransactionBytes {
-		return ErrInvalidArgument.Withf("transaction has %d bytes of keys and values, limit is %d", size, MaxTransactionBytes)
+		return ErrInvalidArgument.Withf("transaction has %d bytes of keys and values, limit is %d", size,
+			MaxTransactionBytes)
 	}
 	return nil
 }

@@ -49,7 +49,8 @@ var statements = []statement{
 	}},
 	{"require-version KEY VERSION", func(t *txn.Transaction, arguments [][]byte) error {
 		version, err := parseVersion(arguments[1])
-		return errors.Join(err, addCondition(t, txn.Condition{Kind: txn.ConditionVersion, Key: arguments[0], Version: version}))
+		return errors.Join(err,
+			addCondition(t, txn.Condition{Kind: txn.ConditionVersion, Key: arguments[0], Version: version}))
 	}},
 	{"idempotency-key KEY [ttl=DURATION]", func(t *txn.Transaction, arguments [][]byte) (err error) {
 		if t.IdempotencyKey != nil {
@@ -129,14 +130,17 @@ func parseLine(transaction *txn.Transaction, line string) error {
 		return err
 	}
 	name := strings.ToLower(string(fields[0])) + " "
-	index := slices.IndexFunc(statements, func(s statement) bool { return s.syntax[:strings.IndexByte(s.syntax, ' ')+1] == name })
+	index := slices.IndexFunc(statements, func(s statement) bool {
+		return s.syntax[:strings.IndexByte(s.syntax, ' ')+1] == name
+	})
 	if index < 0 {
 		return fmt.Errorf("unknown statement %.64q; see 'seqkv txn --help'", fields[0])
 	}
 	syntax, arguments := statements[index].syntax, fields[1:]
 	maxCount := strings.Count(syntax, " ")
 	if len(arguments) > maxCount || len(arguments) < maxCount-strings.Count(syntax, "[") {
-		return fmt.Errorf("found %d arguments, expected '%s'; quote an argument that is empty or has spaces", len(arguments), syntax)
+		return fmt.Errorf("found %d arguments, expected '%s'; quote an argument that is empty or has spaces",
+			len(arguments), syntax)
 	}
 	return statements[index].apply(transaction, arguments)
 }
@@ -162,7 +166,8 @@ func splitFields(line string) (fields [][]byte, err error) {
 			field, _ = strconv.Unquote(quoted)
 		case '\'', '‘', '“', '„':
 			// Taking these literally would store the quotes.
-			return nil, fmt.Errorf("argument %.64q starts with %c; use straight double quotes or backquotes", field, first)
+			return nil, fmt.Errorf("argument %.64q starts with %c; use straight double quotes or backquotes",
+				field, first)
 		}
 		fields = append(fields, []byte(field))
 		line = strings.TrimLeftFunc(line[length:], unicode.IsSpace)

@@ -32,13 +32,16 @@ func TestParseGivesSameResultForEverySavedForm(t *testing.T) {
 	require.NoError(t, err)
 	a, b := []byte("a"), []byte("b")
 	expected := &txn.Transaction{
-		ID: id, IdempotencyKey: []byte("trade/1"), HasReadVersion: true, ReadKeys: [][]byte{a}, ReadRanges: []txn.Range{{Start: a, End: []byte{}}},
+		ID: id, IdempotencyKey: []byte("trade/1"), HasReadVersion: true, ReadKeys: [][]byte{a},
+		ReadRanges: []txn.Range{{Start: a, End: []byte{}}},
 		Conditions: []txn.Condition{
 			{Kind: txn.ConditionExists, Key: a}, {Kind: txn.ConditionAbsent, Key: b},
-			{Kind: txn.ConditionValue, Key: a, Value: []byte("two words\xff")}, {Kind: txn.ConditionVersion, Key: a, Version: 12},
+			{Kind: txn.ConditionValue, Key: a, Value: []byte("two words\xff")},
+			{Kind: txn.ConditionVersion, Key: a, Version: 12},
 		},
 		Mutations: []txn.Mutation{
-			{Kind: txn.MutationPut, Key: []byte("épée"), Value: []byte("#fff")}, {Kind: txn.MutationPut, Key: []byte("json"), Value: []byte(`{"a": 1}`)},
+			{Kind: txn.MutationPut, Key: []byte("épée"), Value: []byte("#fff")},
+			{Kind: txn.MutationPut, Key: []byte("json"), Value: []byte(`{"a": 1}`)},
 			{Kind: txn.MutationDelete, Key: a}, {Kind: txn.MutationDeleteRange, Key: a, End: b},
 			{Kind: txn.MutationAdd, Key: []byte("gold"), Delta: -50, HasMin: true, Max: 9, HasMax: true, Clamp: true},
 		},

@@ -31,7 +31,8 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 		}
 	}
 	if blockers := listBlockers(status, nodes); len(blockers) > 0 {
-		return 0, txn.ErrIncompatible.Withf("cannot finalize cluster version %d: %s", wire.MaxVersion, strings.Join(blockers, "; "))
+		return 0, txn.ErrIncompatible.Withf("cannot finalize cluster version %d: %s", wire.MaxVersion,
+			strings.Join(blockers, "; "))
 	}
 	log := source.OpenLog()
 	defer log.Close()
@@ -49,7 +50,8 @@ func listBlockers(stores *pb.StoreStatus, nodes *pb.SequencerStatus) (blockers [
 	}
 	for _, version := range nodes.GetVersions() {
 		if version.MaxVersion < wire.MaxVersion {
-			blockers = append(blockers, fmt.Sprintf("%d nodes of build %q speak up to version %d", version.NodeCount, version.Build, version.MaxVersion))
+			blockers = append(blockers, fmt.Sprintf("%d nodes of build %q speak up to version %d", version.NodeCount,
+				version.Build, version.MaxVersion))
 		}
 	}
 	return blockers

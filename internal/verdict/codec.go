@@ -67,7 +67,8 @@ func (b *frameBuilder) add(record txn.Record) bool {
 	version, commitTime, detail := record.Split()
 	frame.Body = store.AppendResult(append(frame.Body, hash[:]...), record.Status(), detail)
 	if record.Status() == txn.StatusCommitted {
-		frame.Body = binary.AppendVarint(binary.AppendVarint(frame.Body, int64(version-b.version)), commitTime-b.commitTime)
+		frame.Body = binary.AppendVarint(binary.AppendVarint(frame.Body, int64(version-b.version)),
+			commitTime-b.commitTime)
 		b.version, b.commitTime = version, commitTime
 	}
 	return len(frame.IDs) >= maxFrameVerdicts || len(frame.Body) >= maxBodyBytes

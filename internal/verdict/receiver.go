@@ -143,7 +143,8 @@ func (r *Receiver) ReportLate(pingTimeout time.Duration) {
 		return
 	}
 	caller := holder.caller.Load()
-	if caller == nil || caller.GetIdleTime() < pingTimeout || !holder.pingDeadline.CompareAndSwap(nil, new(time.Now().Add(pingTimeout))) {
+	if caller == nil || caller.GetIdleTime() < pingTimeout ||
+		!holder.pingDeadline.CompareAndSwap(nil, new(time.Now().Add(pingTimeout))) {
 		return
 	}
 	timeout := time.AfterFunc(linkTimeout, caller.Close)

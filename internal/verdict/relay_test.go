@@ -34,7 +34,9 @@ func startRelay(t *testing.T) *relayFixture {
 	go endpoint.Serve(t.Context(), listener)
 	f.Tick(testHolder)
 	f.publisher = NewPublisher(&wire.Endpoint{}, testOrigin, func() []*pb.SequencerStatus_HotKey { return nil })
-	f.publisher.ObserveView(&pb.View{State: &pb.State{ClusterVersion: wire.ClusterVersion4}, StoreAddresses: []string{f.address}})
+	f.publisher.ObserveView(&pb.View{
+		State: &pb.State{ClusterVersion: wire.ClusterVersion4}, StoreAddresses: []string{f.address},
+	})
 	t.Cleanup(f.publisher.Close)
 	return f
 }
@@ -90,7 +92,8 @@ func TestRelayPassesEachVerdictToItsConnection(t *testing.T) {
 	f.publisher.SetActive(true)
 	first.waitForState(true)
 	f.publisher.Publish([]store.Verdict{
-		{Origin: first.origin | 1, Record: newCommitRecord(1)}, {Origin: first.origin ^ 1<<63, Record: newCommitRecord(2)},
+		{Origin: first.origin | 1, Record: newCommitRecord(1)},
+		{Origin: first.origin ^ 1<<63, Record: newCommitRecord(2)},
 		{Origin: second.origin, Record: newCommitRecord(3)}, {Origin: first.origin, Record: newCommitRecord(4)},
 	})
 	require.Equal(t, txn.ID{4}, (<-first.results).Outcome.ID)

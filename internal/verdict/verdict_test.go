@@ -37,7 +37,9 @@ func startLink(t *testing.T) (*Hub, *Receiver, *recordingHandler) {
 	go endpoint.Serve(t.Context(), listener)
 	handler := &recordingHandler{make(chan Result, 16), make(chan []txn.ID, 16), make(chan struct{}, 16)}
 	receiver := NewReceiver(t.Context(), &wire.Endpoint{}, testOrigin, handler)
-	receiver.ObserveState(&pb.State{Epoch: 1, Holder: &pb.Slot{Candidate: &pb.Candidate{Origin: 1, Address: listener.Addr().String()}}})
+	receiver.ObserveState(&pb.State{
+		Epoch: 1, Holder: &pb.Slot{Candidate: &pb.Candidate{Origin: 1, Address: listener.Addr().String()}},
+	})
 	// One gap is for the new holder and one for the new link.
 	<-handler.gaps
 	<-handler.gaps
@@ -46,12 +48,15 @@ func startLink(t *testing.T) (*Hub, *Receiver, *recordingHandler) {
 }
 
 func newCommitRecord(id byte) txn.Record {
-	return txn.AppendRecord(nil, txn.ID{id}, txn.Hash{id}, txn.StatusCommitted, 100+uint64(id), 1_800_000_000_000_000, nil)
+	return txn.AppendRecord(nil, txn.ID{id}, txn.Hash{id}, txn.StatusCommitted, 100+uint64(id),
+		1_800_000_000_000_000, nil)
 }
 
 func TestVerdictsReachOnlyTheirOrigin(t *testing.T) {
 	hub, receiver, handler := startLink(t)
-	hub.Publish([]store.Verdict{{Origin: testOrigin + 1, Record: newCommitRecord(1)}, {Origin: testOrigin, Record: newCommitRecord(2)}})
+	hub.Publish([]store.Verdict{
+		{Origin: testOrigin + 1, Record: newCommitRecord(1)}, {Origin: testOrigin, Record: newCommitRecord(2)},
+	})
 	expected, err := DecodeRecord(newCommitRecord(2))
 	require.NoError(t, err)
 	require.Equal(t, expected, <-handler.results)
@@ -62,7 +67,9 @@ func TestVerdictsReachOnlyTheirOrigin(t *testing.T) {
 
 func TestUnparseableVerdictIsReportedWithItsID(t *testing.T) {
 	hub, _, handler := startLink(t)
-	hub.Publish([]store.Verdict{{Origin: testOrigin, Record: txn.AppendRecord(nil, txn.ID{3}, txn.Hash{3}, 99, 0, 0, nil)}})
+	hub.Publish([]store.Verdict{
+		{Origin: testOrigin, Record: txn.AppendRecord(nil, txn.ID{3}, txn.Hash{3}, 99, 0, 0, nil)},
+	})
 	require.Equal(t, []txn.ID{{3}}, <-handler.unparseable)
 	require.Empty(t, handler.results)
 }
@@ -79,14 +86,25 @@ func TestClosedLinkReportsGapAndReconnects(t *testing.T) {
 func listSampleRecords() []txn.Record {
 	records := []txn.Record{newCommitRecord(9), txn.NewExpiredRecord(txn.ID{1})}
 	for index, outcome := range []*txn.Outcome{
-		{Status: txn.StatusCommitted, Version: 3, CommitTime: 1_700_000_000_000_000, AddResults: []txn.AddResult{{Index: 1, Number: -2}}},
+		{
+			Status: txn.StatusCommitted, Version: 3, CommitTime: 1_700_000_000_000_000,
+			AddResults: []txn.AddResult{{Index: 1, Number: -2}},
+		},
 		{Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictKey, Key: []byte("a"), Version: 2}},
-		{Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictRange, Range: txn.PrefixRange([]byte("a")), Version: 2, WinnerID: txn.ID{7}}},
-		{Status: txn.StatusConditionFailed, Failures: []txn.Failure{{Reason: txn.FailureBelowMin, Key: []byte("b"), Version: 1, Number: 4}}},
+		{
+			Status: txn.StatusConflict, Conflict: &txn.Conflict{
+				Reason: txn.ConflictRange, Range: txn.PrefixRange([]byte("a")), Version: 2, WinnerID: txn.ID{7},
+			},
+		},
+		{
+			Status:   txn.StatusConditionFailed,
+			Failures: []txn.Failure{{Reason: txn.FailureBelowMin, Key: []byte("b"), Version: 1, Number: 4}},
+		},
 		{Status: txn.StatusDuplicate, Version: 2},
 		{Status: txn.StatusAborted},
 	} {
-		records = append(records, txn.AppendRecord(nil, txn.ID{byte(index + 2)}, txn.Hash{1}, outcome.Status, outcome.Version, outcome.CommitTime, txn.AppendDetail(nil, outcome)))
+		records = append(records, txn.AppendRecord(nil, txn.ID{byte(index + 2)}, txn.Hash{1}, outcome.Status,
+			outcome.Version, outcome.CommitTime, txn.AppendDetail(nil, outcome)))
 	}
 	return records
 }
@@ -128,7 +146,8 @@ func BenchmarkFrameBytes(b *testing.B) {
 	for _, count := range []int{1, 4, 32} {
 		var records []txn.Record
 		for index := range count {
-			records = append(records, txn.AppendRecord(nil, txn.ID{}, txn.Hash{}, txn.StatusCommitted, 1e9+16*uint64(index), 1_800_000_000_000_000, nil))
+			records = append(records, txn.AppendRecord(nil, txn.ID{}, txn.Hash{}, txn.StatusCommitted,
+				1e9+16*uint64(index), 1_800_000_000_000_000, nil))
 		}
 		for version := uint8(wire.MinVersion); version <= wire.MaxVersion; version++ {
 			b.Run(fmt.Sprintf("verdicts=%d/version=%d", count, version), func(b *testing.B) {

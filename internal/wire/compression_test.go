@@ -44,7 +44,8 @@ func TestSendCompressedDependsOnVersionAndContent(t *testing.T) {
 			inner, err := conn.Receive()
 			require.NoError(t, err)
 			body, _ := expected.MarshalVT()
-			require.Equal(t, Frame{Type: TypeReply, Version: test.version, RequestID: 7, IDs: []txn.ID{{1}}, Body: body}, inner)
+			require.Equal(t,
+				Frame{Type: TypeReply, Version: test.version, RequestID: 7, IDs: []txn.ID{{1}}, Body: body}, inner)
 		})
 	}
 }

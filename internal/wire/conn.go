@@ -199,7 +199,8 @@ func (c *Conn) WaitWritable(ctx context.Context) error {
 func (c *Conn) ReportMalformed(frame Frame, cause error) error {
 	malformedFrames.WithLabelValues(c.service).Inc()
 	malformedFrameLog.Do(func() {
-		slog.Warn("cannot parse frame", "service", c.service, "peer", c.Peer.Name, "type", frame.Type, "version", frame.Version, "error", cause)
+		slog.Warn("cannot parse frame", "service", c.service, "peer", c.Peer.Name, "type", frame.Type, "version",
+			frame.Version, "error", cause)
 	})
 	return txn.ErrMalformed.Withf("cannot parse frame of type %d and version %d: %v", frame.Type, frame.Version, cause)
 }

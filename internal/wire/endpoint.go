@@ -198,8 +198,11 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 			if err != nil {
 				conn.Reply(Frame{}, nil, err)
 				// A client that has found another store process closes its unfinished handshakes.
-				if !errors.Is(err, txn.ErrUnavailable) && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
-					refusalLog.Do(func() { slog.Warn("refused handshake", "address", raw.RemoteAddr().String(), "error", err) })
+				if !errors.Is(err, txn.ErrUnavailable) && !errors.Is(err, io.EOF) &&
+					!errors.Is(err, syscall.ECONNRESET) {
+					refusalLog.Do(func() {
+						slog.Warn("refused handshake", "address", raw.RemoteAddr().String(), "error", err)
+					})
 				}
 				return
 			}

@@ -120,7 +120,8 @@ func FuzzReceiveFragment(f *testing.F) {
 			return
 		}
 		if actual, isComplete, err := l.receiveFragment(second); isComplete && err == nil {
-			expected, err := ReadFrame(bufio.NewReader(bytes.NewReader(append(bytes.Clone(first), second...))), MaxFrameBytes)
+			expected, err := ReadFrame(bufio.NewReader(bytes.NewReader(append(bytes.Clone(first), second...))),
+				MaxFrameBytes)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}
@@ -132,7 +133,8 @@ func TestReceiveWithinMeasuresSilenceNotDuration(t *testing.T) {
 		sender, receiver := net.Pipe()
 		conn := Adopt(receiver, "test", "peer")
 		go func() {
-			for part := range slices.Chunk(AppendFrame(nil, Frame{Type: TypeReply, Body: make([]byte, 1000)}, nil), 100) {
+			for part := range slices.Chunk(AppendFrame(nil, Frame{Type: TypeReply, Body: make([]byte, 1000)}, nil),
+				100) {
 				_, _ = sender.Write(part)
 				time.Sleep(time.Second / 2)
 			}

@@ -92,7 +92,8 @@ func (p *Poller) addReceiver(r *receiver) (key int32, err error) {
 	p.receivers[p.lastKey] = r
 	// Closing the descriptor removes it from the epoll instance.
 	if controlErr := r.conn.socket.raw.raw.Control(func(descriptor uintptr) {
-		err = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, int(descriptor), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: p.lastKey})
+		err = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, int(descriptor),
+			&unix.EpollEvent{Events: unix.EPOLLIN, Fd: p.lastKey})
 	}); controlErr != nil || err != nil {
 		r.conn.closeWithError(errors.Join(controlErr, err))
 	}
@@ -162,10 +163,12 @@ func (l *pollLoop) poll(gate uintptr) bool {
 	}
 	if delay := roundInterval - now.Sub(l.roundStart); l.isBusy && !l.hasBacklog && delay > 0 {
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(delay.Nanoseconds())}
-		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(l.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(l.timer), 0,
+			uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 		return false
 	}
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.sockets), uintptr(unsafe.Pointer(&l.events)), maxRoundEvents, 0, 0, 0)
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.sockets),
+		uintptr(unsafe.Pointer(&l.events)), maxRoundEvents, 0, 0, 0)
 	if l.roundStart, l.eventCount = now, int(count); errno != 0 {
 		l.eventCount = 0
 	}

@@ -35,7 +35,8 @@ type transfer struct {
 }
 
 func (t *transfer) call(number, descriptor, flags uintptr) {
-	count, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(min(len(t.data), maxRawBytes)), flags, 0, 0)
+	count, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&t.data[0])),
+		uintptr(min(len(t.data), maxRawBytes)), flags, 0, 0)
 	if t.count, t.errno = int(count), errno; errno != 0 {
 		t.count = 0
 	}

@@ -48,7 +48,8 @@ func TestEnvelopeIsFrozen(t *testing.T) {
 	require.Equal(t, sampleFrame, actual)
 	hello := &pb.Hello{ClusterId: "c", MinVersion: 1, MaxVersion: 2, Service: "s", Name: "n", Build: "b"}
 	golden.Check(t, "hello", AppendFrame(nil, Frame{Type: TypeHello}, hello))
-	golden.Check(t, "error", AppendFrame(nil, Frame{Type: TypeError, RequestID: 7}, EncodeError(txn.ErrOverloaded.Withf("m"))))
+	golden.Check(t, "error",
+		AppendFrame(nil, Frame{Type: TypeError, RequestID: 7}, EncodeError(txn.ErrOverloaded.Withf("m"))))
 }
 
 func TestNegotiateVersion(t *testing.T) {

@@ -8,10 +8,13 @@ import "slices"
 var (
 	ProcessFaults = []Fault{Kill, KillAndRestart, Terminate, Pause, KillAll, ClockJump}
 	NetworkFaults = []Fault{
-		Partition, PartitionInbound, PartitionOutbound, PartitionFromStores, PartitionFromNodes, PartitionPair, PartitionHalves,
+		Partition, PartitionInbound, PartitionOutbound, PartitionFromStores, PartitionFromNodes,
+		PartitionPair, PartitionHalves,
 		Delay, ResetConnections, DeposeUnnoticed,
 	}
-	DiskFaults        = []Fault{SlowSync, FailSync, FullDisk, PowerLoss, PowerLossAll, DiskLoss, DiskRollback, Truncation, Corruption}
+	DiskFaults = []Fault{
+		SlowSync, FailSync, FullDisk, PowerLoss, PowerLossAll, DiskLoss, DiskRollback, Truncation, Corruption,
+	}
 	LogFaults         = []Fault{LoseDrainedEntries}
 	ReplacementFaults = []Fault{ReplaceStore, ReplaceLostStore}
 	// ShardingFaults need a bundled store with more processes than replicas.

@@ -122,7 +122,8 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		return err
 	}
 	for _, node := range c.Nodes {
-		db, err := seqkv.DialWithConfig(ctx, seqkv.DialConfig{Endpoints: []string{node.Address}, TLSDirectory: options.TLSDirectory})
+		db, err := seqkv.DialWithConfig(ctx,
+			seqkv.DialConfig{Endpoints: []string{node.Address}, TLSDirectory: options.TLSDirectory})
 		if err != nil {
 			return err
 		}
@@ -130,7 +131,9 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	}
 	for index := range c.options.EmbeddedCount {
 		name := fmt.Sprintf("embedded-%d", index+1)
-		db, err := seqkv.Open(ctx, seqkv.Config{Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: true, TLSDirectory: options.TLSDirectory})
+		db, err := seqkv.Open(ctx, seqkv.Config{
+			Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: true, TLSDirectory: options.TLSDirectory,
+		})
 		if err != nil {
 			return err
 		}
@@ -195,7 +198,9 @@ func (c *Cluster) UpdateSettings(store *devcluster.Process, update func(*faultfs
 // GetClientsExcept returns the clients of all nodes but those in excluded.
 func (c *Cluster) GetClientsExcept(excluded ...*devcluster.Process) []*workload.Client {
 	return slices.DeleteFunc(slices.Clone(c.Clients), func(client *workload.Client) bool {
-		return slices.ContainsFunc(excluded, func(process *devcluster.Process) bool { return process.Name == client.Name })
+		return slices.ContainsFunc(excluded, func(process *devcluster.Process) bool {
+			return process.Name == client.Name
+		})
 	})
 }
 
@@ -224,7 +229,8 @@ func WaitForCommits(ctx context.Context, clients []*workload.Client) error {
 		group.Go(func() error {
 			return WaitUntil(ctx, func(ctx context.Context) error {
 				if probe := client.Probe(ctx); probe.Outcome == nil || probe.Outcome.Status != history.Committed {
-					return fmt.Errorf("no commit through %s: last %s had outcome %v and error %q", client.Name, probe.Method, probe.Outcome, probe.ErrorText)
+					return fmt.Errorf("no commit through %s: last %s had outcome %v and error %q", client.Name,
+						probe.Method, probe.Outcome, probe.ErrorText)
 				}
 				return nil
 			})
@@ -269,7 +275,8 @@ func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.
 	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
 	defer cancel()
 	err := workload.Complete(ctx, c.Clients, history.Range{})
-	report := history.Check(c.Recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps})
+	report := history.Check(c.Recorder.GetOperations(),
+		history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps})
 	for _, process := range c.GetProcesses() {
 		if content, _ := os.ReadFile(process.LogPath); bytes.Contains(content, []byte("WARNING: DATA RACE")) {
 			err = errors.Join(err, fmt.Errorf("%s reports a data race", process.LogPath))

@@ -27,30 +27,34 @@ const (
 
 // Faults of the disks of the bundled store.
 var (
-	SlowSync = Fault{Name: "slow-fsync", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		delay := pickElement(i.Random, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, time.Hour})
-		i.LogEvent("fsync delay is %s", delay)
-		return func() error { return i.SetSyncDelay(0, target) }, i.SetSyncDelay(delay, target)
-	}}
+	SlowSync = Fault{Name: "slow-fsync", Target: faultplan.AnyStore,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			delay := pickElement(i.Random, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, time.Hour})
+			i.LogEvent("fsync delay is %s", delay)
+			return func() error { return i.SetSyncDelay(0, target) }, i.SetSyncDelay(delay, target)
+		}}
 
 	// FailSync ends with the loss of the writes that were not synced, as in the Linux page cache.
-	FailSync = Fault{Name: "failing-fsync", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		i.mayExit[target] = true
-		random := rand.New(rand.NewPCG(i.Random.Uint64(), 0))
-		return func() error {
-			target.Kill()
-			return errors.Join(i.dropUnsynced(target, random), i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.FailSync = false }))
-		}, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.FailSync = true })
-	}}
+	FailSync = Fault{Name: "failing-fsync", Target: faultplan.AnyStore,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			i.mayExit[target] = true
+			random := rand.New(rand.NewPCG(i.Random.Uint64(), 0))
+			return func() error {
+				target.Kill()
+				return errors.Join(i.dropUnsynced(target, random),
+					i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.FailSync = false }))
+			}, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.FailSync = true })
+		}}
 
 	FullDisk = Fault{Name: "full-disk", Target: faultplan.AnyStore, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			return func() error { return i.SetDiskFull(false, target) }, i.SetDiskFull(true, target)
 		}}
 
-	PowerLoss = Fault{Name: "power-loss", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		return nil, i.cutPower(target)
-	}}
+	PowerLoss = Fault{Name: "power-loss", Target: faultplan.AnyStore,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			return nil, i.cutPower(target)
+		}}
 
 	PowerLossAll = Fault{Name: "power-loss-all", Target: faultplan.WholeCluster, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
@@ -59,11 +63,15 @@ var (
 			return nil, errors.Join(err, i.cutPower(i.Stores...), i.SetSyncDelay(0, i.Stores...))
 		}}
 
-	DiskLoss = newDiskDamage("disk-loss", func(_ *Injector, store *devcluster.Process) error { return os.RemoveAll(store.DataDirectory) })
+	DiskLoss = newDiskDamage("disk-loss", func(_ *Injector, store *devcluster.Process) error {
+		return os.RemoveAll(store.DataDirectory)
+	})
 
 	DiskRollback = Fault{Name: "disk-rollback", Target: faultplan.AnyStore, IsDestructive: true, Inject: rollBackDisk}
 
-	Truncation = newFileDamage("truncation", func(i *Injector, content []byte) []byte { return content[:i.pickOffset(content)] })
+	Truncation = newFileDamage("truncation", func(i *Injector, content []byte) []byte {
+		return content[:i.pickOffset(content)]
+	})
 
 	Corruption = newFileDamage("corruption", func(i *Injector, content []byte) []byte {
 		damaged := content[i.pickOffset(content):]
@@ -172,7 +180,8 @@ func rollBackDisk(_ context.Context, i *Injector, target *devcluster.Process) (f
 	if _, err := os.Stat(copyDirectory); i.Random.IntN(2) == 0 || err != nil {
 		err := errors.Join(os.RemoveAll(copyDirectory), SendSignal(target, syscall.SIGSTOP))
 		time.Sleep(pollInterval) // A signal stops the threads of a process asynchronously.
-		err = errors.Join(err, os.CopyFS(copyDirectory, os.DirFS(target.DataDirectory)), SendSignal(target, syscall.SIGCONT))
+		err = errors.Join(err, os.CopyFS(copyDirectory, os.DirFS(target.DataDirectory)),
+			SendSignal(target, syscall.SIGCONT))
 		if err != nil {
 			return nil, err
 		}

@@ -27,11 +27,17 @@ const (
 
 // Faults of the network.
 var (
-	Partition = newPartition("partition", func(link proxy.Link, name string) bool { return link.From == name || link.To == name })
+	Partition = newPartition("partition", func(link proxy.Link, name string) bool {
+		return link.From == name || link.To == name
+	})
 
-	PartitionInbound = newPartition("partition-inbound", func(link proxy.Link, name string) bool { return link.To == name })
+	PartitionInbound = newPartition("partition-inbound", func(link proxy.Link, name string) bool {
+		return link.To == name
+	})
 
-	PartitionOutbound = newPartition("partition-outbound", func(link proxy.Link, name string) bool { return link.From == name })
+	PartitionOutbound = newPartition("partition-outbound", func(link proxy.Link, name string) bool {
+		return link.From == name
+	})
 
 	// PartitionFromStores leaves a deposed leader or sequencer reachable by the nodes.
 	PartitionFromStores = newPartition("partition-from-stores", func(link proxy.Link, name string) bool {
@@ -44,14 +50,17 @@ var (
 	})
 
 	// PartitionPair cuts its target off from one store. All others reach both.
-	PartitionPair = Fault{Name: "partition-pair", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		peer := pickElement(i.Random, i.Stores)
-		for peer == target {
-			peer = pickElement(i.Random, i.Stores)
-		}
-		i.LogEvent("peer is %s", peer.Name)
-		return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool { return getPeer(link, target.Name) == peer.Name }}), nil
-	}}
+	PartitionPair = Fault{Name: "partition-pair",
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			peer := pickElement(i.Random, i.Stores)
+			for peer == target {
+				peer = pickElement(i.Random, i.Stores)
+			}
+			i.LogEvent("peer is %s", peer.Name)
+			return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+				return getPeer(link, target.Name) == peer.Name
+			}}), nil
+		}}
 
 	// PartitionHalves puts each process on one of two random sides.
 	PartitionHalves = Fault{Name: "partition-halves", Target: faultplan.WholeCluster, MayBlock: true,
@@ -61,14 +70,17 @@ var (
 				sides[process.Name] = i.Random.IntN(2)
 			}
 			i.LogEvent("sides are %v", sides)
-			return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool { return sides[link.From] != sides[link.To] }}), nil
+			return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+				return sides[link.From] != sides[link.To]
+			}}), nil
 		}}
 
-	Delay = Fault{Name: "delay", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		delay := time.Millisecond + i.pickDuration(MaxLinkDelay)
-		i.LogEvent("delay is %s", delay)
-		return i.addRule(proxy.Rule{Delay: delay, Matches: NewIsolationRule(target.Name).Matches}), nil
-	}}
+	Delay = Fault{Name: "delay",
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			delay := time.Millisecond + i.pickDuration(MaxLinkDelay)
+			i.LogEvent("delay is %s", delay)
+			return i.addRule(proxy.Rule{Delay: delay, Matches: NewIsolationRule(target.Name).Matches}), nil
+		}}
 
 	// DeposeUnnoticed delivers the batches of a sequencer after its successor has taken over, and
 	// before the sequencer itself can learn that. They arrive after the successor's first batches or
@@ -77,7 +89,8 @@ var (
 		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			newRule := func(frameTypes ...wire.Type) proxy.Rule {
 				return proxy.Rule{Matches: func(link proxy.Link) bool {
-					return link.From == target.Name && link.Service == store.Service && slices.Contains(frameTypes, link.FrameType)
+					return link.From == target.Name && link.Service == store.Service &&
+						slices.Contains(frameTypes, link.FrameType)
 				}}
 			}
 			releaseBatches := i.Network.AddRule(newRule(store.TypeCommit))
@@ -93,7 +106,9 @@ var (
 				return leaseRule.Matches(link) || (link.Service == verdict.Service && getPeer(link, target.Name) != "")
 			}})
 			// The stores vacate the lease of a holder whose connection closes.
-			i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name && link.Service == store.Service })
+			i.Network.Reset(func(link proxy.Link) bool {
+				return link.From == target.Name && link.Service == store.Service
+			})
 			time.Sleep(takeoverDelay)
 			releaseBatches()
 			time.Sleep(takeoverDelay / 4)
@@ -112,10 +127,11 @@ var (
 			return heal, nil
 		}}
 
-	ResetConnections = Fault{Name: "connection-reset", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name })
-		return nil, nil
-	}}
+	ResetConnections = Fault{Name: "connection-reset",
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			i.Network.Reset(func(link proxy.Link) bool { return link.From == target.Name })
+			return nil, nil
+		}}
 )
 
 func isStore(name string) bool { return strings.HasPrefix(name, string(devcluster.RoleStore)) }
@@ -134,9 +150,12 @@ func getPeer(link proxy.Link, name string) string {
 }
 
 func newPartition(faultName string, isCut func(link proxy.Link, name string) bool) Fault {
-	return Fault{Name: faultName, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool { return link.From != link.To && isCut(link, target.Name) }}), nil
-	}}
+	return Fault{Name: faultName,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			return i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+				return link.From != link.To && isCut(link, target.Name)
+			}}), nil
+		}}
 }
 
 // addRule returns a function that removes rule. The frames that it held then either arrive late

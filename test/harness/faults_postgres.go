@@ -53,9 +53,10 @@ func NewPostgresFaults(database *pgcluster.Cluster) []Fault {
 			database.GetPrimary().Kill()
 			return promoteStandby(ctx)
 		}),
-		newFault("postgres-promote-beside-primary", false, func(ctx context.Context, _ *Injector) (func() error, error) {
-			return promoteStandby(ctx)
-		}),
+		newFault("postgres-promote-beside-primary", false,
+			func(ctx context.Context, _ *Injector) (func() error, error) {
+				return promoteStandby(ctx)
+			}),
 		// The primary restarts with commits that no standby has, and is then lost.
 		newFault("postgres-lose-unreplicated", false, func(ctx context.Context, i *Injector) (func() error, error) {
 			primary := database.GetPrimary()

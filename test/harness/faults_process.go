@@ -16,22 +16,25 @@ import (
 
 // Faults of processes and of their clocks.
 var (
-	Kill = Fault{Name: "sigkill", Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		i.KillProcess(target)
-		return nil, nil
-	}}
+	Kill = Fault{Name: "sigkill",
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			i.KillProcess(target)
+			return nil, nil
+		}}
 
 	// KillAndRestart restarts its target before the other processes have reacted.
-	KillAndRestart = Fault{Name: "sigkill-restart", Inject: func(_ context.Context, _ *Injector, target *devcluster.Process) (func() error, error) {
-		target.Kill()
-		return nil, target.Start()
-	}}
+	KillAndRestart = Fault{Name: "sigkill-restart",
+		Inject: func(_ context.Context, _ *Injector, target *devcluster.Process) (func() error, error) {
+			target.Kill()
+			return nil, target.Start()
+		}}
 
 	Terminate = Fault{Name: "sigterm", Inject: terminateProcess}
 
-	Pause = Fault{Name: "sigstop", Inject: func(_ context.Context, _ *Injector, target *devcluster.Process) (func() error, error) {
-		return func() error { return SendSignal(target, syscall.SIGCONT) }, SendSignal(target, syscall.SIGSTOP)
-	}}
+	Pause = Fault{Name: "sigstop",
+		Inject: func(_ context.Context, _ *Injector, target *devcluster.Process) (func() error, error) {
+			return func() error { return SendSignal(target, syscall.SIGCONT) }, SendSignal(target, syscall.SIGSTOP)
+		}}
 
 	KillAll = Fault{Name: "sigkill-all", Target: faultplan.WholeCluster, MayBlock: true,
 		Inject: func(_ context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
@@ -47,11 +50,14 @@ var (
 		}}
 
 	// ClockJump is never healed: the offset lasts until the next jump of the same store.
-	ClockJump = Fault{Name: "clock-jump", Target: faultplan.AnyStore, Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
-		offset := pickElement(i.Random, []time.Duration{0, 3 * time.Second, 10 * time.Minute, 100 * time.Hour}) * time.Duration(1-2*i.Random.IntN(2))
-		i.LogEvent("clock offset is %s", offset)
-		return nil, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.ClockOffset = offset })
-	}}
+	ClockJump = Fault{Name: "clock-jump", Target: faultplan.AnyStore,
+		Inject: func(_ context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
+			offset := pickElement(i.Random, []time.Duration{
+				0, 3 * time.Second, 10 * time.Minute, 100 * time.Hour,
+			}) * time.Duration(1-2*i.Random.IntN(2))
+			i.LogEvent("clock offset is %s", offset)
+			return nil, i.UpdateSettings(target, func(settings *faultfs.Settings) { settings.ClockOffset = offset })
+		}}
 )
 
 // SendSignal is Process.Signal, but succeeds for a process that has exited.

@@ -33,14 +33,16 @@ var (
 
 	// ReplaceLostStore completes before the other faults, because a replica that restarted
 	// meanwhile would rightly wait for the lost one.
-	ReplaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true,
+	ReplaceLostStore = Fault{Name: "replace-lost-store", Target: faultplan.AnyStore, IsExclusive: true,
+		IsDestructive: true,
 		Inject: func(ctx context.Context, i *Injector, target *devcluster.Process) (func() error, error) {
 			target.Kill()
 			return nil, errors.Join(i.replaceStore(ctx, target), i.retireStore(target))
 		}}
 
 	SplitAndMove = newLayoutChange("split-and-move", func(ctx context.Context, i *Injector) error {
-		return errors.Join(i.RunClusterCommand(ctx, "split", "--no-wait", workload.PickSplitKey(i.Random)), i.RunClusterCommand(ctx, "rebalance", "--no-wait"))
+		return errors.Join(i.RunClusterCommand(ctx, "split", "--no-wait", workload.PickSplitKey(i.Random)),
+			i.RunClusterCommand(ctx, "rebalance", "--no-wait"))
 	})
 
 	AddPartition = newLayoutChange("add-partition", func(ctx context.Context, i *Injector) error {
@@ -57,7 +59,9 @@ var (
 func newLayoutChange(name string, change func(context.Context, *Injector) error) Fault {
 	return Fault{Name: name, Target: faultplan.WholeCluster, IsExclusive: true,
 		Inject: func(ctx context.Context, i *Injector, _ *devcluster.Process) (func() error, error) {
-			i.afterRecovery = append(i.afterRecovery, func(ctx context.Context) error { return i.RunClusterCommand(ctx, "rebalance") })
+			i.afterRecovery = append(i.afterRecovery, func(ctx context.Context) error {
+				return i.RunClusterCommand(ctx, "rebalance")
+			})
 			return nil, change(ctx, i)
 		}}
 }
@@ -70,7 +74,8 @@ func (c *Cluster) RunClusterCommand(ctx context.Context, arguments ...string) er
 	for _, store := range c.Stores {
 		addresses = append(addresses, c.GetAdvertisedAddress(store))
 	}
-	output, err := c.RunCommand(ctx, slices.Concat([]string{"cluster", "--stores", strings.Join(addresses, ",")}, arguments)...)
+	output, err := c.RunCommand(ctx,
+		slices.Concat([]string{"cluster", "--stores", strings.Join(addresses, ",")}, arguments)...)
 	c.LogEvent("cluster %v: %q", arguments, output)
 	if err != nil {
 		return fmt.Errorf("%v: %w", arguments, err)
@@ -102,7 +107,8 @@ func (i *Injector) replaceStore(ctx context.Context, old *devcluster.Process, fl
 	}); err != nil {
 		return err
 	}
-	return i.RunClusterCommand(ctx, append([]string{"replace", old.Name, i.GetAdvertisedAddress(replacement)}, flags...)...)
+	return i.RunClusterCommand(ctx,
+		append([]string{"replace", old.Name, i.GetAdvertisedAddress(replacement)}, flags...)...)
 }
 
 // retireStore stops and erases a removed store, which the next replacement adds again.

@@ -86,7 +86,8 @@ func (i *Injector) pickTarget(fault Fault, status *seqkv.ClusterStatus) *devclus
 		candidates, leader = i.Nodes, status.Sequencer
 	}
 	target := pickElement(i.Random, candidates)
-	prefersLeader := i.Random.IntN(2) == 0 || fault.Target == faultplan.Sequencer || fault.Target == faultplan.StoreLeader
+	prefersLeader := i.Random.IntN(2) == 0 || fault.Target == faultplan.Sequencer ||
+		fault.Target == faultplan.StoreLeader
 	if process := i.FindProcess(leader); prefersLeader && process != nil {
 		return process
 	}
@@ -106,7 +107,8 @@ func (i *Injector) RunRound(ctx context.Context, faults ...Fault) error {
 	if err != nil {
 		return err
 	}
-	i.LogEvent("round begins: sequencer %s, store leader %s, epoch %d, version %d", status.Sequencer, status.StoreLeader, status.Epoch, status.Version)
+	i.LogEvent("round begins: sequencer %s, store leader %s, epoch %d, version %d", status.Sequencer,
+		status.StoreLeader, status.Epoch, status.Version)
 	defer i.watchClockStep()()
 	var heals []func() error
 	var targets []*devcluster.Process
@@ -183,7 +185,8 @@ func (i *Injector) recoverProcesses(ctx context.Context) (err error) {
 	for _, process := range i.GetProcesses() {
 		if !process.IsRunning() && !i.mayExit[process] {
 			err = errors.Join(err, fmt.Errorf("%s exited without cause (%s); end of %s:\n%s",
-				process.Name, process.GetChild().GetExitStatus(), process.LogPath, devcluster.ReadLogTail(process.LogPath)))
+				process.Name, process.GetChild().GetExitStatus(), process.LogPath, devcluster.ReadLogTail(
+					process.LogPath)))
 		}
 	}
 	clear(i.mayExit)

@@ -102,7 +102,8 @@ type Report struct {
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d operations, outcomes %v, errors %v, violations %v", r.OperationCount, r.StatusCounts, r.ErrorCounts, r.ViolationCounts)
+	fmt.Fprintf(&text, "%d operations, outcomes %v, errors %v, violations %v", r.OperationCount, r.StatusCounts,
+		r.ErrorCounts, r.ViolationCounts)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "\n%s: %s", violation.Rule, violation.Message)
 	}
@@ -137,7 +138,8 @@ type checker struct {
 // received, unless Options.HasOtherWriters is set, and an outcome for each.
 func Check(operations []Operation, options Options) *Report {
 	c := &checker{options: options, report: &Report{
-		OperationCount: len(operations), ViolationCounts: map[Rule]int{}, StatusCounts: map[Status]int{}, ErrorCounts: map[ErrorKind]int{},
+		OperationCount: len(operations), ViolationCounts: map[Rule]int{}, StatusCounts: map[Status]int{},
+		ErrorCounts: map[ErrorKind]int{},
 	}}
 	sorted := make([]*Operation, len(operations))
 	for index := range operations {
@@ -182,7 +184,8 @@ func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
 func (c *checker) orderCommits(ids []string) {
 	commits := slices.Clone(c.expiries)
 	for _, id := range ids {
-		if record := c.records[id]; record.transaction != nil && record.outcome != nil && record.outcome.Status == Committed {
+		if record := c.records[id]; record.transaction != nil && record.outcome != nil &&
+			record.outcome.Status == Committed {
 			commits = append(commits, record)
 		}
 	}
@@ -227,20 +230,25 @@ func (c *checker) replayCommits() {
 		c.latestStarts = append(c.latestStarts, latestStart)
 
 		if c.isDuplicateAt(transaction, previous) {
-			c.reportViolation(RuleSerializable, "%v committed although its idempotency key %q existed", commit.outcome, transaction.IdempotencyKey)
+			c.reportViolation(RuleSerializable, "%v committed although its idempotency key %q existed", commit.outcome,
+				transaction.IdempotencyKey)
 		}
 		if transaction.ReadVersion != nil && *transaction.ReadVersion > previous {
-			c.reportViolation(RuleSerializable, "%v committed with the future read version %d", commit.outcome, *transaction.ReadVersion)
+			c.reportViolation(RuleSerializable, "%v committed with the future read version %d", commit.outcome,
+				*transaction.ReadVersion)
 		}
 		if key, version, found := c.model.findOverwrite(transaction, previous); found {
-			c.reportViolation(RuleSerializable, "%v committed although version %d wrote %q after its read: %v", commit.outcome, version, key, transaction)
+			c.reportViolation(RuleSerializable, "%v committed although version %d wrote %q after its read: %v",
+				commit.outcome, version, key, transaction)
 		}
 		c.checkUnexpired(commit)
 		result := c.model.evaluate(transaction, previous)
 		if len(result.failures) > 0 {
-			c.reportViolation(RuleSerializable, "%v committed despite the failures %v: %v", commit.outcome, result.failures, transaction)
+			c.reportViolation(RuleSerializable, "%v committed despite the failures %v: %v", commit.outcome,
+				result.failures, transaction)
 		} else if !slices.Equal(result.addResults, commit.outcome.AddResults) {
-			c.reportViolation(RuleSerializable, "%v should have the add results %v: %v", commit.outcome, result.addResults, transaction)
+			c.reportViolation(RuleSerializable, "%v should have the add results %v: %v", commit.outcome,
+				result.addResults, transaction)
 		}
 		if transaction.IdempotencyKey != "" {
 			result.writes[transaction.IdempotencyKey] = cell{
@@ -324,20 +332,23 @@ func (c *checker) checkOperation(operation *Operation) {
 	if limit := c.options.MaxCallDuration; limit > 0 && !operation.IsManaged && duration > limit {
 		c.reportViolation(RuleBoundedCall, "call took %v, limit is %v: %v", duration, limit, operation)
 	}
-	isExpiredEarly := operation.Error == ErrorSnapshotExpired && (operation.AtVersion == nil || !c.canBeExpired(*operation.AtVersion, operation.End))
+	isExpiredEarly := operation.Error == ErrorSnapshotExpired &&
+		(operation.AtVersion == nil || !c.canBeExpired(*operation.AtVersion, operation.End))
 	if operation.Error == ErrorUnexpected || isExpiredEarly {
 		c.reportViolation(RuleValidRequest, "error %q: %v", operation.ErrorText, operation)
 	}
 	version := getObservedVersion(operation)
 	if !c.isReplayed(version) {
 		if c.report.ViolationCounts[RuleGapFree] == 0 {
-			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version, c.lastVersion, operation)
+			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version,
+				c.lastVersion, operation)
 		}
 		return
 	}
 	if bound := c.getUpperBound(operation.End); version > bound {
 		late := c.findCommit(bound + 1)
-		c.reportViolation(RuleRealTime, "%v was first sent at %d, after version %d was observed: %v", late.outcome, late.firstSent, version, operation)
+		c.reportViolation(RuleRealTime, "%v was first sent at %d, after version %d was observed: %v", late.outcome,
+			late.firstSent, version, operation)
 	}
 	switch {
 	case operation.Feed != nil:

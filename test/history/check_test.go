@@ -25,7 +25,9 @@ func newQuery(outcome Outcome) Operation {
 }
 
 func newRead(version uint64, item Item) Operation {
-	return Operation{Method: MethodRead, Keys: []string{item.Key}, Snapshot: &Snapshot{Version: version, Items: []Item{item}}}
+	return Operation{
+		Method: MethodRead, Keys: []string{item.Key}, Snapshot: &Snapshot{Version: version, Items: []Item{item}},
+	}
 }
 
 func newScan(request Scan, page Snapshot) Operation {
@@ -66,14 +68,17 @@ func TestCheck(t *testing.T) {
 		return Outcome{ID: "3", Status: Committed, Version: 3, AddResults: []AddResult{{0, number}}}
 	}
 	requiresAbsentB := Transaction{Conditions: []Condition{{Kind: RequireAbsent, Key: "b"}}}
-	deletesLetters := newCommit(Transaction{Mutations: []Mutation{{Kind: DeleteRange, Key: "a", End: "c"}}}, newWinner("3", 3))
+	deletesLetters := newCommit(Transaction{Mutations: []Mutation{{Kind: DeleteRange, Key: "a", End: "c"}}},
+		newWinner("3", 3))
 	aborted, third, put := Outcome{ID: "3", Status: Aborted}, newWinner("3", 3), newPut("c", "")
 
 	for name, test := range map[string]struct {
 		expected   Rule
 		operations []Operation
 	}{
-		"fresh read":                {"", []Operation{newRead(2, itemB), newRead(2, Item{Key: "once", Value: "1", Version: 1, Exists: true})}},
+		"fresh read": {
+			"", []Operation{newRead(2, itemB), newRead(2, Item{Key: "once", Value: "1", Version: 1, Exists: true})},
+		},
 		"read concurrent with put":  {"", []Operation{setInterval(newRead(1, Item{Key: "b"}), 12, 30)}},
 		"stale read":                {RuleFreshRead, []Operation{newRead(1, Item{Key: "b"})}},
 		"lost write":                {RuleSnapshot, []Operation{newRead(2, Item{Key: "b"})}},
@@ -89,58 +94,108 @@ func TestCheck(t *testing.T) {
 			newScan(Scan{letters, 1, true}, Snapshot{2, []Item{itemB}, true, "b", Range{"b", "c"}}),
 			newScan(Scan{letters, 9, true}, Snapshot{2, []Item{itemB, itemA}, false, "", letters}),
 		}},
-		"scan omits a row":       {RuleSnapshot, []Operation{newScan(Scan{letters, 9, false}, Snapshot{2, []Item{itemA}, false, "", letters})}},
-		"scan covers too little": {RuleSnapshot, []Operation{newScan(Scan{letters, 9, false}, Snapshot{2, []Item{itemA}, false, "", Range{"a", "b"}})}},
-		"scan exceeds its limit": {RuleSnapshot, []Operation{newScan(Scan{letters, 1, false}, Snapshot{2, []Item{itemA, itemB}, false, "", letters})}},
+		"scan omits a row": {
+			RuleSnapshot, []Operation{newScan(Scan{letters, 9, false}, Snapshot{2, []Item{itemA}, false, "", letters})},
+		},
+		"scan covers too little": {
+			RuleSnapshot,
+			[]Operation{newScan(Scan{letters, 9, false}, Snapshot{2, []Item{itemA}, false, "", Range{"a", "b"}})},
+		},
+		"scan exceeds its limit": {
+			RuleSnapshot,
+			[]Operation{newScan(Scan{letters, 1, false}, Snapshot{2, []Item{itemA, itemB}, false, "", letters})},
+		},
 
 		"version gap":       {RuleGapFree, []Operation{newCommit(put, newWinner("3", 4))}},
 		"repeated version":  {RuleGapFree, []Operation{newCommit(put, newWinner("3", 2))}},
 		"versions reversed": {RuleRealTime, []Operation{newCommit(put, newWinner("4", 4)), newCommit(put, third)}},
 
-		"unaffected read":      {"", []Operation{newCommit(readsA, third)}},
-		"missed conflict":      {RuleSerializable, []Operation{newCommit(readsB, third)}},
-		"missed phantom":       {RuleSerializable, []Operation{newCommit(scansLetters, third)}},
-		"missed condition":     {RuleSerializable, []Operation{newCommit(requiresAbsentB, third)}},
-		"missed duplicate":     {RuleSerializable, []Operation{newCommit(first, third)}},
-		"future read version":  {RuleSerializable, []Operation{newCommit(Transaction{ReadVersion: new(uint64(9))}, third)}},
-		"add":                  {"", []Operation{newCommit(subtracts(5), added(0)), newRead(3, Item{"a", "0", 3, true, 0})}},
+		"unaffected read":  {"", []Operation{newCommit(readsA, third)}},
+		"missed conflict":  {RuleSerializable, []Operation{newCommit(readsB, third)}},
+		"missed phantom":   {RuleSerializable, []Operation{newCommit(scansLetters, third)}},
+		"missed condition": {RuleSerializable, []Operation{newCommit(requiresAbsentB, third)}},
+		"missed duplicate": {RuleSerializable, []Operation{newCommit(first, third)}},
+		"future read version": {
+			RuleSerializable, []Operation{newCommit(Transaction{ReadVersion: new(uint64(9))}, third)},
+		},
+		"add": {
+			"", []Operation{newCommit(subtracts(5), added(0)), newRead(3, Item{"a", "0", 3, true, 0})},
+		},
 		"wrong add result":     {RuleSerializable, []Operation{newCommit(subtracts(5), added(1))}},
 		"add passes its bound": {RuleSerializable, []Operation{newCommit(subtracts(6), added(-1))}},
 
-		"key conflict":            {"", []Operation{newCommit(readsB, lostTo(Conflict{Reason: ConflictKey, Key: "b", Version: 2}))}},
-		"range conflict":          {"", []Operation{newCommit(scansLetters, lostTo(Conflict{Reason: ConflictRange, Range: letters, Version: 2}))}},
-		"conflict without write":  {RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictKey, Key: "a", Version: 2}))}},
-		"conflict on unread key":  {RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictKey, Key: "b", Version: 2}))}},
-		"young read is too old":   {RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictTooOld}))}},
-		"old read is too old":     {"", []Operation{setInterval(newCommit(readsA, lostTo(Conflict{Reason: ConflictTooOld})), 6*time.Second, 7*time.Second)}},
-		"failed condition":        {"", []Operation{newCommit(requiresAbsentB, failedWith(Failure{KeyExists, 0, "b", 2, 0}))}},
-		"failed add":              {"", []Operation{newCommit(subtracts(6), failedWith(Failure{BelowMin, 0, "a", 1, 5}))}},
-		"add failed without need": {RuleJustified, []Operation{newCommit(subtracts(5), failedWith(Failure{BelowMin, 0, "a", 1, 5}))}},
+		"key conflict": {
+			"", []Operation{newCommit(readsB, lostTo(Conflict{Reason: ConflictKey, Key: "b", Version: 2}))},
+		},
+		"range conflict": {
+			"", []Operation{
+				newCommit(scansLetters, lostTo(Conflict{Reason: ConflictRange, Range: letters, Version: 2})),
+			},
+		},
+		"conflict without write": {
+			RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictKey, Key: "a", Version: 2}))},
+		},
+		"conflict on unread key": {
+			RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictKey, Key: "b", Version: 2}))},
+		},
+		"young read is too old": {
+			RuleJustified, []Operation{newCommit(readsA, lostTo(Conflict{Reason: ConflictTooOld}))},
+		},
+		"old read is too old": {
+			"", []Operation{
+				setInterval(newCommit(readsA, lostTo(Conflict{Reason: ConflictTooOld})), 6*time.Second, 7*time.Second),
+			},
+		},
+		"failed condition": {
+			"", []Operation{newCommit(requiresAbsentB, failedWith(Failure{KeyExists, 0, "b", 2, 0}))},
+		},
+		"failed add": {
+			"", []Operation{newCommit(subtracts(6), failedWith(Failure{BelowMin, 0, "a", 1, 5}))},
+		},
+		"add failed without need": {
+			RuleJustified, []Operation{newCommit(subtracts(5), failedWith(Failure{BelowMin, 0, "a", 1, 5}))},
+		},
 		"failure on stale state": {RuleJustified, []Operation{
-			newCommit(Transaction{Conditions: []Condition{{Kind: RequireExists, Key: "b"}}}, failedWith(Failure{KeyAbsent, 0, "b", 0, 0})),
+			newCommit(Transaction{Conditions: []Condition{{Kind: RequireExists, Key: "b"}}},
+				failedWith(Failure{KeyAbsent, 0, "b", 0, 0})),
 		}},
-		"duplicate":               {"", []Operation{newCommit(first, Outcome{ID: "3", Status: Duplicate, Version: 1})}},
-		"wrong duplicate version": {RuleJustified, []Operation{newCommit(first, Outcome{ID: "3", Status: Duplicate, Version: 2})}},
+		"duplicate": {"", []Operation{newCommit(first, Outcome{ID: "3", Status: Duplicate, Version: 1})}},
+		"wrong duplicate version": {
+			RuleJustified, []Operation{newCommit(first, Outcome{ID: "3", Status: Duplicate, Version: 2})},
+		},
 
 		"unknown then committed": {"", []Operation{newFailedCommit("3", put, ErrorUnknown), newQuery(third)}},
 		"unknown forever":        {RuleResolved, []Operation{newFailedCommit("3", put, ErrorUnknown)}},
 		"refused then aborted":   {"", []Operation{newFailedCommit("3", put, ErrorRefused), newQuery(aborted)}},
 		"refused but committed":  {RuleNoEffect, []Operation{newFailedCommit("3", put, ErrorRefused), newQuery(third)}},
-		"refused resend":         {"", []Operation{newFailedCommit("3", put, ErrorUnknown), newFailedCommit("3", put, ErrorRefused), newQuery(third)}},
-		"retried but committed":  {RuleNoEffect, []Operation{newFailedCommit("3", put, ErrorNoEffect), newQuery(third)}},
-		"query before commit":    {"", []Operation{newQuery(aborted), newCommit(put, aborted)}},
-		"commit then abort":      {RuleFinalOutcome, []Operation{newCommit(put, third), newQuery(aborted)}},
-		"abort without cause":    {RuleJustified, []Operation{newCommit(put, aborted)}},
-		"aborted but visible":    {RuleSnapshot, []Operation{newQuery(aborted), newCommit(put, aborted), newRead(2, Item{"c", "", 2, true, 0})}},
-		"commit time changes":    {RuleFinalOutcome, []Operation{newQuery(Outcome{ID: "2", Status: Committed, Version: 2, CommitTime: 1})}},
-		"lookup misses outcome":  {RuleFinalOutcome, []Operation{{Method: MethodLookupOutcome, ID: "2"}}},
+		"refused resend": {
+			"", []Operation{
+				newFailedCommit("3", put, ErrorUnknown), newFailedCommit("3", put, ErrorRefused), newQuery(third),
+			},
+		},
+		"retried but committed": {
+			RuleNoEffect, []Operation{newFailedCommit("3", put, ErrorNoEffect), newQuery(third)},
+		},
+		"query before commit": {"", []Operation{newQuery(aborted), newCommit(put, aborted)}},
+		"commit then abort":   {RuleFinalOutcome, []Operation{newCommit(put, third), newQuery(aborted)}},
+		"abort without cause": {RuleJustified, []Operation{newCommit(put, aborted)}},
+		"aborted but visible": {
+			RuleSnapshot,
+			[]Operation{newQuery(aborted), newCommit(put, aborted), newRead(2, Item{"c", "", 2, true, 0})},
+		},
+		"commit time changes": {
+			RuleFinalOutcome, []Operation{newQuery(Outcome{ID: "2", Status: Committed, Version: 2, CommitTime: 1})},
+		},
+		"lookup misses outcome": {RuleFinalOutcome, []Operation{{Method: MethodLookupOutcome, ID: "2"}}},
 
-		"reused ID":             {"", []Operation{newFailedCommit("2", put, ErrorReused)}},
-		"reused ID accepted":    {RuleContent, []Operation{newCommit(put, newWinner("2", 2))}},
-		"resend seen as reuse":  {RuleContent, []Operation{newFailedCommit("1", first, ErrorReused)}},
-		"unexpected error":      {RuleValidRequest, []Operation{{Method: MethodRead, Error: ErrorUnexpected}}},
-		"snapshot expired soon": {RuleValidRequest, []Operation{{Method: MethodRead, AtVersion: new(uint64(1)), Error: ErrorSnapshotExpired}}},
-		"slow call":             {RuleBoundedCall, []Operation{setInterval(newRead(2, itemB), 20, time.Minute)}},
+		"reused ID":            {"", []Operation{newFailedCommit("2", put, ErrorReused)}},
+		"reused ID accepted":   {RuleContent, []Operation{newCommit(put, newWinner("2", 2))}},
+		"resend seen as reuse": {RuleContent, []Operation{newFailedCommit("1", first, ErrorReused)}},
+		"unexpected error":     {RuleValidRequest, []Operation{{Method: MethodRead, Error: ErrorUnexpected}}},
+		"snapshot expired soon": {
+			RuleValidRequest, []Operation{{Method: MethodRead, AtVersion: new(uint64(1)), Error: ErrorSnapshotExpired}},
+		},
+		"slow call": {RuleBoundedCall, []Operation{setInterval(newRead(2, itemB), 20, time.Minute)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			operations := slices.Concat(prefix, test.operations)
@@ -153,7 +208,8 @@ func TestCheck(t *testing.T) {
 			if test.expected == "" {
 				require.Empty(t, report.Violations)
 			} else {
-				require.Equal(t, []Rule{test.expected}, slices.Collect(maps.Keys(report.ViolationCounts)), report.String())
+				require.Equal(t, []Rule{test.expected}, slices.Collect(maps.Keys(report.ViolationCounts)),
+					report.String())
 			}
 		})
 	}
@@ -176,7 +232,8 @@ func TestOtherWritersExplainOnlyGaps(t *testing.T) {
 func TestClockStepJustifiesOnlyConcurrentAborts(t *testing.T) {
 	operations := []Operation{setInterval(newCommit(newPut("a", ""), Outcome{ID: "1", Status: Aborted}), 10, 20)}
 	require.Empty(t, Check(operations, Options{ClockSteps: []Interval{{15, 30}}}).Violations)
-	require.Equal(t, 1, Check(operations, Options{ClockSteps: []Interval{{0, 5}, {25, 30}}}).ViolationCounts[RuleJustified])
+	require.Equal(t, 1,
+		Check(operations, Options{ClockSteps: []Interval{{0, 5}, {25, 30}}}).ViolationCounts[RuleJustified])
 }
 
 func TestEvaluateAdd(t *testing.T) {

@@ -51,13 +51,15 @@ func (c *checker) listCandidateVersions(r *record, lower, upper uint64) []uint64
 func (c *checker) isJustifiedAt(r *record, version uint64) bool {
 	transaction, outcome := r.transaction, r.outcome
 	if c.isDuplicateAt(transaction, version) {
-		return outcome.Status == Duplicate && outcome.Version == c.model.getItem(transaction.IdempotencyKey, version).Version
+		return outcome.Status == Duplicate &&
+			outcome.Version == c.model.getItem(transaction.IdempotencyKey, version).Version
 	}
 	switch outcome.Status {
 	case Conflicted:
 		return transaction.ReadVersion != nil && c.isConflictAt(r, version)
 	case ConditionFailed:
-		return len(outcome.Failures) > 0 && slices.Equal(outcome.Failures, c.model.evaluate(transaction, version).failures)
+		return len(outcome.Failures) > 0 &&
+			slices.Equal(outcome.Failures, c.model.evaluate(transaction, version).failures)
 	}
 	return false
 }
@@ -79,7 +81,8 @@ func (c *checker) isConflictAt(r *record, version uint64) bool {
 		return false
 	}
 	winner := c.findCommit(conflict.Version)
-	return winner != nil && readVersion < conflict.Version && conflict.Version <= version && writesInto(winner.transaction, overwritten) &&
+	return winner != nil && readVersion < conflict.Version && conflict.Version <= version &&
+		writesInto(winner.transaction, overwritten) &&
 		(conflict.WinnerID == "" || conflict.WinnerID == winner.id)
 }
 

@@ -102,7 +102,8 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 	for index, condition := range transaction.Conditions {
 		item := m.getItem(condition.Key, version)
 		if reason := evaluateCondition(condition, item); reason != "" {
-			result.failures = append(result.failures, Failure{Reason: reason, Index: index, Key: item.Key, Version: item.Version})
+			result.failures = append(result.failures,
+				Failure{Reason: reason, Index: index, Key: item.Key, Version: item.Version})
 		}
 	}
 	getCurrent := func(key string) cell {
@@ -128,7 +129,8 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 			number, reason := evaluateAdd(mutation, getCurrent(mutation.Key))
 			if reason != "" {
 				result.failures = append(result.failures, Failure{
-					Reason: reason, Index: index, Key: mutation.Key, Version: m.getItem(mutation.Key, version).Version, Number: number.Int64(),
+					Reason: reason, Index: index, Key: mutation.Key, Version: m.getItem(mutation.Key, version).Version,
+					Number: number.Int64(),
 				})
 				continue
 			}

@@ -10,7 +10,8 @@ func (c *checker) checkSnapshot(operation *Operation) {
 			c.reportViolation(RuleSnapshot, "read version differs from the requested one: %v", operation)
 		}
 	} else if bound := c.getLowerBound(operation.Start); snapshot.Version < bound {
-		c.reportViolation(RuleFreshRead, "read at version %d began after version %d was reported: %v", snapshot.Version, bound, operation)
+		c.reportViolation(RuleFreshRead, "read at version %d began after version %d was reported: %v",
+			snapshot.Version, bound, operation)
 	}
 	if operation.Method == MethodScan {
 		c.checkScan(operation)
@@ -33,7 +34,8 @@ func (c *checker) checkScan(operation *Operation) {
 	} else if page.More {
 		covered.End = page.ContinueKey
 	}
-	hasProgress := len(page.Items) > 0 && page.ContinueKey != "" && (request.Range.contains(page.ContinueKey) || page.ContinueKey == request.Range.End)
+	hasProgress := len(page.Items) > 0 && page.ContinueKey != "" &&
+		(request.Range.contains(page.ContinueKey) || page.ContinueKey == request.Range.End)
 	if page.Covered != covered || len(page.Items) > request.Limit || (page.More && !hasProgress) {
 		c.reportViolation(RuleSnapshot, "page of %d rows covers %q with more=%t and continue key %q: %v",
 			len(page.Items), page.Covered, page.More, page.ContinueKey, operation)
@@ -53,7 +55,8 @@ func (c *checker) compareItems(operation *Operation, expected []Item) {
 		index++
 	}
 	if index < len(actual) || index < len(expected) {
-		c.reportViolation(RuleSnapshot, "row %d at version %d is %v, expected %v: %v", index, operation.Snapshot.Version,
+		c.reportViolation(RuleSnapshot, "row %d at version %d is %v, expected %v: %v", index,
+			operation.Snapshot.Version,
 			actual[index:min(index+1, len(actual))], expected[index:min(index+1, len(expected))], operation)
 	}
 }

@@ -50,7 +50,8 @@ func (c *checker) collectRecords(sorted []*Operation) {
 			r.outcome, r.firstReported = operation.Outcome, operation.End
 			c.report.StatusCounts[r.outcome.Status]++
 		case !reflect.DeepEqual(r.outcome, operation.Outcome):
-			c.reportViolation(RuleFinalOutcome, "outcome %v at %d became %v: %v", r.outcome, r.firstReported, operation.Outcome, operation)
+			c.reportViolation(RuleFinalOutcome, "outcome %v at %d became %v: %v", r.outcome, r.firstReported,
+				operation.Outcome, operation)
 		}
 	}
 }
@@ -83,17 +84,22 @@ func (c *checker) checkRecord(r *record) {
 	switch {
 	case matchesAnyContent:
 	case r.firstSent > r.firstReported:
-		c.reportViolation(RuleNoEffect, "%v was reported at %d, when each request for it was refused or not yet sent", r.outcome, r.firstReported)
+		c.reportViolation(RuleNoEffect, "%v was reported at %d, when each request for it was refused or not yet sent",
+			r.outcome, r.firstReported)
 		r.firstSent = 0 // Reported once, not again as a breach of real-time order.
 	case r.outcome.Status == Aborted && c.hasDeadlines && len(r.transaction.ReadRanges) > 0:
 		// While expiry is behind, the sequencer may be unable to check a range.
-	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait && !c.hasClockStep(r.firstSent, r.firstReported):
-		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome, r.firstReported-r.firstSent)
+	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait &&
+		!c.hasClockStep(r.firstSent, r.firstReported):
+		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome,
+			r.firstReported-r.firstSent)
 	}
 }
 
 func (c *checker) hasClockStep(start, end time.Duration) bool {
-	return slices.ContainsFunc(c.options.ClockSteps, func(step Interval) bool { return step.Start <= end && start <= step.End })
+	return slices.ContainsFunc(c.options.ClockSteps, func(step Interval) bool {
+		return step.Start <= end && start <= step.End
+	})
 }
 
 // selectContent returns the content that got an outcome, or else content that was never answered

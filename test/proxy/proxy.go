@@ -192,7 +192,8 @@ func (n *Network) serveConnection(dialer net.Conn, name, target string) {
 		defer endForward()
 		n.copyFrames(ctx, forward, reader, acceptor, func() {})
 	})
-	n.copyFrames(ctx, backward, bufio.NewReader(acceptor), dialer, sync.OnceFunc(func() { context.AfterFunc(forwardEnded, reset) }))
+	n.copyFrames(ctx, backward, bufio.NewReader(acceptor), dialer,
+		sync.OnceFunc(func() { context.AfterFunc(forwardEnded, reset) }))
 	directions.Wait()
 }
 
@@ -206,7 +207,13 @@ type queuedFrame struct {
 // copyFrames forwards one direction and then its end. Frames that were read are delivered even if
 // their sender has closed the connection, so a held request can arrive late. It calls
 // reportClosed when the destination has closed.
-func (n *Network) copyFrames(ctx context.Context, link Link, source *bufio.Reader, destination net.Conn, reportClosed func()) {
+func (n *Network) copyFrames(
+	ctx context.Context,
+	link Link,
+	source *bufio.Reader,
+	destination net.Conn,
+	reportClosed func(),
+) {
 	queue := make(chan queuedFrame, maxQueuedFrames)
 	n.group.Go(func() {
 		defer close(queue)

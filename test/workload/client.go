@@ -125,9 +125,10 @@ func (c *Client) recordOutcomeCall(
 // Commit sends transaction, which must not be modified afterwards, with the given ID.
 func (c *Client) Commit(ctx context.Context, id string, transaction *history.Transaction) history.Operation {
 	operation := history.Operation{Method: history.MethodCommit, ID: id, Transaction: transaction}
-	return c.recordOutcomeCall(ctx, operation, func(db *seqkv.DB, ctx context.Context, id seqkv.ID) (*seqkv.Outcome, error) {
-		return db.Commit(ctx, encodeTransaction(id, transaction))
-	})
+	return c.recordOutcomeCall(ctx, operation,
+		func(db *seqkv.DB, ctx context.Context, id seqkv.ID) (*seqkv.Outcome, error) {
+			return db.Commit(ctx, encodeTransaction(id, transaction))
+		})
 }
 
 // GetOutcome queries id, which aborts it if it is undecided.
@@ -137,7 +138,8 @@ func (c *Client) GetOutcome(ctx context.Context, id string) history.Operation {
 
 // LookupOutcome looks id up without changing it.
 func (c *Client) LookupOutcome(ctx context.Context, id string) history.Operation {
-	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodLookupOutcome, ID: id}, (*seqkv.DB).LookupOutcome)
+	return c.recordOutcomeCall(ctx, history.Operation{Method: history.MethodLookupOutcome, ID: id},
+		(*seqkv.DB).LookupOutcome)
 }
 
 // Probe reads a key that only this client writes and commits a write based on that read. It returns
@@ -150,6 +152,7 @@ func (c *Client) Probe(ctx context.Context) history.Operation {
 	}
 	id := c.recorder.NewID(0)
 	return c.Commit(ctx, id, &history.Transaction{
-		ReadVersion: &read.Snapshot.Version, ReadKeys: keys, Mutations: []history.Mutation{{Kind: history.Put, Key: keys[0], Value: id}},
+		ReadVersion: &read.Snapshot.Version, ReadKeys: keys,
+		Mutations: []history.Mutation{{Kind: history.Put, Key: keys[0], Value: id}},
 	})
 }

@@ -55,20 +55,26 @@ func encodeRange(keyRange history.Range) seqkv.Range {
 }
 
 func encodeScan(scan history.Scan) seqkv.ScanRequest {
-	return seqkv.ScanRequest{Start: []byte(scan.Range.Start), End: []byte(scan.Range.End), Limit: scan.Limit, Reverse: scan.Reverse}
+	return seqkv.ScanRequest{
+		Start: []byte(scan.Range.Start), End: []byte(scan.Range.End), Limit: scan.Limit, Reverse: scan.Reverse,
+	}
 }
 
 func encodeTransaction(id seqkv.ID, transaction *history.Transaction) *seqkv.Transaction {
 	encoded := &seqkv.Transaction{
 		ID: id, IdempotencyKey: append([]byte(nil), transaction.IdempotencyKey...),
 		IdempotencyTTL: transaction.IdempotencyTTL,
-		ReadKeys:       mapSlice(transaction.ReadKeys, encodeKey), ReadRanges: mapSlice(transaction.ReadRanges, encodeRange),
+		ReadKeys:       mapSlice(transaction.ReadKeys, encodeKey),
+		ReadRanges:     mapSlice(transaction.ReadRanges, encodeRange),
 		Conditions: mapSlice(transaction.Conditions, func(c history.Condition) seqkv.Condition {
-			return seqkv.Condition{Kind: conditionKinds[c.Kind], Key: []byte(c.Key), Value: []byte(c.Value), Version: c.Version}
+			return seqkv.Condition{
+				Kind: conditionKinds[c.Kind], Key: []byte(c.Key), Value: []byte(c.Value), Version: c.Version,
+			}
 		}),
 		Mutations: mapSlice(transaction.Mutations, func(m history.Mutation) seqkv.Mutation {
 			mutation := seqkv.Mutation{
-				Kind: mutationKinds[m.Kind], Key: []byte(m.Key), Value: []byte(m.Value), End: []byte(m.End), Delta: m.Delta, Clamp: m.Clamp,
+				Kind: mutationKinds[m.Kind], Key: []byte(m.Key), Value: []byte(m.Value), End: []byte(m.End),
+				Delta: m.Delta, Clamp: m.Clamp,
 				TTL: m.TTL,
 			}
 			mutation.Min, mutation.HasMin = splitOptional(m.Min)
@@ -95,7 +101,8 @@ func decodeSnapshot(version uint64, items []seqkv.Item) *history.Snapshot {
 
 func decodePage(response *seqkv.ScanResponse) *history.Snapshot {
 	page := decodeSnapshot(response.ReadVersion, response.Entries)
-	page.More, page.ContinueKey, page.Covered = response.More, string(response.ContinueKey), decodeRange(response.Covered)
+	page.More, page.ContinueKey, page.Covered = response.More, string(response.ContinueKey),
+		decodeRange(response.Covered)
 	return page
 }
 
@@ -104,17 +111,22 @@ func decodeOutcome(outcome *seqkv.Outcome) *history.Outcome {
 		return nil
 	}
 	decoded := &history.Outcome{
-		ID: outcome.ID.String(), Status: statuses[outcome.Status], Version: outcome.Version, CommitTime: outcome.CommitTime,
+		ID: outcome.ID.String(), Status: statuses[outcome.Status], Version: outcome.Version,
+		CommitTime: outcome.CommitTime,
 		AddResults: mapSlice(outcome.AddResults, func(result seqkv.AddResult) history.AddResult {
 			return history.AddResult{Index: result.Index, Number: result.Number}
 		}),
 		Failures: mapSlice(outcome.Failures, func(f seqkv.Failure) history.Failure {
-			return history.Failure{Reason: failureReasons[f.Reason], Index: f.Index, Key: string(f.Key), Version: f.Version, Number: f.Number}
+			return history.Failure{
+				Reason: failureReasons[f.Reason], Index: f.Index, Key: string(f.Key),
+				Version: f.Version, Number: f.Number,
+			}
 		}),
 	}
 	if conflict := outcome.Conflict; conflict != nil {
 		decoded.Conflict = history.Conflict{
-			Reason: conflictReasons[conflict.Reason], Key: string(conflict.Key), Range: decodeRange(conflict.Range), Version: conflict.Version,
+			Reason: conflictReasons[conflict.Reason], Key: string(conflict.Key), Range: decodeRange(conflict.Range),
+			Version: conflict.Version,
 		}
 		if !conflict.WinnerID.IsZero() {
 			decoded.Conflict.WinnerID = conflict.WinnerID.String()
@@ -125,7 +137,8 @@ func decodeOutcome(outcome *seqkv.Outcome) *history.Outcome {
 
 // classifyError returns what err promises about a call of method.
 func classifyError(method history.Method, err error) history.ErrorKind {
-	isTransient := errors.Is(err, seqkv.ErrUnavailable) || errors.Is(err, seqkv.ErrDeadlineExceeded) || errors.Is(err, seqkv.ErrCanceled)
+	isTransient := errors.Is(err, seqkv.ErrUnavailable) || errors.Is(err, seqkv.ErrDeadlineExceeded) ||
+		errors.Is(err, seqkv.ErrCanceled)
 	switch {
 	case errors.Is(err, ErrNodeLost):
 		return history.ErrorUnknown

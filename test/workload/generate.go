@@ -27,7 +27,8 @@ func GetPlayerPrefix(player int) string { return fmt.Sprintf("member/%02d/", pla
 
 // KeyRanges cover every key of the workload and none of "seqkv bench".
 var KeyRanges = []history.Range{
-	{Start: "a/once/", End: "a/once0"}, {Start: "hot/counter/", End: "hot/counter0"}, {Start: "member/", End: "member0"},
+	{Start: "a/once/", End: "a/once0"}, {Start: "hot/counter/", End: "hot/counter0"},
+	{Start: "member/", End: "member0"},
 	{Start: "reused", End: "reused0"}, {Start: "z/once/", End: "z/once0"},
 }
 

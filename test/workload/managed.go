@@ -63,7 +63,10 @@ func (c *Client) runAttempt(ctx context.Context, tx *seqkv.Txn, plan ManagedPlan
 	}
 	read.Snapshot = decodeSnapshot(page.ReadVersion, items)
 	c.recorder.Add(read)
-	scan := history.Operation{Method: history.MethodScan, Scan: &plan.Scan, AtVersion: &read.Snapshot.Version, Start: read.End, Snapshot: decodePage(page)}
+	scan := history.Operation{
+		Method: history.MethodScan, Scan: &plan.Scan, AtVersion: &read.Snapshot.Version, Start: read.End,
+		Snapshot: decodePage(page),
+	}
 	c.finishOperation(&scan, nil)
 
 	for _, mutation := range plan.Mutations {

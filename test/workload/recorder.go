@@ -133,7 +133,13 @@ func Complete(ctx context.Context, clients []*Client, keyRanges ...history.Range
 	return completeExpiries(ctx, clients)
 }
 
-func resolveID(ctx context.Context, client *Client, id string, isDecided bool, transactions []*history.Transaction) error {
+func resolveID(
+	ctx context.Context,
+	client *Client,
+	id string,
+	isDecided bool,
+	transactions []*history.Transaction,
+) error {
 	getOutcome := client.GetOutcome
 	if isDecided {
 		getOutcome = client.LookupOutcome
@@ -150,12 +156,15 @@ func resolveID(ctx context.Context, client *Client, id string, isDecided bool, t
 func RetryCall(ctx context.Context, call func() history.Operation) (history.Operation, error) {
 	for {
 		operation := call()
-		if !slices.Contains([]history.ErrorKind{history.ErrorUnknown, history.ErrorRefused, history.ErrorSnapshotExpired}, operation.Error) {
+		if !slices.Contains([]history.ErrorKind{
+			history.ErrorUnknown, history.ErrorRefused, history.ErrorSnapshotExpired,
+		}, operation.Error) {
 			return operation, nil
 		}
 		select {
 		case <-ctx.Done():
-			return operation, fmt.Errorf("%s through %s: %w; last error: %s", operation.Method, operation.Node, ctx.Err(), operation.ErrorText)
+			return operation, fmt.Errorf("%s through %s: %w; last error: %s", operation.Method, operation.Node,
+				ctx.Err(), operation.ErrorText)
 		case <-time.After(errorDelay):
 		}
 	}

@@ -25,7 +25,8 @@ func (w *worker) runLongSnapshots(ctx context.Context) {
 			continue
 		}
 		end := time.Now().Add(time.Duration(w.Int64N(int64(maxLongSnapshotAge))))
-		for time.Now().Before(end) && !errors.Is(err, seqkv.ErrSnapshotExpired) && wakeup.Sleep(ctx, longSnapshotPause) {
+		for time.Now().Before(end) && !errors.Is(err, seqkv.ErrSnapshotExpired) &&
+			wakeup.Sleep(ctx, longSnapshotPause) {
 			scan := history.Scan{Range: w.pickRange(), Limit: 1 + w.IntN(finalScanPageRows), Reverse: w.hasChance(50)}
 			err = pickOne(w.generator, w.clients...).scanSnapshot(ctx, id, scan)
 		}

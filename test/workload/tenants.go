@@ -48,7 +48,8 @@ func (g generator) buildTenantWrite() *history.Transaction {
 	transaction := &history.Transaction{}
 	for index := range playerCount * itemCount {
 		key := g.tenantPrefix + GetPlayerPrefix(index/itemCount) + "item/" + strconv.Itoa(index%itemCount)
-		transaction.Mutations = append(transaction.Mutations, history.Mutation{Kind: history.Put, Key: key, Value: pickOne(g, getTenantValues()...)})
+		transaction.Mutations = append(transaction.Mutations,
+			history.Mutation{Kind: history.Put, Key: key, Value: pickOne(g, getTenantValues()...)})
 	}
 	return transaction
 }
@@ -86,7 +87,8 @@ func (w *worker) switchTenant(tenantCount int) {
 	case choice < 20:
 		w.tenantPrefix = ""
 	case choice < 60:
-		w.tenantPrefix = getTenantPrefix(int(w.home.recorder.Now()/sharedTenantInterval) * sharedTenantStride % tenantCount)
+		w.tenantPrefix = getTenantPrefix(
+			int(w.home.recorder.Now()/sharedTenantInterval) * sharedTenantStride % tenantCount)
 	default:
 		w.tenantPrefix = getTenantPrefix(w.IntN(tenantCount))
 		// Deletes and short values would otherwise shrink the data.

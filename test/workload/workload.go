@@ -217,7 +217,8 @@ func (w *worker) submitTransaction(transaction *history.Transaction) {
 
 	var race sync.WaitGroup
 	if w.hasChance(15) {
-		call, client, delay := w.pickRepetition(request), pickOne(w.generator, w.clients...), time.Duration(w.IntN(3000))*time.Microsecond
+		call, client, delay := w.pickRepetition(request), pickOne(w.generator,
+			w.clients...), time.Duration(w.IntN(3000))*time.Microsecond
 		race.Go(func() {
 			time.Sleep(delay)
 			callWithTimeout(client, call)
@@ -257,7 +258,8 @@ func (w *worker) pickRepetition(request history.Operation) func(context.Context,
 			client.LookupOutcome(ctx, request.ID)
 		default:
 			other := *request.Transaction
-			other.Mutations = append(slices.Clip(other.Mutations), history.Mutation{Kind: history.Put, Key: "reused", Value: request.ID})
+			other.Mutations = append(slices.Clip(other.Mutations),
+				history.Mutation{Kind: history.Put, Key: "reused", Value: request.ID})
 			client.Commit(ctx, request.ID, &other)
 		}
 	}

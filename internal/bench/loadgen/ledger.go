@@ -32,7 +32,9 @@ const (
 )
 
 func (s State) String() string {
-	names := [...]string{"free", "pending", "committed", "read_only", "refused", "given_up", "error", "wrong_answer", "dropped"}
+	names := [...]string{
+		"free", "pending", "committed", "read_only", "refused", "given_up", "error", "wrong_answer", "dropped",
+	}
 	if int(s) < len(names) {
 		return names[s]
 	}

@@ -24,7 +24,8 @@ func collectRecords(ledger *ledger, workerExited bool) (records []Record) {
 func TestLedgerLayoutIsFrozen(t *testing.T) {
 	var r Record
 	require.Equal(t, []uintptr{8, 12, 16, 24, 32, 48, 56, 60}, []uintptr{
-		unsafe.Offsetof(r.State), unsafe.Offsetof(r.LatenessMicroseconds), unsafe.Offsetof(r.Start), unsafe.Offsetof(r.End),
+		unsafe.Offsetof(r.State), unsafe.Offsetof(r.LatenessMicroseconds), unsafe.Offsetof(r.Start),
+		unsafe.Offsetof(r.End),
 		unsafe.Offsetof(r.ID), unsafe.Offsetof(r.Version), unsafe.Offsetof(r.Attempts), unsafe.Offsetof(r.Tag),
 	})
 	require.Equal(t, []int{64, 64, 2, 8}, []int{headerBytes, recordBytes, int(StateCommitted), int(StateDropped)})

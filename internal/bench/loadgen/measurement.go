@@ -150,8 +150,11 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 
 // Validate checks a Measurement that was decoded from JSON.
 func (m *Measurement) Validate() error {
-	if m == nil || m.Latencies.Successes.values == nil || m.Lateness.values == nil || m.Counters == nil || m.Errors == nil ||
-		slices.ContainsFunc(m.Intervals, func(i *Interval) bool { return i == nil || i.Latencies.Successes.values == nil }) {
+	if m == nil || m.Latencies.Successes.values == nil || m.Lateness.values == nil || m.Counters == nil ||
+		m.Errors == nil ||
+		slices.ContainsFunc(m.Intervals, func(i *Interval) bool {
+			return i == nil || i.Latencies.Successes.values == nil
+		}) {
 		return errors.New("measurement is incomplete")
 	}
 	// A recording of an earlier release has no size classes.

@@ -16,7 +16,9 @@ func newTestMeasurement() *Measurement {
 
 func addRecords(measurement *Measurement, count int, state State, offset, latency time.Duration) {
 	for range count {
-		measurement.add(&Record{State: state, Start: testStart.Add(offset), End: testStart.Add(offset + latency), Attempts: 1}, false)
+		measurement.add(&Record{
+			State: state, Start: testStart.Add(offset), End: testStart.Add(offset + latency), Attempts: 1,
+		}, false)
 	}
 }
 
@@ -48,7 +50,8 @@ func TestPhaseIncludesTransactionsInFlightAtItsStart(t *testing.T) {
 	steady, fault := measurement.BeginPhase(testStart), measurement.BeginPhase(testStart.Add(time.Second))
 	addRecords(measurement, 1, StateCommitted, 0, time.Millisecond)
 	addRecords(measurement, 1, StateCommitted, 999*time.Millisecond, 300*time.Millisecond)
-	require.Equal(t, []time.Duration{time.Millisecond, 300 * time.Millisecond}, []time.Duration{steady.Latencies.Longest, fault.Latencies.Longest})
+	require.Equal(t, []time.Duration{time.Millisecond, 300 * time.Millisecond},
+		[]time.Duration{steady.Latencies.Longest, fault.Latencies.Longest})
 }
 
 func TestMergedPartsEqualOneMeasurement(t *testing.T) {
@@ -56,7 +59,8 @@ func TestMergedPartsEqualOneMeasurement(t *testing.T) {
 	whole.Rate *= 2
 	for index, part := range parts {
 		for _, measurement := range []*Measurement{whole, part} {
-			addRecords(measurement, 500, StateCommitted, time.Duration(index)*time.Second, time.Duration(1+20*index)*time.Millisecond)
+			addRecords(measurement, 500, StateCommitted, time.Duration(index)*time.Second,
+				time.Duration(1+20*index)*time.Millisecond)
 			addRecords(measurement, index, StateError, 0, time.Second)
 		}
 	}

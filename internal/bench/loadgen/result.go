@@ -85,19 +85,20 @@ func (m *Measurement) GetResult() Result {
 	seconds := m.End.Sub(m.Start).Seconds()
 	count := latencies.GetSuccessCount() + latencies.FailedCount
 	result := Result{
-		Rate:                 math.Round(m.Rate*1000) / 1000,
-		DurationSeconds:      seconds,
-		CommittedPerSecond:   math.Round(float64(m.FinishedCount)/seconds*10) / 10,
-		P50:                  ToMilliseconds(latencies.GetQuantile(0.5)),
-		P99:                  ToMilliseconds(latencies.GetQuantile(0.99)),
-		P999:                 ToMilliseconds(latencies.GetQuantile(0.999)),
-		Max:                  ToMilliseconds(latencies.GetQuantile(1)),
-		Longest:              ToMilliseconds(latencies.Longest),
-		SuccessP99:           ToMilliseconds(latencies.Successes.getQuantile(0.99)),
-		SlowCount:            m.SlowCount,
-		FailedCount:          latencies.FailedCount,
-		ConflictRate:         float64(m.ConflictCount) / float64(max(m.AttemptCount, 1)),
-		IsSustained:          count > 0 && latencies.GetQuantile(0.99) < LatencyLimit && float64(latencies.FailedCount) <= maxFailedFraction*float64(count),
+		Rate:               math.Round(m.Rate*1000) / 1000,
+		DurationSeconds:    seconds,
+		CommittedPerSecond: math.Round(float64(m.FinishedCount)/seconds*10) / 10,
+		P50:                ToMilliseconds(latencies.GetQuantile(0.5)),
+		P99:                ToMilliseconds(latencies.GetQuantile(0.99)),
+		P999:               ToMilliseconds(latencies.GetQuantile(0.999)),
+		Max:                ToMilliseconds(latencies.GetQuantile(1)),
+		Longest:            ToMilliseconds(latencies.Longest),
+		SuccessP99:         ToMilliseconds(latencies.Successes.getQuantile(0.99)),
+		SlowCount:          m.SlowCount,
+		FailedCount:        latencies.FailedCount,
+		ConflictRate:       float64(m.ConflictCount) / float64(max(m.AttemptCount, 1)),
+		IsSustained: count > 0 && latencies.GetQuantile(0.99) < LatencyLimit &&
+			float64(latencies.FailedCount) <= maxFailedFraction*float64(count),
 		TransactionCount:     count,
 		ExcludedCount:        m.ExcludedCount,
 		StateCounts:          map[string]int64{},
@@ -144,5 +145,6 @@ func FormatLatency(milliseconds float64) string {
 // GetSummary returns the main figures as one line.
 func (r *Result) GetSummary() string {
 	return fmt.Sprintf("offered %.0f/s: committed %.0f/s, p50 %s, p99 %s, p99.9 %s, max %s, failed %d",
-		r.Rate, r.CommittedPerSecond, FormatLatency(r.P50), FormatLatency(r.P99), FormatLatency(r.P999), FormatLatency(r.Max), r.FailedCount)
+		r.Rate, r.CommittedPerSecond, FormatLatency(r.P50), FormatLatency(r.P99), FormatLatency(r.P999),
+		FormatLatency(r.Max), r.FailedCount)
 }

@@ -60,7 +60,10 @@ func TestSearchFindsHighestSustainedRate(t *testing.T) {
 			require.NoError(t, SearchRate(test.initial, func(rate float64) (*Result, error) {
 				require.False(t, seen[rate], "rate %g was tried twice", rate)
 				seen[rate] = true
-				result := &Result{IsSustained: rate <= test.capacity && rate != test.disturbed, CommittedPerSecond: min(rate, test.capacity)}
+				result := &Result{
+					IsSustained:        rate <= test.capacity && rate != test.disturbed,
+					CommittedPerSecond: min(rate, test.capacity),
+				}
 				if result.IsSustained {
 					best = max(best, rate)
 				}

@@ -62,8 +62,10 @@ func (m *Measurement) WriteTimeline(output io.Writer) error {
 	for _, start := range slices.Sorted(maps.Keys(m.timeline)) {
 		slot := m.timeline[start]
 		_, err := fmt.Fprintf(output,
-			"time=%s count=%d mean_ms=%d max_ms=%d max_node=%s slow_nodes=%d lateness_ms=%d retried=%d retried_max_ms=%d failed=%d\n",
-			time.Unix(0, int64(start)).Format(LogTimeFormat), slot.count, slot.totalLatency.Milliseconds()/int64(max(slot.count, 1)),
+			"time=%s count=%d mean_ms=%d max_ms=%d max_node=%s slow_nodes=%d lateness_ms=%d retried=%d "+
+				"retried_max_ms=%d failed=%d\n",
+			time.Unix(0, int64(start)).Format(LogTimeFormat), slot.count,
+			slot.totalLatency.Milliseconds()/int64(max(slot.count, 1)),
 			slot.longest.Milliseconds(), slot.longestWorker, len(slot.slowWorkers), slot.longestLateness.Milliseconds(),
 			slot.retriedCount, slot.longestWithRetries.Milliseconds(), slot.failedCount)
 		if err != nil {

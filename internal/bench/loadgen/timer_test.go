@@ -26,10 +26,14 @@ func BenchmarkTimerLateness(b *testing.B) {
 	timer, err := newArrivalTimer()
 	require.NoError(b, err)
 	defer timer.close()
-	waits := map[string]func(Time){"arrival": timer.waitUntil, "runtime": func(deadline Time) { time.Sleep(deadline.Sub(Now())) }}
+	waits := map[string]func(Time){"arrival": timer.waitUntil, "runtime": func(deadline Time) {
+		time.Sleep(deadline.Sub(Now()))
+	}}
 	for name, wait := range waits {
 		b.Run(name, func(b *testing.B) {
-			lateness, schedule, random := newHistogram(fineDigits), Schedule{End: Never, Rate: 150}, rand.New(rand.NewPCG(1, 2))
+			lateness, schedule, random := newHistogram(fineDigits), Schedule{
+				End: Never, Rate: 150,
+			}, rand.New(rand.NewPCG(1, 2))
 			for b.Loop() {
 				deadline := schedule.drawArrival(Now(), random)
 				wait(deadline)

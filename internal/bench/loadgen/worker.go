@@ -70,7 +70,9 @@ func (w *Worker) Start(ctx context.Context) error {
 	workerPool := w.workerPool
 	workerPool.mutex.Lock()
 	w.run = run
-	request := openRequest{ProtocolVersion: protocolVersion, Name: w.Name, Seed: workerPool.random.Uint64(), Config: config}
+	request := openRequest{
+		ProtocolVersion: protocolVersion, Name: w.Name, Seed: workerPool.random.Uint64(), Config: config,
+	}
 	workerPool.mutex.Unlock()
 	if err := w.call(ctx, request); err != nil {
 		return err

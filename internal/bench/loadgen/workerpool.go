@@ -210,7 +210,8 @@ func (p *WorkerPool) Finish(ctx context.Context) (*Measurement, error) {
 	deadline := Now().Add(finishTimeout)
 	for pendingCount := p.Collect(); pendingCount > 0; pendingCount = p.Collect() {
 		if Now() > deadline {
-			return nil, fmt.Errorf("%d transactions have no result %s after the last arrival", pendingCount, finishTimeout)
+			return nil, fmt.Errorf("%d transactions have no result %s after the last arrival",
+				pendingCount, finishTimeout)
 		}
 		if err := SleepUntil(ctx, Now().Add(collectInterval)); err != nil {
 			return nil, err

@@ -64,8 +64,10 @@ func (t *testTarget) Close() error { return nil }
 
 func newWorkerPoolOptions(t *testing.T, workerCount int, delay time.Duration) WorkerPoolOptions {
 	return WorkerPoolOptions{
-		Command: []string{os.Args[0]}, Environment: []string{workerVariable + "=1"}, WorkerCount: workerCount, FirstNumber: 1,
-		LogDirectory: t.TempDir(), Seed: 1, Configure: func(worker *Worker) { worker.Config = &testTarget{Delay: delay} },
+		Command: []string{os.Args[0]}, Environment: []string{workerVariable + "=1"},
+		WorkerCount: workerCount, FirstNumber: 1,
+		LogDirectory: t.TempDir(), Seed: 1,
+		Configure: func(worker *Worker) { worker.Config = &testTarget{Delay: delay} },
 	}
 }
 

@@ -106,7 +106,8 @@ func (n Network) addHost(name string, index int) error {
 	n[name] = host
 	replacer := strings.NewReplacer("LINK", host.routerLink, "MAC", hardwareAddress, "MTU", fmt.Sprint(mtu),
 		"HOST", host.Address, "ROUTER", routerAddress, "NAMESPACE", path)
-	err = runIP(nil, replacer.Replace(`link add LINK address MAC mtu MTU type veth peer name eth0 address MAC mtu MTU netns NAMESPACE
+	err = runIP(nil,
+		replacer.Replace(`link add LINK address MAC mtu MTU type veth peer name eth0 address MAC mtu MTU netns NAMESPACE
 link set LINK addrgenmode none
 link set LINK up
 route add HOST/32 dev LINK src ROUTER
@@ -130,7 +131,8 @@ func (n Network) SetPartitioned(name string, isPartitioned bool) error {
 	if isPartitioned {
 		verb = "add"
 	}
-	return runIP(nil, fmt.Sprintf("rule %[1]s from %[2]s priority 1 blackhole\nrule %[1]s to %[2]s priority 1 blackhole\n", verb, n[name].Address))
+	return runIP(nil, fmt.Sprintf("rule %[1]s from %[2]s priority 1 blackhole\n"+
+		"rule %[1]s to %[2]s priority 1 blackhole\n", verb, n[name].Address))
 }
 
 // SetLoss drops share of the packets from and to the named host, at random. It needs nftables.

@@ -108,7 +108,9 @@ func AppendPlayerPrefix(buffer []byte, player int) []byte {
 
 // GetKeyRange returns the keys of the players from first up to end.
 func GetKeyRange(first, end int) seqkv.Range {
-	return seqkv.Range{Start: AppendPlayerPrefix(nil, first), End: seqkv.PrefixRange(AppendPlayerPrefix(nil, end-1)).End}
+	return seqkv.Range{
+		Start: AppendPlayerPrefix(nil, first), End: seqkv.PrefixRange(AppendPlayerPrefix(nil, end-1)).End,
+	}
 }
 
 func appendItemKey(buffer []byte, player int, item uint64) []byte {
@@ -146,10 +148,12 @@ var constantBytes = bytes.Repeat([]byte{constantByte}, 256)
 // that counter, in a value of that length, to key.
 func ParseValue(key, value []byte) (uint64, error) {
 	if len(value) < minValueBytes {
-		return 0, fmt.Errorf("%w: key %q has %d bytes, expected at least %d", ErrWrongAnswer, key, len(value), minValueBytes)
+		return 0, fmt.Errorf("%w: key %q has %d bytes, expected at least %d", ErrWrongAnswer, key,
+			len(value), minValueBytes)
 	}
 	counter := binary.LittleEndian.Uint64(value)
-	if binary.LittleEndian.Uint64(value[counterBytes:]) != computeChecksum(key, counter, len(value)) || value[len(value)-1] != constantByte {
+	if binary.LittleEndian.Uint64(value[counterBytes:]) != computeChecksum(key, counter, len(value)) ||
+		value[len(value)-1] != constantByte {
 		return 0, fmt.Errorf("%w: key %q has a value that was not written to it: %.32x", ErrWrongAnswer, key, value)
 	}
 	return counter, nil

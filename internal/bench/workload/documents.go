@@ -93,7 +93,8 @@ func parseDocument(key, document []byte) (uint64, error) {
 	var buffer [hashLength]byte
 	if len(document) < minDocumentBytes ||
 		!bytes.HasPrefix(document[checksumOffset:], appendHex(buffer[:0], computeDocumentChecksum(key, document))) {
-		return 0, fmt.Errorf("%w: key %q has a document that was not written to it: %.64q", ErrWrongAnswer, key, document)
+		return 0, fmt.Errorf("%w: key %q has a document that was not written to it: %.64q",
+			ErrWrongAnswer, key, document)
 	}
 	return strconv.ParseUint(string(document[counterOffset:][:hashLength]), 16, 64)
 }

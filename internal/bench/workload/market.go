@@ -37,7 +37,8 @@ const (
 var marketDataset = Dataset{
 	MarkerPrefix: "bench/market/", RowsPerPlayer: 2 + 2*marketItemsPerPlayer, GenerateRows: generateMarketRows,
 	ListRanges: func(first, end, playerCount int) []seqkv.Range {
-		return listHashRanges(first, end, playerCount, accountPrefix, bookPrefix, itemPrefix, profilePrefix, stashPrefix)
+		return listHashRanges(first, end, playerCount, accountPrefix, bookPrefix, itemPrefix,
+			profilePrefix, stashPrefix)
 	},
 	AddRow: (*Totals).AddRow,
 }

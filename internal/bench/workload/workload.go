@@ -87,7 +87,9 @@ func (s *Spec) Validate() error {
 func (s *Spec) GetBurst(start loadgen.Time) loadgen.Burst {
 	switch s.Name {
 	case Mixed:
-		return loadgen.Burst{Start: start.Add(4 * time.Second), Length: time.Second, Period: 10 * time.Second, Factor: 3}
+		return loadgen.Burst{
+			Start: start.Add(4 * time.Second), Length: time.Second, Period: 10 * time.Second, Factor: 3,
+		}
 	case Documents:
 		return loadgen.Burst{
 			Start: start.Add(2 * time.Second), Length: time.Second / 2, Period: 5 * time.Second, Factor: 1.5,

@@ -68,7 +68,8 @@ func TestSimpleReadResponseEqualsGeneratedEncoding(t *testing.T) {
 		response := &txn.ReadResponse{ReadVersion: drawNumber(64), TransactionID: txn.NewID(1e15)}
 		for range random.IntN(4) {
 			response.Entries = append(response.Entries, txn.Item{
-				Key: bytes.Repeat([]byte("k"), int(drawNumber(9))), Value: bytes.Repeat([]byte("v"), int(drawNumber(15))),
+				Key:     bytes.Repeat([]byte("k"), int(drawNumber(9))),
+				Value:   bytes.Repeat([]byte("v"), int(drawNumber(15))),
 				Version: drawNumber(64), Exists: drawNumber(2) > 0,
 			})
 		}

@@ -54,8 +54,9 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 			status.Warnings...)
 	}
 	if lag := state.GetCommitClock().GetLag(); lag > maxQuietClockLag.Microseconds() {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("commit times and deadlines are %d s behind cluster time; "+
-			"if the wall clocks of the stores are right, run 'seqkv clock advance'", lag/1e6))
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"commit times and deadlines are %d s behind cluster time; "+
+				"if the wall clocks of the stores are right, run 'seqkv clock advance'", lag/1e6))
 	}
 	for _, version := range status.NodeVersions {
 		status.NodeCount += version.NodeCount

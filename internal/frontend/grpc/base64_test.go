@@ -25,9 +25,15 @@ func TestPlainTextInBytesFieldIsRefused(t *testing.T) {
 		{"Scan", "prefix", `{"prefix" : %s}`},
 		{"Scan", "end", `{"start": "YQ", "\u0065nd": %s}`},
 		{"Commit", "idempotency_key", newCommitJSON(`"idempotencyKey": %s`)},
-		{"Commit", "idempotency_key", newCommitJSON(`"conditions": [{"key": "YQ", "exists": true}], "idempotency_key": %s`)},
+		{
+			"Commit", "idempotency_key",
+			newCommitJSON(`"conditions": [{"key": "YQ", "exists": true}], "idempotency_key": %s`),
+		},
 		{"Commit", "start", newCommitJSON(`"read_ranges": [{}, {"start": %s}]`)},
-		{"Commit", "value", newCommitJSON(`"mutations": [{"delete": {"key": "YQ"}}, {"put": {"key": "YQ", "value": %s}}]`)},
+		{
+			"Commit", "value",
+			newCommitJSON(`"mutations": [{"delete": {"key": "YQ"}}, {"put": {"key": "YQ", "value": %s}}]`),
+		},
 	} {
 		for _, text := range []string{`"trade/8813"`, `"trade\/8812"`, `"YR=="`, `"YWJj\nYQ"`} {
 			result := server.postJSON(t, test.method, fmt.Sprintf(test.body, text))

@@ -134,7 +134,10 @@ func BenchmarkOperations(b *testing.B) {
 	}
 
 	var committedID seqkv.ID
-	for _, set := range []dataSet{newDataSet("12x100B", 12, 100), newDataSet("10000x400B", 10_000, 400), newDataSet("15x256KiB", 15, seqkv.MaxValueBytes)} {
+	for _, set := range []dataSet{
+		newDataSet("12x100B", 12, 100), newDataSet("10000x400B", 10_000, 400),
+		newDataSet("15x256KiB", 15, seqkv.MaxValueBytes),
+	} {
 		commit := func(t transport) error {
 			committedID = cluster.DB.NewID()
 			return checkCommitted(t.Commit(ctx, &seqkv.Transaction{ID: committedID, Mutations: set.puts}))

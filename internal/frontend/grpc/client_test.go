@@ -33,10 +33,19 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 		},
 	}
 	for _, expected := range []*txn.Outcome{
-		{ID: id, Status: txn.StatusCommitted, Version: 4, CommitTime: 1e15 + 1, AddResults: []txn.AddResult{{Index: 3, Number: -1}}},
+		{
+			ID: id, Status: txn.StatusCommitted, Version: 4, CommitTime: 1e15 + 1,
+			AddResults: []txn.AddResult{{Index: 3, Number: -1}},
+		},
 		{ID: id, Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictKey, Key: key, Version: 3}},
-		{ID: id, Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictRange, Range: keyRange, Version: 3}},
-		{ID: id, Status: txn.StatusConditionFailed, Failures: []txn.Failure{{Reason: txn.FailureAboveMax, Index: 3, Key: key, Version: 2, Number: 8}}},
+		{
+			ID: id, Status: txn.StatusConflict,
+			Conflict: &txn.Conflict{Reason: txn.ConflictRange, Range: keyRange, Version: 3},
+		},
+		{
+			ID: id, Status: txn.StatusConditionFailed,
+			Failures: []txn.Failure{{Reason: txn.FailureAboveMax, Index: 3, Key: key, Version: 2, Number: 8}},
+		},
 		{ID: id, Status: txn.StatusDuplicate, Version: 2},
 	} {
 		database := &frontendtest.Database{

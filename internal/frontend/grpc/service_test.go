@@ -140,13 +140,14 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
 	for expected, body := range map[string]string{
-		`unknown field \"condition\"`:  newCommitJSON(`"condition": []`),
-		`unknown field \"minimum\"`:    newCommitJSON(`"mutations": [{"add": {"key": "YQ==", "minimum": 0}}]`),
-		"invalid value for bytes":      newCommitJSON(`"read_keys": ["a b!"]`),
-		"require read_version":         newCommitJSON(`"read_keys": ["YQ=="]`),
-		"conditions[0]":                newCommitJSON(`"conditions": [{"key": "YQ=="}]`),
-		"mutations[0]":                 newCommitJSON(`"mutations": [{}]`),
-		"10001 operations":             newCommitJSON(`"mutations": [{}` + strings.Repeat(",{}", txn.MaxOperations) + "]"),
+		`unknown field \"condition\"`: newCommitJSON(`"condition": []`),
+		`unknown field \"minimum\"`:   newCommitJSON(`"mutations": [{"add": {"key": "YQ==", "minimum": 0}}]`),
+		"invalid value for bytes":     newCommitJSON(`"read_keys": ["a b!"]`),
+		"require read_version":        newCommitJSON(`"read_keys": ["YQ=="]`),
+		"conditions[0]":               newCommitJSON(`"conditions": [{"key": "YQ=="}]`),
+		"mutations[0]":                newCommitJSON(`"mutations": [{}]`),
+		"10001 operations": newCommitJSON(
+			`"mutations": [{}` + strings.Repeat(",{}", txn.MaxOperations) + "]"),
 		"the limit is 10000 operation": newCommitJSON(`"mutations": [{}` + strings.Repeat(",{}", 1<<20) + "]"),
 		"transaction_id is required":   `{}`,
 		"is not a UUIDv7":              `{"transaction_id": "01900000-0000-4000-8000-000000000001"}`,
@@ -196,7 +197,8 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 		conns = append(conns, conn)
 		_, err = fmt.Fprintf(
 			conn,
-			"POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+			"POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
+				"Content-Length: %d\r\n\r\n%s",
 			9<<20,
 			make([]byte, 8<<20+frontend.UnchargedBytes),
 		)
@@ -226,7 +228,8 @@ func TestWebPagesAreRefused(t *testing.T) {
 	server := startServer(t, security.Policy{}, database)
 	body := newCommitJSON(`"mutations": []`)
 	for _, header := range [][]string{
-		{"Content-Type", "text/plain"}, {"Content-Type", "application/x-www-form-urlencoded"}, {"Content-Type", "multipart/form-data"},
+		{"Content-Type", "text/plain"}, {"Content-Type", "application/x-www-form-urlencoded"},
+		{"Content-Type", "multipart/form-data"},
 		{"Content-Type", ""}, {"Origin", "https://page.example"}, {"Origin", "null"}, {"Sec-Fetch-Site", "cross-site"},
 		{"Host", "page.example:7400"}, {"Host", "localhost.page.example"},
 	} {
@@ -304,7 +307,9 @@ func FuzzDecodeCommit(f *testing.F) {
 			newCommitJSON(`"conditions": [{"key": "YQ==", "exists": true}], "mutations": [{"put": {"key": "YQ=="}}]`),
 		),
 	)
-	binary, err := (&seqkvv1.CommitRequest{TransactionId: testID, ReadRanges: []*seqkvv1.Range{{}}, Mutations: []*seqkvv1.Mutation{{}}}).MarshalVT()
+	binary, err := (&seqkvv1.CommitRequest{
+		TransactionId: testID, ReadRanges: []*seqkvv1.Range{{}}, Mutations: []*seqkvv1.Mutation{{}},
+	}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(binary)
 	gateway := frontend.NewGateway(security.Policy{})

@@ -51,12 +51,14 @@ func TestCommitClockOfSuccessor(t *testing.T) {
 		boot                           platform.BootClock
 		lastLag, gap, steady, expected time.Duration
 	}{
-		"failover":                        {boot: otherBoot, gap: time.Second, steady: time.Hour},
-		"failover with a lag":             {otherBoot, time.Hour, time.Hour + time.Second, time.Minute, time.Hour},
-		"outage seen by a node":           {boot: otherBoot, gap: time.Hour, steady: 2 * time.Hour},
-		"outage without a reboot":         {boot: sameBoot, gap: time.Minute},
-		"fast clock without a reboot":     {boot: sameBoot, gap: time.Hour, expected: 59 * time.Minute},
-		"fast clock or outage":            {boot: otherBoot, gap: time.Hour, steady: time.Minute, expected: 59 * time.Minute},
+		"failover":                    {boot: otherBoot, gap: time.Second, steady: time.Hour},
+		"failover with a lag":         {otherBoot, time.Hour, time.Hour + time.Second, time.Minute, time.Hour},
+		"outage seen by a node":       {boot: otherBoot, gap: time.Hour, steady: 2 * time.Hour},
+		"outage without a reboot":     {boot: sameBoot, gap: time.Minute},
+		"fast clock without a reboot": {boot: sameBoot, gap: time.Hour, expected: 59 * time.Minute},
+		"fast clock or outage": {
+			boot: otherBoot, gap: time.Hour, steady: time.Minute, expected: 59 * time.Minute,
+		},
 		"fast clock without a boot clock": {gap: time.Hour, expected: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {

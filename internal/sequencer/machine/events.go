@@ -64,7 +64,8 @@ func getBatchBytes(batch *pb.Batch) int {
 // its size for flow control. It runs outside the Machine and is safe for concurrent use.
 func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size int) error) error {
 	if len(chunk.Times) != len(chunk.Entries) {
-		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times", chunk.Partition, len(chunk.Entries), len(chunk.Times))
+		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times", chunk.Partition,
+			len(chunk.Entries), len(chunk.Times))
 	}
 	for index := 0; index < len(chunk.Entries); {
 		segment := resolver.DecodeSegment(chunk.Entries[index:], chunk.Times[index:])

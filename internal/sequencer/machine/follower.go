@@ -94,7 +94,8 @@ func (m *Machine) advanceFollower() {
 		m.startPipeline(nil)
 	case (m.resolver == nil && m.rewindCount == 0) || m.hasReached(m.phaseDeadline):
 		m.startFrom(state)
-		m.startPipeline(txn.ErrUnavailable.Withf("batches up to %d were not replayed; the conflict window starts at version %d", state.Sequence, state.Version))
+		m.startPipeline(txn.ErrUnavailable.Withf("batches up to %d were not replayed; the conflict window starts "+
+			"at version %d", state.Sequence, state.Version))
 	}
 }
 
@@ -106,7 +107,8 @@ func (m *Machine) replayNextBatch() (entryCount int, err error) {
 	for _, span := range write.Spans {
 		p := m.queue.partitions[span.Partition]
 		if p.cursor != span.Start {
-			return 0, txn.ErrBatchGap.Withf("batch %d starts partition %d at position %d, cursor is %d", write.Sequence, span.Partition, span.Start, p.cursor)
+			return 0, txn.ErrBatchGap.Withf("batch %d starts partition %d at position %d, cursor is %d",
+				write.Sequence, span.Partition, span.Start, p.cursor)
 		}
 		for range span.Count {
 			m.queue.moveEntry(p, b)

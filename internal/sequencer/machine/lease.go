@@ -141,7 +141,8 @@ func (m *Machine) advanceLease() {
 	switch m.phase {
 	case PhaseClaiming:
 		if m.hasReached(m.phaseDeadline) {
-			m.vacate(txn.ErrDeadlineExceeded.Withf("claim of the standby slot had no answer within %s", m.leaseDuration))
+			m.vacate(txn.ErrDeadlineExceeded.Withf("claim of the standby slot had no answer within %s",
+				m.leaseDuration))
 		}
 	case PhaseStandby:
 		m.advanceStandby()
@@ -176,7 +177,8 @@ func (m *Machine) advanceStandby() {
 			m.state.Holder.GetCandidate().GetName()))
 	case m.isHolderSilent() && m.hasReached(m.nextAcquire):
 		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
-		m.setPhase(PhaseAcquiring, txn.ErrUnavailable.Withf("holder %q has committed nothing for %s while entries were queued",
+		m.setPhase(PhaseAcquiring, txn.ErrUnavailable.Withf(
+			"holder %q has committed nothing for %s while entries were queued",
 			m.state.Holder.GetCandidate().GetName(), m.silenceDuration.Round(time.Millisecond)))
 	}
 }
@@ -202,7 +204,8 @@ func (m *Machine) isHandoffDue() bool {
 	if standby != nil {
 		m.lastStandbyTime = m.now.Monotonic
 	}
-	return standby.GetReady() || m.hasReached(m.handoffStart+standbyReadyTimeout) || m.hasReached(m.lastStandbyTime+standbyAppearanceTimeout)
+	return standby.GetReady() || m.hasReached(m.handoffStart+standbyReadyTimeout) ||
+		m.hasReached(m.lastStandbyTime+standbyAppearanceTimeout)
 }
 
 func (m *Machine) renewIfDue() {

@@ -35,7 +35,9 @@ const (
 )
 
 func (p Phase) String() string {
-	return [...]string{"claiming", "standby", "acquiring", "catching_up", "holding", "finishing", "vacating", "ended"}[p]
+	return [...]string{
+		"claiming", "standby", "acquiring", "catching_up", "holding", "finishing", "vacating", "ended",
+	}[p]
 }
 
 const (

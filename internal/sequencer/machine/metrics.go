@@ -11,8 +11,9 @@ import (
 
 var (
 	stageSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "seqkv_sequencer_stage_seconds",
-		Help:    "Time of a batch in each stage: queue (its oldest entry, from enqueue to cut), prefetch, and commit (including resolve).",
+		Name: "seqkv_sequencer_stage_seconds",
+		Help: "Time of a batch in each stage: queue (its oldest entry, from enqueue to cut), prefetch, and commit " +
+			"(including resolve).",
 		Buckets: metrics.LatencyBuckets,
 	}, []string{"stage"})
 	queueSeconds    = stageSeconds.WithLabelValues("queue")
@@ -20,10 +21,12 @@ var (
 	commitSeconds   = stageSeconds.WithLabelValues("commit")
 
 	batchEntries = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
-		Name: "seqkv_sequencer_batch_entries", Help: "Queue entries per batch.", Buckets: prometheus.ExponentialBuckets(1, 2, 12),
+		Name: "seqkv_sequencer_batch_entries", Help: "Queue entries per batch.",
+		Buckets: prometheus.ExponentialBuckets(1, 2, 12),
 	})
 	queueDepth = metrics.Factory.NewGauge(prometheus.GaugeOpts{
-		Name: "seqkv_sequencer_queue_depth", Help: "Entries that the lease holder has drained and not yet put into a batch.",
+		Name: "seqkv_sequencer_queue_depth",
+		Help: "Entries that the lease holder has drained and not yet put into a batch.",
 	})
 	windowBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "seqkv_sequencer_window_bytes", Help: "Size of the lease holder's conflict window.",
@@ -40,17 +43,20 @@ var (
 		Help: "Batches that read all their keys and ranges from the store, because expiry was behind.",
 	})
 	phaseChanges = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "seqkv_sequencer_phase_changes_total", Help: "Entries of this node into each phase of the lease life cycle.",
+		Name: "seqkv_sequencer_phase_changes_total",
+		Help: "Entries of this node into each phase of the lease life cycle.",
 	}, []string{"phase"})
 	prefetchFailures = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_prefetch_failures_total", Help: "Prefetches that failed and were repeated.",
 	})
 	malformedEntries = metrics.Factory.NewCounter(prometheus.CounterOpts{
-		Name: "seqkv_sequencer_malformed_entries_total", Help: "Queue entries that could not be decoded and had no effect.",
+		Name: "seqkv_sequencer_malformed_entries_total",
+		Help: "Queue entries that could not be decoded and had no effect.",
 	})
 	entries = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_entries_total",
-		Help: "Queue entries in durable batches, by result. Skipped entries are resends, expired IDs and deferred entries.",
+		Help: "Queue entries in durable batches, by result. Skipped entries are resends, expired IDs and " +
+			"deferred entries.",
 	}, []string{"result"})
 	entriesByStatus = [...]prometheus.Counter{
 		store.StatusSkipped:       entries.WithLabelValues("skipped"),

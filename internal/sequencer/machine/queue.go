@@ -96,7 +96,8 @@ func (q *queue) moveEntry(p *partition, b *resolver.Batch) (enqueueTime int64) {
 // hasEntries reports whether the drains have reached the end of each span.
 func (q *queue) hasEntries(spans []*pb.Span) bool {
 	for _, span := range spans {
-		if int(span.Partition) >= len(q.partitions) || q.partitions[span.Partition].end < span.Start+uint64(span.Count) {
+		if int(span.Partition) >= len(q.partitions) ||
+			q.partitions[span.Partition].end < span.Start+uint64(span.Count) {
 			return false
 		}
 	}

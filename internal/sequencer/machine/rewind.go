@@ -32,7 +32,8 @@ type rewind struct {
 func (m *Machine) startRewind(batchCount uint64) {
 	m.discardState()
 	if m.rewindCount = min(batchCount, m.acquiredState.Sequence); m.rewindCount > 0 {
-		m.followStream = m.environment.Follow(&pb.FollowRequest{AfterSequence: m.acquiredState.Sequence - m.rewindCount})
+		m.followStream = m.environment.Follow(
+			&pb.FollowRequest{AfterSequence: m.acquiredState.Sequence - m.rewindCount})
 	}
 }
 

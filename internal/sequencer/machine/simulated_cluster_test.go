@@ -80,7 +80,9 @@ type simulation struct {
 
 func newSimulation(seed uint64) *simulation {
 	random := sequencertest.NewRandom(seed)
-	s := &simulation{random: random, partitionCount: 1 + random.IntN(3), maxDelay: 100 * time.Microsecond << random.IntN(5)}
+	s := &simulation{
+		random: random, partitionCount: 1 + random.IntN(3), maxDelay: 100 * time.Microsecond << random.IntN(5),
+	}
 	s.config = machine.Config{Limits: sequencertest.DrawLimits(random, false), Depth: 1 + random.IntN(4), Seed: seed}
 	s.store = sequencertest.NewStore(s.partitionCount)
 	s.arbiter.Observe(0, s.getView())
@@ -152,7 +154,8 @@ func (s *simulation) startLoad(end time.Duration) {
 	s.repeat(60*time.Millisecond, end, func() {
 		for range 1 + s.random.IntN(5) {
 			s.schedule(max(s.now, s.storePausedUntil)+s.drawDuration(4*s.maxDelay), func() {
-				s.store.Enqueue(s.random.IntN(s.partitionCount), generator.DrawEntry(s.getClusterTime()), s.getClusterTime())
+				s.store.Enqueue(s.random.IntN(s.partitionCount), generator.DrawEntry(s.getClusterTime()),
+					s.getClusterTime())
 				s.entryCount++
 				s.serveStreams()
 			})
@@ -200,7 +203,9 @@ func (s *simulation) applyUpdate(update *pb.Update) (*pb.State, error) {
 // started at the version floor.
 func (s *simulation) applyBatch(batch *pb.Batch, sendTime time.Duration, floor uint64) error {
 	previous := s.store.State.CloneVT()
-	expiredCount := sort.Search(len(s.sendTimes), func(index int) bool { return sendTime-s.sendTimes[index] < txn.SnapshotAge })
+	expiredCount := sort.Search(len(s.sendTimes), func(index int) bool {
+		return sendTime-s.sendTimes[index] < txn.SnapshotAge
+	})
 	s.store.MaxFloor = max(floor, s.store.GetVersion(uint64(expiredCount)))
 	refusal, violation := s.store.Commit(batch)
 	s.fail(violation)
@@ -226,10 +231,13 @@ func (s *simulation) applyBatch(batch *pb.Batch, sendTime time.Duration, floor u
 
 func (s *simulation) checkHorizon(batch *pb.Batch, previous *pb.State, sendTime time.Duration) {
 	if batch.Horizon > batch.Time-simulatedRetention.Microseconds() || batch.Horizon < previous.Horizon {
-		s.fail(fmt.Errorf("batch %d at time %d moves the horizon from %d to %d", batch.Sequence, batch.Time, previous.Horizon, batch.Horizon))
+		s.fail(fmt.Errorf("batch %d at time %d moves the horizon from %d to %d", batch.Sequence, batch.Time,
+			previous.Horizon, batch.Horizon))
 	}
-	if previous.Sequence > 0 && batch.Horizon-previous.Horizon > (sendTime-s.sendTimes[previous.Sequence-1]).Microseconds()+1 {
-		s.fail(fmt.Errorf("batch %d moves the horizon by %d microseconds, faster than monotonic time", batch.Sequence, batch.Horizon-previous.Horizon))
+	if previous.Sequence > 0 &&
+		batch.Horizon-previous.Horizon > (sendTime-s.sendTimes[previous.Sequence-1]).Microseconds()+1 {
+		s.fail(fmt.Errorf("batch %d moves the horizon by %d microseconds, faster than monotonic time", batch.Sequence,
+			batch.Horizon-previous.Horizon))
 	}
 }
 

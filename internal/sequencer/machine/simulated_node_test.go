@@ -223,7 +223,8 @@ func (s *session) Read(sequence uint64, requests []*pb.ReadRequest) {
 	s.send(nil, func() {
 		var results []*pb.ReadResult
 		for _, request := range requests {
-			result := s.store.Read(request, *request.MinSequence+s.random.Uint64N(s.store.State.Sequence-*request.MinSequence+1))
+			result := s.store.Read(request,
+				*request.MinSequence+s.random.Uint64N(s.store.State.Sequence-*request.MinSequence+1))
 			if s.drawFault() {
 				s.store.Coverage["failed prefetch"]++
 				result = store.NewFailedResult(txn.ErrUnavailable)

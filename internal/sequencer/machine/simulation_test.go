@@ -62,7 +62,8 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 	s.faultPercent = 0
 	s.runUntil(faultDuration + 3*time.Second + recoveryTimeout)
 	if depth := s.store.GetQueueDepth(); depth > 0 || s.findHolder() == nil {
-		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout, depth, s.store.State))
+		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout,
+			depth, s.store.State))
 	}
 	// Only a jump, and the failover in which it happens, may hold the commit clock back.
 	lag := s.store.State.CommitClock.GetLag()
@@ -80,8 +81,10 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 // equals serial execution, each verdict is durable, and the cluster recovers.
 func TestSimulationWithFaults(t *testing.T) {
 	expectedCases := []string{
-		"fenced batch", "repeated batch", "batch in doubt", "repeated acquisition", "failed prefetch", "truncated stream",
-		"warm takeover", "cold takeover", machine.PhaseFinishing.String(), txn.StatusAborted.String(), "skipped expired=false",
+		"fenced batch", "repeated batch", "batch in doubt", "repeated acquisition", "failed prefetch",
+		"truncated stream",
+		"warm takeover", "cold takeover", machine.PhaseFinishing.String(), txn.StatusAborted.String(),
+		"skipped expired=false",
 	}
 	sequencertest.RunSeeds(t, 100, expectedCases, func(seed uint64) (map[string]int, error) {
 		s, err := runWithFaults(seed, false)
@@ -101,7 +104,9 @@ func TestSimulationWithFaultsAndDeadlines(t *testing.T) {
 // With planned restarts only, each entry gets a pushed verdict, no batch is fenced, each takeover
 // is warm, and no entry waits for plannedStallLimit.
 func TestSimulationWithPlannedRestarts(t *testing.T) {
-	sequencertest.RunSeeds(t, 40, []string{"warm takeover", machine.PhaseFinishing.String()}, func(seed uint64) (map[string]int, error) {
+	sequencertest.RunSeeds(t, 40, []string{
+		"warm takeover", machine.PhaseFinishing.String(),
+	}, func(seed uint64) (map[string]int, error) {
 		s := newSimulation(seed)
 		defer s.close()
 		s.runUntil(2 * time.Second)
@@ -117,8 +122,10 @@ func TestSimulationWithPlannedRestarts(t *testing.T) {
 		}
 		s.runUntil(s.now + time.Second)
 		coverage := s.store.Coverage
-		if s.verdictCount != s.entryCount || s.maxQueueWait >= plannedStallLimit || coverage["fenced batch"]+coverage["cold takeover"] > 0 {
-			s.fail(fmt.Errorf("%d verdicts for %d entries, longest queue wait %s, cases %v", s.verdictCount, s.entryCount, s.maxQueueWait, coverage))
+		if s.verdictCount != s.entryCount || s.maxQueueWait >= plannedStallLimit ||
+			coverage["fenced batch"]+coverage["cold takeover"] > 0 {
+			s.fail(fmt.Errorf("%d verdicts for %d entries, longest queue wait %s, cases %v", s.verdictCount,
+				s.entryCount, s.maxQueueWait, coverage))
 		}
 		return coverage, s.err
 	})
@@ -169,7 +176,8 @@ func TestSimulationWithPausedHolder(t *testing.T) {
 		s.findHolder().pausedUntil = time.Hour
 		s.runUntil(6 * time.Second)
 		if s.store.GetQueueDepth() > 0 || s.maxQueueWait >= simulatedLease/4 || s.store.Coverage["cold takeover"] > 0 {
-			s.fail(fmt.Errorf("queue depth is %d, longest queue wait %s, cases %v", s.store.GetQueueDepth(), s.maxQueueWait, s.store.Coverage))
+			s.fail(fmt.Errorf("queue depth is %d, longest queue wait %s, cases %v", s.store.GetQueueDepth(),
+				s.maxQueueWait, s.store.Coverage))
 		}
 		return s.store.Coverage, s.err
 	})
@@ -178,9 +186,11 @@ func TestSimulationWithPausedHolder(t *testing.T) {
 // A holder that is running keeps its epoch through delays that are not its own, and short pauses.
 func TestSimulationWithDelaysKeepsTheEpoch(t *testing.T) {
 	delays := map[string]func(*simulation){
-		"slow network":  func(s *simulation) { s.maxDelay = s.drawDuration(150 * time.Millisecond) },
-		"paused store":  func(s *simulation) { s.storePausedUntil = s.now + s.drawDuration(700*time.Millisecond) },
-		"paused holder": func(s *simulation) { s.findHolder().pausedUntil = s.now + s.drawDuration(250*time.Millisecond) },
+		"slow network": func(s *simulation) { s.maxDelay = s.drawDuration(150 * time.Millisecond) },
+		"paused store": func(s *simulation) { s.storePausedUntil = s.now + s.drawDuration(700*time.Millisecond) },
+		"paused holder": func(s *simulation) {
+			s.findHolder().pausedUntil = s.now + s.drawDuration(250*time.Millisecond)
+		},
 		"paused machine": func(s *simulation) {
 			s.storePausedUntil = s.now + s.drawDuration(700*time.Millisecond)
 			for _, n := range s.nodes {

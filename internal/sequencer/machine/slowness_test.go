@@ -47,7 +47,8 @@ func TestHandoffFollowsLatencyBeforePriority(t *testing.T) {
 		"no standby":                {newSlot(1, slow), nil, false},
 		"holder in a store":         {embedded, newSlot(1, fast), false},
 	} {
-		require.Equal(t, test.isDue, isHandoffDueWithin(newMachineWithSlots(test.holder, test.standby), time.Minute), name)
+		require.Equal(t, test.isDue,
+			isHandoffDueWithin(newMachineWithSlots(test.holder, test.standby), time.Minute), name)
 	}
 	require.False(t, isHandoffDueWithin(newMachineWithSlots(newSlot(1, slow), newSlot(1, fast)), slowHandoffDelay))
 }

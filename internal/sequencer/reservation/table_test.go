@@ -42,7 +42,8 @@ func TestOnlyWritesToReadKeysMakeLosersWait(t *testing.T) {
 	var table Table
 	for origin, key := range []string{"a", "b", "a"} {
 		attempt := newAttempt(uint64(origin), key, "settings")
-		attempt.MutationHashes, attempt.Transaction.Mutations = attempt.ReadHashes[:1], attempt.Transaction.Mutations[:1]
+		attempt.MutationHashes, attempt.Transaction.Mutations = attempt.ReadHashes[:1],
+			attempt.Transaction.Mutations[:1]
 		addLoss(&table, attempt, 0)
 	}
 	require.Equal(t, []uint64{0, 1}, finishBatch(&table, 0))

@@ -89,7 +89,8 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 	}
 	batch, decodeStart := r.resolver.NewBatch(), time.Now()
 	for batch.Len() < r.batchEntries {
-		for segment := resolver.DecodeSegment(r.chunk.Entries[batch.Len():], r.chunk.Times[batch.Len():]); segment.Len() > 0; {
+		for segment := resolver.DecodeSegment(r.chunk.Entries[batch.Len():],
+			r.chunk.Times[batch.Len():]); segment.Len() > 0; {
 			batch.Add(segment)
 		}
 	}
@@ -120,7 +121,8 @@ func BenchmarkResolve(b *testing.B) {
 	}
 	for _, operationCount := range []int{100, 1000, 10_000} {
 		draw := func(w *workload) *txn.Transaction { return w.drawLarge(operationCount) }
-		cases = append(cases, benchmarkCase{fmt.Sprintf("operations-%d", operationCount), draw, 100_000 / operationCount, time.Second})
+		cases = append(cases,
+			benchmarkCase{fmt.Sprintf("operations-%d", operationCount), draw, 100_000 / operationCount, time.Second})
 	}
 	for _, c := range cases {
 		b.Run(c.name, func(b *testing.B) {

@@ -13,7 +13,8 @@ func GetLimits(memoryBytes int64) Limits {
 	for size := int64(FullMemoryBytes); size > max(memoryBytes, minMemoryBytes); size /= 2 {
 		limits.WindowBytes, limits.CacheBytes = limits.WindowBytes/2, limits.CacheBytes/2
 		limits.DeadlineBytes /= 2
-		limits.VersionBits, limits.BucketBits, limits.IDBits = limits.VersionBits-1, limits.BucketBits-1, limits.IDBits-1
+		limits.VersionBits, limits.BucketBits, limits.IDBits = limits.VersionBits-1,
+			limits.BucketBits-1, limits.IDBits-1
 	}
 	return limits
 }

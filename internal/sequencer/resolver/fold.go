@@ -46,7 +46,8 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	for index := range t.Conditions {
 		condition, current := &t.Conditions[index], r.getCurrentValue(b, operandIndex+index)
 		if reason := evaluateCondition(condition, &current); reason != txn.FailureNone {
-			outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
+			outcome.Failures = append(outcome.Failures,
+				txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
 		}
 	}
 	if it.hasOperands {
@@ -104,7 +105,9 @@ func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, o
 			current := scratch.overlay(hashes[index], mutation.Key, scratch.start, before)
 			number, reason := mutation.EvaluateAdd(current.getSummary(), current.exists())
 			if reason != txn.FailureNone {
-				outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: mutation.Key, Version: before.version, Number: number})
+				outcome.Failures = append(outcome.Failures, txn.Failure{
+					Reason: reason, Index: index, Key: mutation.Key, Version: before.version, Number: number,
+				})
 				continue
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})

@@ -229,7 +229,8 @@ func (b *Batch) supplyOutcomes(ids, outcomes [][]byte) error {
 			continue
 		}
 		if len(outcome) < txn.RecordHeaderBytes || txn.Record(outcome).ID() != txn.ID(ids[index]) {
-			return txn.ErrMalformed.Withf("prefetched outcome %d is not a record of transaction %s", index, txn.ID(ids[index]))
+			return txn.ErrMalformed.Withf("prefetched outcome %d is not a record of transaction %s", index,
+				txn.ID(ids[index]))
 		}
 		b.rememberOutcome(outcome)
 	}

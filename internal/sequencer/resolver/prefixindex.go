@@ -132,7 +132,8 @@ func (x *prefixIndex) observeRange(keyRange txn.Range, windowEnd uint64) (*prefi
 	}
 	if x.candidateCount == ruleActivationCount && len(x.logs) < maxPrefixRules {
 		log := newRecordLog(max(x.limits.BucketBits-prefixLogShift, 0), x.limits.PageBits)
-		x.logs, x.candidateCount = append(x.logs, &prefixLog{recordLog: log, rule: x.candidate, coveredFrom: windowEnd, lastUse: windowEnd}), 0
+		x.logs, x.candidateCount = append(x.logs,
+			&prefixLog{recordLog: log, rule: x.candidate, coveredFrom: windowEnd, lastUse: windowEnd}), 0
 	}
 	return nil, nil
 }
@@ -140,7 +141,8 @@ func (x *prefixIndex) observeRange(keyRange txn.Range, windowEnd uint64) (*prefi
 // findLastWrite returns the position of the last put or delete under prefix if it is at or after
 // from, and otherwise 0. from must be at least l.coveredFrom.
 func (l *prefixLog) findLastWrite(prefix []byte, from uint64) uint64 {
-	if position := l.find(hashKey(prefix), prefix, l.start); position != 0 && l.getRecord(position).getVersion() >= from {
+	if position := l.find(hashKey(prefix), prefix, l.start); position != 0 &&
+		l.getRecord(position).getVersion() >= from {
 		return l.getRecord(position).getVersion()
 	}
 	return 0

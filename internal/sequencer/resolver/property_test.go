@@ -137,7 +137,8 @@ func (r *propertyRun) resolve() error {
 		return nil
 	}
 	r.holder.SetClusterVersion(r.store.State.ClusterVersion)
-	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()}, r.getClusterTime()-propertyRetention.Microseconds())
+	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()},
+		r.getClusterTime()-propertyRetention.Microseconds())
 	b.write.WriteFilter = b.BuildWriteFilter()
 	if b.Len() > 0 {
 		b.write.Spans = []*pb.Span{{Start: b.chunk.Start, Count: uint32(b.Len())}}
@@ -191,7 +192,8 @@ func (r *propertyRun) acknowledge() error {
 		}
 		status := verdict.Record.Status()
 		if !isInBatch[key] && status != txn.StatusConflict && status != txn.StatusDeferred {
-			return fmt.Errorf("verdict %s for transaction %s was withheld, which only a conflict may be", status, key.id)
+			return fmt.Errorf("verdict %s for transaction %s was withheld, which only a conflict may be",
+				status, key.id)
 		}
 		if err := r.store.CheckVerdict(verdict.Record); err != nil {
 			return err
@@ -200,7 +202,8 @@ func (r *propertyRun) acknowledge() error {
 	}
 	for key, since := range r.unanswered {
 		if r.store.Coverage["withheld"]++; resolveTime-since >= reservation.MaxDelay {
-			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id, key.origin, resolveTime-since)
+			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id,
+				key.origin, resolveTime-since)
 		}
 	}
 	r.holder.Acknowledge()
@@ -220,7 +223,10 @@ func (r *propertyRun) failOver() {
 func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
 	random := sequencertest.NewRandom(seed)
 	isWindowSmall := seed%3 == 0
-	r := &propertyRun{random: random, limits: sequencertest.DrawLimits(random, isWindowSmall), depth: 1 + random.IntN(8), store: sequencertest.NewStore(1)}
+	r := &propertyRun{
+		random: random, limits: sequencertest.DrawLimits(random, isWindowSmall), depth: 1 + random.IntN(8),
+		store: sequencertest.NewStore(1),
+	}
 	if isWindowSmall {
 		r.store.MaxFloor = 1 << 62
 	}
@@ -258,7 +264,8 @@ func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
 // and the state equal those of one-at-a-time execution.
 func TestPipelineEqualsSerialExecution(t *testing.T) {
 	expectedCases := []string{
-		"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false", "withheld", "deferred",
+		"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false",
+		"withheld", "deferred",
 	}
 	for status := txn.StatusCommitted; status <= txn.StatusAborted; status++ {
 		expectedCases = append(expectedCases, status.String())

@@ -77,7 +77,9 @@ func (x *rangeIndex) groupRoots() {
 		if oldest.level != newest.level || oldest.level == maxRunLevel {
 			return
 		}
-		parent := &run{first: oldest.first, last: newest.last, level: oldest.level + 1, children: slices.Clone(children)}
+		parent := &run{
+			first: oldest.first, last: newest.last, level: oldest.level + 1, children: slices.Clone(children),
+		}
 		for _, child := range children {
 			parent.recordCount += child.recordCount
 		}
@@ -198,7 +200,8 @@ func (x *rangeIndex) mergeRuns(runs []*run, log *recordLog) []uint32 {
 	older, newer := x.mergeRuns(runs[:len(runs)/2], log), x.mergeRuns(runs[len(runs)/2:], log)
 	merged := make([]uint32, 0, len(older)+len(newer))
 	for len(older) > 0 && len(newer) > 0 {
-		if bytes.Compare(log.getRecord(log.widen(older[0])).getKey(), log.getRecord(log.widen(newer[0])).getKey()) <= 0 {
+		if bytes.Compare(log.getRecord(log.widen(older[0])).getKey(),
+			log.getRecord(log.widen(newer[0])).getKey()) <= 0 {
 			merged, older = append(merged, older[0]), older[1:]
 		} else {
 			merged, newer = append(merged, newer[0]), newer[1:]

@@ -66,7 +66,10 @@ type recordLog struct {
 }
 
 func newRecordLog(bucketBits, pageBits int) recordLog {
-	return recordLog{heads: allocateTable(bucketBits), start: 1 << pageBits, end: 1 << pageBits, pageBits: uint(pageBits), firstPage: 1}
+	return recordLog{
+		heads: allocateTable(bucketBits), start: 1 << pageBits, end: 1 << pageBits,
+		pageBits: uint(pageBits), firstPage: 1,
+	}
 }
 
 func (l *recordLog) getRecord(position uint64) record {

@@ -52,9 +52,13 @@ func selectByReordering(candidates []*txn.Transaction) (winners []*txn.Transacti
 			inDegrees[edge[1]]++
 		}
 		edgeCount := len(edges)
-		edges = slices.DeleteFunc(edges, func(edge [2]int) bool { return inDegrees[edge[0]] == 0 || outDegrees[edge[1]] == 0 })
+		edges = slices.DeleteFunc(edges, func(edge [2]int) bool {
+			return inDegrees[edge[0]] == 0 || outDegrees[edge[1]] == 0
+		})
 		if len(edges) == edgeCount {
-			loser := slices.MaxFunc(edges, func(a, b [2]int) int { return inDegrees[a[0]]*outDegrees[a[0]] - inDegrees[b[0]]*outDegrees[b[0]] })[0]
+			loser := slices.MaxFunc(edges, func(a, b [2]int) int {
+				return inDegrees[a[0]]*outDegrees[a[0]] - inDegrees[b[0]]*outDegrees[b[0]]
+			})[0]
 			winners[loser] = nil
 			edges = slices.DeleteFunc(edges, func(edge [2]int) bool { return edge[0] == loser || edge[1] == loser })
 		}
@@ -64,7 +68,12 @@ func selectByReordering(candidates []*txn.Transaction) (winners []*txn.Transacti
 
 // measureConflicts returns the percentage of first attempts that conflict. Read versions are 5 to
 // 15 ms old when a transaction reaches the sequencer.
-func measureConflicts(draw func(*workload) *txn.Transaction, playerCount, rate int, interval time.Duration, selectWinners func([]*txn.Transaction) []*txn.Transaction) float64 {
+func measureConflicts(
+	draw func(*workload) *txn.Transaction,
+	playerCount, rate int,
+	interval time.Duration,
+	selectWinners func([]*txn.Transaction) []*txn.Transaction,
+) float64 {
 	const transactionCount = 120_000
 	w := newWorkload(sequencertest.NewRandom(1), playerCount)
 	batchEntries := int(float64(rate) * interval.Seconds())
@@ -75,7 +84,9 @@ func measureConflicts(draw func(*workload) *txn.Transaction, playerCount, rate i
 			t := draw(w)
 			age := 5*time.Millisecond + time.Duration(w.random.Int64N(int64(10*time.Millisecond+interval)))
 			readSequence := max(sequence-1-int(age/interval), 0)
-			if !slices.ContainsFunc(t.ReadKeys, func(key []byte) bool { return lastWrites[string(key)] > readSequence }) {
+			if !slices.ContainsFunc(t.ReadKeys, func(key []byte) bool {
+				return lastWrites[string(key)] > readSequence
+			}) {
 				candidates = append(candidates, t)
 			}
 		}
@@ -105,8 +116,10 @@ func BenchmarkReordering(b *testing.B) {
 		for _, interval := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond} {
 			b.Run(fmt.Sprint(c.name, "-", interval), func(b *testing.B) {
 				for b.Loop() {
-					b.ReportMetric(measureConflicts(c.draw, c.playerCount, c.rate, interval, selectInArrivalOrder), "%arrival")
-					b.ReportMetric(measureConflicts(c.draw, c.playerCount, c.rate, interval, selectByReordering), "%reordered")
+					b.ReportMetric(measureConflicts(c.draw, c.playerCount, c.rate, interval, selectInArrivalOrder),
+						"%arrival")
+					b.ReportMetric(measureConflicts(c.draw, c.playerCount, c.rate, interval, selectByReordering),
+						"%reordered")
 					b.ReportMetric(measureConflicts(c.draw, c.playerCount, c.rate, interval, slices.Clone), "%bound")
 				}
 			})

@@ -13,12 +13,15 @@ import (
 // closed.
 func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	defer r.releaseBatch(b)
-	if write.Sequence != r.sequence+1 || write.FirstVersion != r.window.version+1 || write.Restore != nil || uint64(b.Len()) >= r.window.maxVersions {
-		return txn.ErrBatchGap.Withf("batch %d with %d entries from version %d cannot be replayed after batch %d at version %d",
+	if write.Sequence != r.sequence+1 || write.FirstVersion != r.window.version+1 || write.Restore != nil ||
+		uint64(b.Len()) >= r.window.maxVersions {
+		return txn.ErrBatchGap.Withf(
+			"batch %d with %d entries from version %d cannot be replayed after batch %d at version %d",
 			write.Sequence, b.Len(), write.FirstVersion, r.sequence, r.window.version)
 	}
 	if b.MalformedCount > 0 {
-		return txn.ErrMalformed.Withf("batch %d has %d entries that cannot be decoded", write.Sequence, b.MalformedCount)
+		return txn.ErrMalformed.Withf("batch %d has %d entries that cannot be decoded",
+			write.Sequence, b.MalformedCount)
 	}
 	clear(r.deferredIDs)
 	r.loadIDBuckets(b)
@@ -51,7 +54,8 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		r.window.commit(&it.transaction, mutationHashes, r.outcome.AddResults, write, &addExpiries)
 	}
 	if results.Failed() || results.Len() > 0 || r.window.version != write.LastVersion {
-		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and last version %d", write.Sequence, b.Len(), write.LastVersion)
+		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and last version %d",
+			write.Sequence, b.Len(), write.LastVersion)
 	}
 	r.sequence, r.horizon, r.now = write.Sequence, max(r.horizon, write.Horizon), now
 	q := &r.deadlines

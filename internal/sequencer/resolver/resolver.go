@@ -115,12 +115,14 @@ type Resolver struct {
 func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 	smallBits := max(limits.BucketBits-smallIndexShift, 0)
 	r := &Resolver{
-		limits:        limits,
-		sequence:      state.Sequence,
-		horizon:       state.Horizon,
-		restoreTime:   state.RestoreTime,
-		window:        newWindow(limits, state.Version),
-		ids:           idFilter{tags: allocateTable(limits.IDBits), seed: seed, floor: max(state.MaxIdTime, state.RestoreTime)},
+		limits:      limits,
+		sequence:    state.Sequence,
+		horizon:     state.Horizon,
+		restoreTime: state.RestoreTime,
+		window:      newWindow(limits, state.Version),
+		ids: idFilter{
+			tags: allocateTable(limits.IDBits), seed: seed, floor: max(state.MaxIdTime, state.RestoreTime),
+		},
 		cache:         newRecordLog(smallBits, min(limits.PageBits, 18)),
 		scratch:       newWriteLog(min(smallBits, 13), min(limits.PageBits, 14), limits.LeafRecords),
 		outcome:       txn.Outcome{Conflict: &txn.Conflict{}},
@@ -156,7 +158,9 @@ func (r *Resolver) NewBatch() *Batch {
 		r.spareBatches = r.spareBatches[:last]
 		return b
 	}
-	return &Batch{maxEntries: r.limits.BatchEntries, maxBytes: r.limits.BatchBytes, earlierOutcomes: map[txn.ID]txn.Record{}}
+	return &Batch{
+		maxEntries: r.limits.BatchEntries, maxBytes: r.limits.BatchBytes, earlierOutcomes: map[txn.ID]txn.Record{},
+	}
 }
 
 func (r *Resolver) releaseBatch(b *Batch) {

@@ -89,7 +89,9 @@ func TestIDDatedAheadDoesNotSendOthersToTheStore(t *testing.T) {
 func TestMalformedEntriesHaveNoEffect(t *testing.T) {
 	r := newResolver(t, resolver.DefaultLimits)
 	truncated := encodeAdd("key")
-	unsummarized := encode(txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("key"), Value: make([]byte, 100)}}})
+	unsummarized := encode(txn.Transaction{
+		Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("key"), Value: make([]byte, 100)}},
+	})
 	b, _ := resolveEntries(t, r, txn.Entry("short"), truncated[:len(truncated)-1], unsummarized, encodeAdd("key"))
 	require.Equal(t, 3, b.MalformedCount)
 	require.Equal(t, 1, b.Counts[store.StatusSkipped])
@@ -102,8 +104,10 @@ func TestMalformedEntriesHaveNoEffect(t *testing.T) {
 
 func TestSupplyRefusesResultsThatDoNotMatch(t *testing.T) {
 	for name, corrupt := range map[string]func(*pb.ReadResult){
-		"missing value":        func(result *pb.ReadResult) { result.Values = nil },
-		"value is no summary":  func(result *pb.ReadResult) { result.Values = store.AppendValue(nil, 1, make([]byte, 22)) },
+		"missing value": func(result *pb.ReadResult) { result.Values = nil },
+		"value is no summary": func(result *pb.ReadResult) {
+			result.Values = store.AppendValue(nil, 1, make([]byte, 22))
+		},
 		"snapshot is too old":  func(result *pb.ReadResult) { result.Sequence = 0 },
 		"unrequested outcomes": func(result *pb.ReadResult) { result.Outcomes = [][]byte{nil} },
 	} {
@@ -124,7 +128,8 @@ func TestBatchBytesBoundTheResults(t *testing.T) {
 	r := newResolver(t, resolver.DefaultLimits)
 	var failing txn.Transaction
 	for range 500 {
-		failing.Conditions = append(failing.Conditions, txn.Condition{Kind: txn.ConditionExists, Key: bytes.Repeat([]byte("k"), txn.MaxKeyBytes)})
+		failing.Conditions = append(failing.Conditions,
+			txn.Condition{Kind: txn.ConditionExists, Key: bytes.Repeat([]byte("k"), txn.MaxKeyBytes)})
 	}
 	b := r.NewBatch()
 	for !b.IsFull() {
@@ -140,7 +145,8 @@ func TestTransactionsAtTheLimitsCommit(t *testing.T) {
 	r := newResolver(t, resolver.DefaultLimits)
 	longKey := bytes.Repeat([]byte("z"), txn.MaxKeyBytes)
 	longKeys := txn.Transaction{IdempotencyKey: longKey, Mutations: []txn.Mutation{
-		{Kind: txn.MutationDeleteRange, Key: longKey, End: append(bytes.Clone(longKey), 0)}, {Kind: txn.MutationAdd, Key: longKey},
+		{Kind: txn.MutationDeleteRange, Key: longKey, End: append(bytes.Clone(longKey), 0)},
+		{Kind: txn.MutationAdd, Key: longKey},
 	}}
 	large := newWorkload(sequencertest.NewRandom(1), 2).drawLarge(txn.MaxOperations)
 	large.Conditions = append(large.Conditions, large.Conditions...)
@@ -172,12 +178,16 @@ func TestWindowStaysWithinItsLimit(t *testing.T) {
 func FuzzResolveAndReplay(f *testing.F) {
 	generator := sequencertest.NewGenerator(sequencertest.NewRandom(1), sequencertest.NewStore(1))
 	for range 20 {
-		f.Add([]byte(sequencertest.Summarize(generator.DrawEntry(sequencertest.StartTime))), []byte{0, 0, 0}, []byte{byte(txn.StatusCommitted)})
+		f.Add([]byte(sequencertest.Summarize(generator.DrawEntry(sequencertest.StartTime))), []byte{0, 0, 0},
+			[]byte{byte(txn.StatusCommitted)})
 	}
-	limits := resolver.Limits{BatchEntries: 2, WindowBytes: 1 << 20, VersionBits: 4, BucketBits: 4, PageBits: 12, LeafRecords: 2, IDBits: 3}
+	limits := resolver.Limits{
+		BatchEntries: 2, WindowBytes: 1 << 20, VersionBits: 4, BucketBits: 4, PageBits: 12, LeafRecords: 2, IDBits: 3,
+	}
 	f.Fuzz(func(t *testing.T, entry, values, results []byte) {
 		standby := newResolver(t, limits)
-		_ = standby.Replay(fillBatch(standby, entry), &pb.Batch{Sequence: 1, FirstVersion: 1, LastVersion: 1, Results: results}, 0)
+		_ = standby.Replay(fillBatch(standby, entry),
+			&pb.Batch{Sequence: 1, FirstVersion: 1, LastVersion: 1, Results: results}, 0)
 
 		r := newResolver(t, limits)
 		b := fillBatch(r, entry, entry)

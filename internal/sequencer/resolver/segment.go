@@ -113,7 +113,8 @@ func (s *Segment) decodeItem(it *item, entry txn.Entry) {
 // hashKeys sets the hashes and the size of it. It returns false if it is not in summary form.
 func (s *Segment) hashKeys(it *item) bool {
 	t, firstHash := &it.transaction, len(s.hashes)
-	size := len(t.IdempotencyKey) + operationBytes*(len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations))
+	size := len(t.IdempotencyKey) +
+		operationBytes*(len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations))
 	hasOperands := len(t.IdempotencyKey)+len(t.Conditions) > 0
 	for _, key := range t.ReadKeys {
 		s.hashes = append(s.hashes, hashKey(key))

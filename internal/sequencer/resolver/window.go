@@ -130,13 +130,17 @@ func (w *window) findConflict(t *txn.Transaction, hashes []uint64, conflict *txn
 			continue
 		}
 		if position := w.findWrite(hash, t.ReadKeys[index], from); position != 0 {
-			*conflict = txn.Conflict{Reason: txn.ConflictKey, Key: t.ReadKeys[index], Version: w.getRecord(position).getVersion()}
+			*conflict = txn.Conflict{
+				Reason: txn.ConflictKey, Key: t.ReadKeys[index], Version: w.getRecord(position).getVersion(),
+			}
 			return true
 		}
 	}
 	for _, keyRange := range t.ReadRanges {
 		if position := w.findWriteInRange(keyRange, from); position != 0 {
-			*conflict = txn.Conflict{Reason: txn.ConflictRange, Range: keyRange, Version: w.getRecord(position).getVersion()}
+			*conflict = txn.Conflict{
+				Reason: txn.ConflictRange, Range: keyRange, Version: w.getRecord(position).getVersion(),
+			}
 			return true
 		}
 	}
@@ -157,7 +161,8 @@ func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
 func (w *window) findPointInRange(q *query) uint64 {
 	keyRange := txn.Range{Start: q.start, End: q.end}
 	if log, prefix := w.prefixes.observeRange(keyRange, w.end); log != nil && q.from >= log.coveredFrom {
-		if position := log.findLastWrite(prefix, q.from); position == 0 || keyRange.Contains(w.getRecord(position).getKey()) {
+		if position := log.findLastWrite(prefix, q.from); position == 0 ||
+			keyRange.Contains(w.getRecord(position).getKey()) {
 			return position
 		}
 	}

@@ -60,13 +60,17 @@ func (w *workload) drawTrade() *txn.Transaction {
 
 func (w *workload) drawHotKey() *txn.Transaction {
 	t := w.drawTrade()
-	t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationAdd, Key: fmt.Appendf(nil, "counter/%04d", w.counters.Uint64()), Delta: 1, HasMin: true})
+	t.Mutations = append(t.Mutations, txn.Mutation{
+		Kind: txn.MutationAdd, Key: fmt.Appendf(nil, "counter/%04d", w.counters.Uint64()), Delta: 1, HasMin: true,
+	})
 	return t
 }
 
 func (w *workload) drawInventory() *txn.Transaction {
 	players := w.drawPlayers()
-	t := &txn.Transaction{HasReadVersion: true, ReadRanges: []txn.Range{txn.PrefixRange(fmt.Appendf(nil, "player/%08d/", players[0]))}}
+	t := &txn.Transaction{
+		HasReadVersion: true, ReadRanges: []txn.Range{txn.PrefixRange(fmt.Appendf(nil, "player/%08d/", players[0]))},
+	}
 	for _, item := range w.random.Perm(10)[:2] {
 		t.Mutations = append(t.Mutations,
 			txn.Mutation{Kind: txn.MutationDelete, Key: getItemKey(players[0], item)},
@@ -79,7 +83,8 @@ func (w *workload) drawInventory() *txn.Transaction {
 func (w *workload) drawBulkLoad() *txn.Transaction {
 	t, first := &txn.Transaction{}, w.random.IntN(w.playerCount)
 	for index := range 1000 {
-		t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationPut, Key: getItemKey(first+index/10, index%10), Value: benchmarkValue})
+		t.Mutations = append(t.Mutations,
+			txn.Mutation{Kind: txn.MutationPut, Key: getItemKey(first+index/10, index%10), Value: benchmarkValue})
 	}
 	return t
 }

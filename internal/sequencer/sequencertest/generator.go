@@ -56,7 +56,10 @@ type Generator struct {
 
 // NewGenerator returns a Generator whose read versions and conditions refer to store.
 func NewGenerator(random *rand.Rand, store *Store) *Generator {
-	return &Generator{random: random, store: store, keyCount: 3 << random.IntN(7), density: 1 + random.IntN(5), hasPaths: random.IntN(2) == 0}
+	return &Generator{
+		random: random, store: store, keyCount: 3 << random.IntN(7), density: 1 + random.IntN(5),
+		hasPaths: random.IntN(2) == 0,
+	}
 }
 
 func (g *Generator) isChosen(percent int) bool { return g.random.IntN(100) < percent }
@@ -89,7 +92,10 @@ func (g *Generator) drawValue() []byte {
 	if g.isChosen(75) {
 		return fmt.Appendf(nil, "%d", g.random.IntN(10))
 	}
-	values := []string{"", "text", "9223372036854775807", strings.Repeat("a", 21), strings.Repeat("a", 40), strings.Repeat("a", 39) + "b"}
+	values := []string{
+		"", "text", "9223372036854775807", strings.Repeat("a", 21), strings.Repeat("a", 40),
+		strings.Repeat("a", 39) + "b",
+	}
 	return []byte(values[g.random.IntN(len(values))])
 }
 

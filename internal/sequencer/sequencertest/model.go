@@ -84,14 +84,16 @@ func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcom
 		}
 		return outcome
 	}
-	if actual.Conflict != nil && actual.Conflict.Reason == txn.ConflictTooOld && t.ReadVersion < maxFloor && len(t.ReadKeys)+len(t.ReadRanges) > 0 {
+	if actual.Conflict != nil && actual.Conflict.Reason == txn.ConflictTooOld && t.ReadVersion < maxFloor &&
+		len(t.ReadKeys)+len(t.ReadRanges) > 0 {
 		outcome.Conflict = &txn.Conflict{Reason: txn.ConflictTooOld}
 		return outcome
 	}
 	if conflict, keyRange := m.findConflict(t); conflict != nil {
 		if named := actual.Conflict; named != nil && conflict.Reason != txn.ConflictFutureVersion {
 			conflict.Version = m.getVersion() + 1
-			if named.Version > t.ReadVersion && named.Version <= m.getVersion() && m.hasWritten(named.Version, keyRange) {
+			if named.Version > t.ReadVersion && named.Version <= m.getVersion() &&
+				m.hasWritten(named.Version, keyRange) {
 				conflict.Version = named.Version
 				if m.namesWinners {
 					conflict.WinnerID = m.winnerIDs[named.Version-1]
@@ -138,7 +140,8 @@ func (m *model) checkConditions(t *txn.Transaction) (failures []txn.Failure) {
 			}
 		}
 		if reason != txn.FailureNone {
-			failures = append(failures, txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
+			failures = append(failures,
+				txn.Failure{Reason: reason, Index: index, Key: condition.Key, Version: current.version})
 		}
 	}
 	return failures
@@ -164,7 +167,9 @@ func (m *model) applyMutations(
 			current, exists := rows[key]
 			number, reason := mutation.EvaluateAdd(current.value, exists)
 			if reason != txn.FailureNone {
-				outcome.Failures = append(outcome.Failures, txn.Failure{Reason: reason, Index: index, Key: mutation.Key, Version: m.rows[key].version, Number: number})
+				outcome.Failures = append(outcome.Failures, txn.Failure{
+					Reason: reason, Index: index, Key: mutation.Key, Version: m.rows[key].version, Number: number,
+				})
 				continue
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
@@ -197,9 +202,11 @@ func (m *model) check(entry txn.Entry, queueWait, commitTime int64, record txn.R
 		}
 		expected = m.execute(&t, commitTime, actual, maxFloor)
 	}
-	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version || expected.CommitTime != actual.CommitTime ||
+	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version ||
+		expected.CommitTime != actual.CommitTime ||
 		!bytes.Equal(txn.AppendDetail(nil, expected), txn.AppendDetail(nil, actual)) {
-		return fmt.Errorf("transaction %+v: expected outcome %+v %+v, actual %+v %+v", t, expected, expected.Conflict, actual, actual.Conflict)
+		return fmt.Errorf("transaction %+v: expected outcome %+v %+v, actual %+v %+v", t, expected, expected.Conflict,
+			actual, actual.Conflict)
 	}
 	return nil
 }

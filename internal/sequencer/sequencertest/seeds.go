@@ -9,7 +9,8 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of the seeded sequencer tests")
-	seedCount = flag.Uint64("seed-count", 0, "number of seeds of the seeded sequencer tests; 0 selects each test's default")
+	seedCount = flag.Uint64("seed-count", 0,
+		"number of seeds of the seeded sequencer tests; 0 selects each test's default")
 )
 
 // NewRandom returns the generator of seed.
@@ -17,7 +18,12 @@ func NewRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 // RunSeeds calls run for each seed and stops at the first error or panic. run returns counts of the
 // cases that it reached. With the default seeds, each of expectedCases must be among them.
-func RunSeeds(t *testing.T, defaultCount uint64, expectedCases []string, run func(seed uint64) (map[string]int, error)) {
+func RunSeeds(
+	t *testing.T,
+	defaultCount uint64,
+	expectedCases []string,
+	run func(seed uint64) (map[string]int, error),
+) {
 	t.Helper()
 	count, totals := *seedCount, map[string]int{}
 	if count == 0 {

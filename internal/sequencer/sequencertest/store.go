@@ -59,7 +59,8 @@ func Summarize(entry txn.Entry) txn.Entry {
 
 // Enqueue appends entry to partition at the cluster time now.
 func (s *Store) Enqueue(partition int, entry txn.Entry, now int64) {
-	s.partitions[partition] = append(s.partitions[partition], queuedEntry{entry: entry, summary: Summarize(entry), time: now})
+	s.partitions[partition] = append(s.partitions[partition],
+		queuedEntry{entry: entry, summary: Summarize(entry), time: now})
 }
 
 // GetChunk returns up to maxEntries entries of partition from start, or nil if there are none.
@@ -129,7 +130,8 @@ func (s *Store) Read(request *pb.ReadRequest, sequence uint64) *pb.ReadResult {
 		if stored.sequence > sequence {
 			stored.record = nil
 		}
-		result.Outcomes = append(result.Outcomes, store.SelectOutcome(txn.ID(id), stored.record, horizon, s.State.RestoreTime))
+		result.Outcomes = append(result.Outcomes,
+			store.SelectOutcome(txn.ID(id), stored.record, horizon, s.State.RestoreTime))
 	}
 	return result
 }
@@ -155,8 +157,10 @@ func (s *Store) Commit(batch *pb.Batch) (refusal, violation error) {
 	}
 	for _, write := range changes.Writes {
 		if filter := store.WriteFilter(batch.WriteFilter); len(filter) > 0 {
-			if s.Coverage["write filter"]++; write.Kind == txn.MutationDeleteRange || !filter.MayContain(store.HashFilterKey(write.Key)) {
-				return nil, fmt.Errorf("write filter of batch %d lacks the write of kind %d to %q", batch.Sequence, write.Kind, write.Key)
+			if s.Coverage["write filter"]++; write.Kind == txn.MutationDeleteRange ||
+				!filter.MayContain(store.HashFilterKey(write.Key)) {
+				return nil, fmt.Errorf("write filter of batch %d lacks the write of kind %d to %q", batch.Sequence,
+					write.Kind, write.Key)
 			}
 		}
 	}
@@ -180,7 +184,9 @@ func (s *Store) applyWrites(writes []store.Write) {
 		case txn.MutationDelete:
 			delete(rows, string(write.Key))
 		default:
-			maps.DeleteFunc(rows, func(key string, _ row) bool { return key >= string(write.Key) && key < string(write.Value) })
+			maps.DeleteFunc(rows, func(key string, _ row) bool {
+				return key >= string(write.Key) && key < string(write.Value)
+			})
 		}
 	}
 	s.snapshots = append(s.snapshots, rows)
@@ -208,7 +214,8 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 			continue
 		}
 		if (status == store.StatusSkipped) != (isResend || isExpired) {
-			return fmt.Errorf("transaction %s has result %s with resend=%t and expired=%t", id, status, isResend, isExpired)
+			return fmt.Errorf("transaction %s has result %s with resend=%t and expired=%t", id, status,
+				isResend, isExpired)
 		}
 		if status == store.StatusSkipped {
 			s.Coverage[fmt.Sprintf("skipped expired=%t", isExpired)]++
@@ -250,8 +257,10 @@ func (s *Store) CheckVerdict(record txn.Record) error {
 	}
 	id := record.ID()
 	stored := s.outcomes[id].record
-	if bytes.Equal(record, stored) || bytes.Equal(record, store.SelectOutcome(id, stored, s.State.Horizon, s.State.RestoreTime)) {
+	if bytes.Equal(record, stored) ||
+		bytes.Equal(record, store.SelectOutcome(id, stored, s.State.Horizon, s.State.RestoreTime)) {
 		return nil
 	}
-	return fmt.Errorf("verdict for transaction %s is %x, but the stored outcome is %x", id, []byte(record), []byte(stored))
+	return fmt.Errorf("verdict for transaction %s is %x, but the stored outcome is %x", id,
+		[]byte(record), []byte(stored))
 }

@@ -27,7 +27,8 @@ func (c *testCluster) getTopology() *clusterpb.Topology {
 
 func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, withConfig(clusterShape{processCount: 6, partitionCount: 2, isAutomatic: true}, useSmallShards))
+	c := startCluster(t,
+		withConfig(clusterShape{processCount: 6, partitionCount: 2, isAutomatic: true}, useSmallShards))
 	w := c.startWorkload()
 	for _, key := range topologytest.MergeSplitKeys {
 		_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte(key)}})
@@ -38,8 +39,10 @@ func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
 		split = c.getTopology()
 		loaded := &clusterpb.Topology{Shards: topologytest.GetMergeableShards(split)}
 		minShardCount := 12 + len(topologytest.MergeSplitKeys)
-		if counts := countCopies(topology.GetShardPlacements(loaded)); len(counts) < 6 || len(split.Shards) < minShardCount {
-			return fmt.Errorf("%d of %d shards have load, and the copies %v", len(loaded.Shards), len(split.Shards), counts)
+		if counts := countCopies(topology.GetShardPlacements(loaded)); len(counts) < 6 ||
+			len(split.Shards) < minShardCount {
+			return fmt.Errorf("%d of %d shards have load, and the copies %v", len(loaded.Shards),
+				len(split.Shards), counts)
 		}
 		return nil
 	})
@@ -97,7 +100,8 @@ func TestCopyResumesAfterPowerLoss(t *testing.T) {
 	w := c.startWorkload()
 	const rowCount, valueBytes = 120, 100 << 10
 	for index := range rowCount {
-		w.Apply(w.NewWinner(storetest.Put(fmt.Sprintf("%c~~%d", 'a'+index%26, index), string(make([]byte, valueBytes)))))
+		w.Apply(
+			w.NewWinner(storetest.Put(fmt.Sprintf("%c~~%d", 'a'+index%26, index), string(make([]byte, valueBytes)))))
 	}
 	spare := c.startSpare()
 	// Storage that opens after the change would replay the log instead of importing.

@@ -111,8 +111,9 @@ func (b *Backend) createParts() {
 	b.shards = shard.NewManager(shard.Config{
 		Name: b.name, Directory: b.directory,
 		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge, CopyRate: config.CopyRate,
-		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay, BalanceInterval: config.BalanceInterval,
-		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
+		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay,
+		BalanceInterval: config.BalanceInterval,
+		Cluster:         b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
 	})
 	b.router = router.New(router.Config{
 		Address: config.Address, Cluster: b.cluster, Barrier: b.barrier,
@@ -121,7 +122,8 @@ func (b *Backend) createParts() {
 	b.controller = admin.NewController(admin.ControllerConfig{
 		Endpoint: config.Endpoint, Cluster: b.cluster, Replicas: b.replicas,
 		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
-		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval, MinShardBytes: config.MinShardBytes,
+		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
+		MinShardBytes: config.MinShardBytes,
 	})
 }
 

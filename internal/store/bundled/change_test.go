@@ -126,7 +126,9 @@ func TestReplaceLostProcess(t *testing.T) {
 	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}})
 	require.ErrorIs(t, err, txn.ErrInvalidArgument)
 	w.change(
-		&clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}, AddAddresses: []string{c.startSpare().config.Address}},
+		&clusterpb.ChangeRequest{
+			RemoveNames: []string{"store-3"}, AddAddresses: []string{c.startSpare().config.Address},
+		},
 	)
 	c.stop(c.processes[0])
 	w.applyBatches(5)
@@ -178,7 +180,8 @@ func TestInitializeIsExplicitAndIdempotent(t *testing.T) {
 	t.Parallel()
 	c := startEmptyCluster(t, defaultLayout)
 	c.waitUntil(func() error {
-		if health := c.processes[0].GetStatus(t.Context()).Members[0].Health; health != membership.ErrNotInitialized.Message {
+		if health := c.processes[0].GetStatus(t.Context()).
+			Members[0].Health; health != membership.ErrNotInitialized.Message {
 			return errors.New(health)
 		}
 		return nil

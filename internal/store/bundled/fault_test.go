@@ -48,7 +48,8 @@ func (w *workload) applyBatches(count int) {
 			value := strings.Repeat(w.newKey(), 1+w.random.IntN(400))
 			decisions = append(
 				decisions,
-				w.NewWinner(storetest.Put(w.newKey(), value), storetest.Delete(w.newKey()), storetest.Put(w.newKey(), value)),
+				w.NewWinner(storetest.Put(w.newKey(), value), storetest.Delete(w.newKey()),
+					storetest.Put(w.newKey(), value)),
 			)
 		}
 		start := w.newKey()
@@ -117,7 +118,8 @@ func (w *workload) checkAll() {
 		require.NoError(c.t, engine.WaitForSequence(c.newContext(), w.State.Sequence))
 		c.waitUntil(func() error {
 			dump, err := engine.ReadRowPage(txn.Range{}, 1<<30)
-			if actual := storetest.ConvertRows(dump.GetRows()); err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
+			if actual := storetest.ConvertRows(dump.GetRows()); err != nil ||
+				fmt.Sprint(actual) != fmt.Sprint(expected) {
 				return fmt.Errorf(
 					"%s has %d rows that differ from the %d expected: %w",
 					process.name,
@@ -130,7 +132,8 @@ func (w *workload) checkAll() {
 		})
 		for id, record := range w.Records {
 			if held.ContainsID(id[:]) {
-				require.Equal(c.t, [][]byte{record}, engine.Read(storetest.NewOutcomeRequest(id)).Outcomes, process.name)
+				require.Equal(c.t, [][]byte{record},
+					engine.Read(storetest.NewOutcomeRequest(id)).Outcomes, process.name)
 			}
 		}
 	}

@@ -45,8 +45,9 @@ func (b *Backend) runMonitor() {
 func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *clusterpb.Report {
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
-		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
-		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(),
+		IsStopRequested: b.cluster.IsStopRequested(),
+		Build:           buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
@@ -66,7 +67,8 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 		return now
 	}
 	isSilent := func(name string) bool { return !view.IsLive(name) }
-	if slices.ContainsFunc(view.Topology.Partitions[0].Placement.Members, isSilent) && now.Sub(leaderSince) < clockGrace {
+	if slices.ContainsFunc(view.Topology.Partitions[0].Placement.Members, isSilent) &&
+		now.Sub(leaderSince) < clockGrace {
 		return leaderSince
 	}
 	_, lastTime := local.GetState()

@@ -87,7 +87,8 @@ func TestLargeEntriesAreFragmentedFromClusterVersion4(t *testing.T) {
 	for _, version := range []uint32{3, wire.ClusterVersion4} {
 		c.setClusterVersion(version)
 		start := len(c.readLog())
-		w.Apply(w.newLargeWinner(), w.NewWinner(storetest.Put("small", "value")), w.newLargeWinner(), w.newLargeWinner())
+		w.Apply(w.newLargeWinner(), w.NewWinner(storetest.Put("small", "value")), w.newLargeWinner(),
+			w.newLargeWinner())
 		hasLargeRecord := slices.ContainsFunc(c.readLog()[start:], func(entry consensus.Entry) bool {
 			return len(entry.Data) > lane.MaxMediumBytes
 		})

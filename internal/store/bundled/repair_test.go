@@ -232,11 +232,13 @@ func TestImportWithoutASourceDoesNotBlockOtherShards(t *testing.T) {
 	// More than the burst of the rate limit goes into each shard.
 	for _, prefix := range []string{"a", "g", "m", "t"} {
 		for index := range 12 {
-			w.Apply(w.NewWinner(storetest.Put(fmt.Sprint(prefix, "~~~", index), strings.Repeat("v", txn.MaxValueBytes))))
+			w.Apply(
+				w.NewWinner(storetest.Put(fmt.Sprint(prefix, "~~~", index), strings.Repeat("v", txn.MaxValueBytes))))
 		}
 	}
 	c.stop(importer)
-	importer.config.FS, importer.config.CopyRate, importer.config.RebuildDelay = vfs.NewCrashableMem(), 1<<20, time.Second
+	importer.config.FS, importer.config.CopyRate, importer.config.RebuildDelay = vfs.NewCrashableMem(),
+		1<<20, time.Second
 	c.start(importer)
 	var blocked *clusterpb.Extent
 	c.waitUntil(func() error {

@@ -89,7 +89,10 @@ func New(config Config) *Client {
 	if config.dial == nil {
 		config.dial = config.Endpoint.Dial
 	}
-	c := &Client{commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(), checkRequests: make(chan struct{}, 1), preference: rand.Uint64()}
+	c := &Client{
+		commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(),
+		checkRequests: make(chan struct{}, 1), preference: rand.Uint64(),
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pendingCalls.New = newPendingCall
 	c.clock.Store(&clockEstimate{})

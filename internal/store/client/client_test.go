@@ -75,7 +75,8 @@ func TestClientRefusesStoreThatJoinsAnotherClusterAfterHandshake(t *testing.T) {
 
 func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
 	congested := startStore(t, 2*CheckInterval, false)
-	client, err := Open(t.Context(), Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{startStore(t, 0, true), congested}})
+	client, err := Open(t.Context(),
+		Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{startStore(t, 0, true), congested}})
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, congested, client.primary.Load().address)
@@ -90,7 +91,8 @@ func TestCommitRouteTriesEveryAddress(t *testing.T) {
 	for attempt := range addresses {
 		// Each attempt belongs to another tenure, and takes a commit timeout.
 		tried = append(tried, (&route{client: client, failures: client.commitFailures}).selectAddress())
-		client.commitFailures.byAddress.Store(tried[attempt], time.Now().Add(-time.Duration(len(addresses)-attempt)*commitTimeout))
+		client.commitFailures.byAddress.Store(tried[attempt],
+			time.Now().Add(-time.Duration(len(addresses)-attempt)*commitTimeout))
 	}
 	require.ElementsMatch(t, addresses, tried)
 }

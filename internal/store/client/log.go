@@ -42,7 +42,10 @@ var _ store.Log = (*Log)(nil)
 
 // OpenLog returns a Log, which connects on first use.
 func (c *Client) OpenLog() *Log {
-	l := &Log{client: c, updateTurn: make(chan struct{}, 1), updateRoute: route{client: c, failures: newFailureTimes(avoidDuration)}, leaseLinks: make(map[string]*link)}
+	l := &Log{
+		client: c, updateTurn: make(chan struct{}, 1),
+		updateRoute: route{client: c, failures: newFailureTimes(avoidDuration)}, leaseLinks: make(map[string]*link),
+	}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	return l
 }

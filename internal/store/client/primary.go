@@ -157,7 +157,8 @@ func (c *Client) maintainPrimary() {
 		// After an election every process passes at about the same time. Staying avoids resends.
 		// So does staying on a link whose heartbeat waits behind a large reply.
 		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
-		if primary != current && (isBusy || (current.GetIdleTime() < time.Since(start) && c.verifyLink(current) != nil)) {
+		if primary != current &&
+			(isBusy || (current.GetIdleTime() < time.Since(start) && c.verifyLink(current) != nil)) {
 			primary.Close()
 			primary = current
 		}
@@ -248,7 +249,9 @@ func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.Vie
 	s.ctx, s.finish = context.WithCancelCause(ctx)
 	defer s.finish(nil)
 	if current != nil {
-		s.addresses = append(slices.DeleteFunc(s.addresses, func(address string) bool { return address == current.address }), current.address)
+		s.addresses = append(slices.DeleteFunc(s.addresses, func(address string) bool {
+			return address == current.address
+		}), current.address)
 	}
 	var probers sync.WaitGroup
 	for range proberCount {
@@ -271,7 +274,8 @@ func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.Vie
 	if cause := context.Cause(s.ctx); errors.Is(cause, txn.ErrIncompatible) {
 		return nil, nil, cause
 	}
-	return nil, nil, txn.ErrUnavailable.Withf("no store process at %v can serve: %w", s.addresses, errors.Join(s.lastErr, ctx.Err()))
+	return nil, nil, txn.ErrUnavailable.Withf("no store process at %v can serve: %w", s.addresses,
+		errors.Join(s.lastErr, ctx.Err()))
 }
 
 func (s *search) runProber(existing *link) {

@@ -121,7 +121,8 @@ func newPendingCall() any {
 }
 
 func isRetryable(err error) bool {
-	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) || errors.Is(err, txn.ErrCanceled)
+	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) ||
+		errors.Is(err, txn.ErrCanceled)
 }
 
 // Read sends request on the primary link, and again after failures, for at most CallTimeout.

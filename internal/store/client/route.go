@@ -52,14 +52,17 @@ func (r *route) getLeader(view *pb.View) string {
 }
 
 func (r *route) selectAddress() string {
-	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.primary.Load().address}, r.client.listAddresses()...)
+	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.primary.Load().address},
+		r.client.listAddresses()...)
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 	for _, address := range addresses {
 		if time.Since(r.failures.getTime(address)) > r.failures.avoidDuration {
 			return address
 		}
 	}
-	return slices.MinFunc(addresses, func(left, right string) int { return r.failures.getTime(left).Compare(r.failures.getTime(right)) })
+	return slices.MinFunc(addresses, func(left, right string) int {
+		return r.failures.getTime(left).Compare(r.failures.getTime(right))
+	})
 }
 
 // recordFailure avoids address for a while, and backs off if failures repeat.
@@ -78,7 +81,11 @@ func (r *route) scaleTimeout(timeout time.Duration) time.Duration {
 }
 
 // watchLeader returns a context that ends when a view names a new leader other than address.
-func (r *route) watchLeader(ctx context.Context, address string, view *viewState) (context.Context, context.CancelFunc) {
+func (r *route) watchLeader(
+	ctx context.Context,
+	address string,
+	view *viewState,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()

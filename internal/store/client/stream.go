@@ -79,7 +79,8 @@ func followStream[T any, M interface {
 	var finalErr error
 	r := route{client: l.client, partition: partition, failures: newFailureTimes(avoidDuration)}
 	r.run(ctx, func(ctx context.Context, address string) bool {
-		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
+		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(
+			streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
 			message := M(new(T))
 			if err := conn.Parse(frame, message); err != nil {
 				return err
@@ -127,16 +128,17 @@ func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 func (c *Client) receiveDumps(
 	ctx context.Context, address string, frameType wire.Type, request wire.Message, emit func(*pb.Dump) error,
 ) error {
-	err := c.receiveStream(ctx, address, frameType, request, backupTimeout, func(conn *wire.Conn, frame wire.Frame) error {
-		dump := &pb.Dump{}
-		if err := conn.Parse(frame, dump); err != nil {
-			return err
-		}
-		if err := emit(dump); err != nil || !dump.Last {
-			return err
-		}
-		return errLastMessage
-	})
+	err := c.receiveStream(ctx, address, frameType, request, backupTimeout,
+		func(conn *wire.Conn, frame wire.Frame) error {
+			dump := &pb.Dump{}
+			if err := conn.Parse(frame, dump); err != nil {
+				return err
+			}
+			if err := emit(dump); err != nil || !dump.Last {
+				return err
+			}
+			return errLastMessage
+		})
 	if errors.Is(err, errLastMessage) {
 		return nil
 	}

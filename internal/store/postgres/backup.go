@@ -65,7 +65,8 @@ func (b *backup) begin(ctx context.Context, g *Gateway) (err error) {
 	batch.Queue(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
 	// The client's rate limit can delay a chunk, but a stalled client must not block vacuum for ever.
 	batch.Queue(`SET LOCAL idle_in_transaction_session_timeout = '5min'`)
-	batch.Queue(`SELECT sequence, target_sequence, pg_table_size('rows') * 3 / 5 + pg_table_size('outcomes') FROM checkpoint`).
+	batch.Queue(
+		`SELECT sequence, target_sequence, pg_table_size('rows') * 3 / 5 + pg_table_size('outcomes') FROM checkpoint`).
 		QueryRow(scanInto(&b.tables.flushed, &b.tables.target, &b.estimatedBytes))
 	if err := b.session.send(ctx, batch); err != nil {
 		return wrapUnavailable(err)
@@ -75,14 +76,16 @@ func (b *backup) begin(ctx context.Context, g *Gateway) (err error) {
 
 func (b *backup) emitChunk(dump *pb.Dump) error {
 	state := b.snapshot.state
-	dump.Version, dump.Sequence, dump.Horizon, dump.RestoreTime = state.Version, state.Sequence, state.Horizon, state.RestoreTime
+	dump.Version, dump.Sequence, dump.Horizon, dump.RestoreTime = state.Version, state.Sequence,
+		state.Horizon, state.RestoreTime
 	dump.EstimatedBytes = b.estimatedBytes
 	return b.emit(dump)
 }
 
 func (b *backup) emitRows(ctx context.Context, keyRange txn.Range) error {
 	for start := keyRange.Start; ; {
-		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, End: keyRange.End, Limit: backupChunkRows}, txn.MaxScanBytes)
+		s := newScanner(b.snapshot, &pb.ScanRange{Start: start, End: keyRange.End, Limit: backupChunkRows},
+			txn.MaxScanBytes)
 		for !s.isDone() {
 			current := s.getNextPage()
 			queryContext, cancel := context.WithTimeout(ctx, backupQueryTimeout)

@@ -48,7 +48,9 @@ func (g *Gateway) seedClock(ctx context.Context, s *session, peerTime int64) err
 	var stored int64
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 		batch.Queue(`SELECT pg_advisory_xact_lock('members'::regclass::oid::integer, 0)`)
-		batch.Queue(`INSERT INTO members SELECT $1, greatest($2, (SELECT max(cluster_time) + 1 FROM members)), $3 WHERE (`+peerTimeQuery+`) = $4
+		batch.Queue(
+			`INSERT INTO members SELECT $1, greatest($2, (SELECT max(cluster_time) + 1 FROM members)), $3 WHERE (`+
+				peerTimeQuery+`) = $4
 			ON CONFLICT (name) DO UPDATE SET cluster_time = excluded.cluster_time, member = excluded.member`,
 			g.config.Name, proposed, marshal(g.newMember(healthStarting)), peerTime)
 		batch.Queue(`SELECT coalesce(max(cluster_time), 0) FROM members`).QueryRow(scanInto(&stored))

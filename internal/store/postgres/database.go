@@ -113,7 +113,9 @@ func parseURL(url, applicationName string) ([]*pgx.ConnConfig, error) {
 			return nil, errInvalid
 		}
 		// sslmode=prefer and sslmode=allow make two attempts per host.
-		if index := slices.IndexFunc(hosts, func(c *pgx.ConnConfig) bool { return c.Host == attempt.Host && c.Port == attempt.Port }); index >= 0 {
+		if index := slices.IndexFunc(hosts, func(c *pgx.ConnConfig) bool {
+			return c.Host == attempt.Host && c.Port == attempt.Port
+		}); index >= 0 {
 			hosts[index].Fallbacks = append(hosts[index].Fallbacks, attempt)
 			continue
 		}
@@ -156,7 +158,8 @@ func (s *session) connect(ctx context.Context, hostIndex int) error {
 	for name, value := range sessionSettings {
 		names, values = append(names, name), append(values, value)
 	}
-	err = connection.QueryRow(ctx, `SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, count(set_config(name, value, false))
+	err = connection.QueryRow(ctx,
+		`SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, count(set_config(name, value, false))
 		FROM unnest($1::text[], $2::text[]) AS setting (name, value) WHERE current_setting(name, true) IS NOT NULL`,
 		names, values).Scan(&s.server.startTime, nil)
 	if err != nil {
@@ -210,5 +213,6 @@ func scanInto(destinations ...any) func(pgx.Row) error {
 // hasErrorClass reports whether err has a server error whose SQLSTATE starts with one of prefixes.
 func hasErrorClass(err error, prefixes ...string) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+	return ok &&
+		slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
 }

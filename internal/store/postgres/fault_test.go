@@ -61,7 +61,8 @@ func (f *faultFixture) sendWithoutStandbys() (results chan error) {
 		standby.Kill()
 	}
 	entry := txn.EncodeEntry(&f.NewWinner().Transaction, 1)
-	isVisible := fmt.Sprintf("SELECT sequence = 2 AND entry_count > 2 FROM %s.log_0 ORDER BY log_position DESC LIMIT 1", f.config.Schema)
+	isVisible := fmt.Sprintf(
+		"SELECT sequence = 2 AND entry_count > 2 FROM %s.log_0 ORDER BY log_position DESC LIMIT 1", f.config.Schema)
 	// Work that arrives during an unconfirmed round fails with it, so it is sent until it is appended.
 	require.Eventually(f.t, func() bool {
 		var isTrue bool
@@ -101,10 +102,14 @@ func (f *faultFixture) watchForExposure() (stop func()) {
 	}
 	for _, backend := range f.Backends {
 		repeat(func() {
-			_ = backend.Drain(ctx, &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, func(*pb.Chunk) error { return report("drain") })
+			_ = backend.Drain(ctx, &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, func(*pb.Chunk) error {
+				return report("drain")
+			})
 		})
 		repeat(func() {
-			_ = backend.Follow(ctx, &pb.FollowRequest{AfterSequence: 1}, func(*pb.Batch) error { return report("follow") })
+			_ = backend.Follow(ctx, &pb.FollowRequest{AfterSequence: 1}, func(*pb.Batch) error {
+				return report("follow")
+			})
 		})
 		repeat(func() {
 			for _, request := range []*pb.ReadRequest{{}, {Version: &f.batch.LastVersion}} {
@@ -127,7 +132,8 @@ func (f *faultFixture) watchForExposure() (stop func()) {
 // until it has done so count times.
 func (f *faultFixture) signalWaiters(function string, count int) {
 	for range count {
-		f.waitUntil(fmt.Sprintf("SELECT count(%s(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'", function))
+		f.waitUntil(
+			fmt.Sprintf("SELECT count(%s(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'", function))
 	}
 }
 
@@ -192,7 +198,9 @@ func TestClearedStandbyNamesExposeNothing(t *testing.T) {
 	require.NoError(t, f.servers.GetPrimary().SetSetting(t.Context(), standbySetting, ""))
 	require.ErrorIs(t, <-results, txn.ErrUnavailable)
 	for _, backend := range f.Backends {
-		require.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(backend.CheckReady()), standbySetting) }, storetest.Timeout, retryDelay)
+		require.Eventually(t, func() bool {
+			return strings.Contains(fmt.Sprint(backend.CheckReady()), standbySetting)
+		}, storetest.Timeout, retryDelay)
 	}
 	stop()
 	_, err := Open(t.Context(), f.config)
@@ -210,7 +218,8 @@ func TestDeposedPrimaryServesNoFreshRead(t *testing.T) {
 	f.resendAndCheck()
 	result := pinned.Read(t.Context(), []*pb.ReadRequest{storetest.NewKeyRequest("key")})[0]
 	require.ErrorIs(t, wire.DecodeError(result.Error), txn.ErrUnavailable)
-	require.ErrorIs(t, pinned.Drain(f.NewContext(), &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, nil), txn.ErrUnavailable)
+	require.ErrorIs(t, pinned.Drain(f.NewContext(), &pb.DrainRequest{Start: store.GetCursor(f.State, 0)}, nil),
+		txn.ErrUnavailable)
 	_, err := pinned.Update(t.Context(), &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: 1})
 	require.ErrorIs(t, err, txn.ErrUnavailable)
 }
@@ -224,7 +233,8 @@ func TestPausedPrimaryIsReplaced(t *testing.T) {
 
 func TestGatewayStopsIfConfirmedCommitsAreLost(t *testing.T) {
 	f := newFaultFixture(t)
-	require.NoError(t, f.servers.GetPrimary().Query(t.Context(), fmt.Sprintf("DELETE FROM %s.log_0 WHERE sequence > 0", f.config.Schema)))
+	require.NoError(t, f.servers.GetPrimary().Query(t.Context(),
+		fmt.Sprintf("DELETE FROM %s.log_0 WHERE sequence > 0", f.config.Schema)))
 	for _, backend := range f.Backends {
 		ctx := backend.(*Gateway).Context()
 		require.Eventually(t, func() bool { return ctx.Err() != nil }, storetest.Timeout, retryDelay)
@@ -237,7 +247,8 @@ func TestRenewalDoesNotWaitForRounds(t *testing.T) {
 	f := newFaultFixture(t)
 	gateway := f.Backends[0].(*Gateway)
 	defer pauseRounds(gateway)()
-	state, err := gateway.Update(f.NewContext(), &pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: f.State.Holder.Candidate})
+	state, err := gateway.Update(f.NewContext(),
+		&pb.Update{Kind: pb.Update_KIND_RENEW, Candidate: f.State.Holder.Candidate})
 	require.NoError(t, err)
 	require.Equal(t, f.State.UpdateCount+1, state.Holder.Renewal)
 }

@@ -191,7 +191,8 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 	if count == 0 {
 		return
 	}
-	keys, waiters, lastWaiters := make(pgtype.FlatArray[[]byte], 0, count), make([]waiter, 0, count), make(map[string]int, count)
+	keys, waiters, lastWaiters := make(pgtype.FlatArray[[]byte], 0, count), make([]waiter, 0,
+		count), make(map[string]int, count)
 	for _, current := range lookups {
 		for _, item := range current.keys {
 			previous := lastWaiters[viewString(item.key)]
@@ -226,7 +227,8 @@ func queueOutcomeQuery(batch *pgx.Batch, lookups []*lookup) {
 	destinations := map[txn.ID][]*[]byte{}
 	for _, current := range lookups {
 		for _, item := range current.outcomes {
-			times, destinations[item.id] = append(times, item.id.Time()), append(destinations[item.id], item.destination)
+			times, destinations[item.id] = append(times, item.id.Time()), append(destinations[item.id],
+				item.destination)
 		}
 	}
 	if len(times) == 0 {
@@ -253,7 +255,8 @@ func (p *page) queueQuery(batch *pgx.Batch) {
 	if p.reverse {
 		query = reverseScanQuery
 	}
-	batch.Queue(query, append([]byte{}, p.start...), []byte(p.end), p.limit, p.maxBytes).Query(func(rows pgx.Rows) error {
+	batch.Queue(query, append([]byte{}, p.start...), []byte(p.end), p.limit,
+		p.maxBytes).Query(func(rows pgx.Rows) error {
 		var data arena
 		valueBytes := 0
 		for rows.Next() {

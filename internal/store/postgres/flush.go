@@ -119,7 +119,8 @@ func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 	var current checkpoint
 	err := f.sessions[0].runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
 		batch.Queue(terminateFlushesQuery, expectedGeneration)
-		batch.Queue(`SELECT claim_checkpoint($1, $2)`, f.gateway.config.Name, expectedGeneration).QueryRow(scanInto(&generation))
+		batch.Queue(`SELECT claim_checkpoint($1, $2)`, f.gateway.config.Name, expectedGeneration).QueryRow(
+			scanInto(&generation))
 		queueCheckpointQuery(batch, &current)
 	})
 	if err == nil && generation != nil {
@@ -240,13 +241,16 @@ func (f *flusher) writeRows(ctx context.Context, due *segment) error {
 	var keys arena
 	due.visitKeys("", false, func(key string) bool {
 		visitedCount++
-		if write, _ := due.findWrite(key, hashKey(key), due.getLastState().Sequence); write != nil && write.sequence > f.claimed.state.Sequence {
+		if write, _ := due.findWrite(key, hashKey(key), due.getLastState().Sequence); write != nil &&
+			write.sequence > f.claimed.state.Sequence {
 			next.keys, next.values = append(next.keys, keys.clone([]byte(key))), append(next.values, write.value)
-			next.versions, next.byteCount = append(next.versions, int64(write.version)), next.byteCount+len(key)+len(write.value)
+			next.versions, next.byteCount = append(next.versions,
+				int64(write.version)), next.byteCount+len(key)+len(write.value)
 		}
 		if len(next.keys) >= maxFlushRows || next.byteCount >= maxFlushBytes {
 			submit()
-			wakeup.Sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(len(due.newKeys))-time.Since(startTime))
+			wakeup.Sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(
+				len(due.newKeys))-time.Since(startTime))
 		}
 		return ctx.Err() == nil
 	})
@@ -268,7 +272,8 @@ func packOutcomes(due *segment, afterSequence uint64) (times []int64, lists pgty
 	}
 	slices.SortFunc(records, func(a, b txn.Record) int { return cmp.Compare(a.ID().Time(), b.ID().Time()) })
 	for _, record := range records {
-		if last := len(times) - 1; last < 0 || times[last] != record.ID().Time() || len(lists[last])+len(record) > maxPackedOutcomeBytes {
+		if last := len(times) - 1; last < 0 || times[last] != record.ID().Time() ||
+			len(lists[last])+len(record) > maxPackedOutcomeBytes {
 			times, lists = append(times, record.ID().Time()), append(lists, nil)
 		}
 		lists[len(lists)-1] = appendElement(lists[len(lists)-1], record)

@@ -20,7 +20,10 @@ import (
 )
 
 // fastTiming makes a short test pass through many flushes and truncations.
-var fastTiming = timing{segmentDuration: 20 * time.Millisecond, flushDelay: 100 * time.Millisecond, rotationInterval: 200 * time.Millisecond}
+var fastTiming = timing{
+	segmentDuration: 20 * time.Millisecond, flushDelay: 100 * time.Millisecond,
+	rotationInterval: 200 * time.Millisecond,
+}
 
 // waitForFlush waits until every gateway reads everything from the tables.
 func waitForFlush(t *testing.T, d *storetest.Driver) {
@@ -53,7 +56,13 @@ func pauseRounds(gateway *Gateway) (resume func()) {
 }
 
 // readAll returns the rows at version, or nil if that has expired.
-func readAll(t *testing.T, d *storetest.Driver, backendIndex int, version *uint64, scan *pb.ScanRange) (rows []storetest.Row, isExpired bool) {
+func readAll(
+	t *testing.T,
+	d *storetest.Driver,
+	backendIndex int,
+	version *uint64,
+	scan *pb.ScanRange,
+) (rows []storetest.Row, isExpired bool) {
 	result, err := d.TryRead(d.GetBackend(backendIndex), &pb.ReadRequest{Version: version, Scan: scan})
 	if errors.Is(err, txn.ErrSnapshotExpired) {
 		return nil, true
@@ -81,10 +90,14 @@ func TestReadsDuringFlushes(t *testing.T) {
 	for round := range 600 {
 		versions = append(versions, d.Apply(d.NewRandomDecisions(random, keys)...).LastVersion)
 		version := versions[max(0, len(versions)-1-random.IntN(30))]
-		scan := &pb.ScanRange{Start: []byte(keys[random.IntN(30)]), End: []byte(keys[30+random.IntN(30)]), Limit: 1 + random.Uint32N(20), Reverse: round%2 == 0}
+		scan := &pb.ScanRange{
+			Start: []byte(keys[random.IntN(30)]), End: []byte(keys[30+random.IntN(30)]), Limit: 1 + random.Uint32N(20),
+			Reverse: round%2 == 0,
+		}
 		if rows, isExpired := readAll(t, d, random.IntN(2), &version, scan); !isExpired {
 			expected := d.Snapshots[version].Scan(string(scan.Start), string(scan.End), scan.Reverse)
-			require.Equal(t, append([]storetest.Row(nil), expected[:min(len(expected), int(scan.Limit))]...), rows, "version %d, %v", version, scan)
+			require.Equal(t, append([]storetest.Row(nil), expected[:min(len(expected), int(scan.Limit))]...), rows,
+				"version %d, %v", version, scan)
 		}
 		d.CheckContent(keys...)
 		if round%100 == 50 {
@@ -94,7 +107,8 @@ func TestReadsDuringFlushes(t *testing.T) {
 		}
 		if round%100 == 99 {
 			// Fails the flush in progress, which is then repeated.
-			require.NoError(t, servers.GetPrimary().Query(t.Context(), fmt.Sprintf("UPDATE %s.checkpoint SET generation = generation + 1", config.Schema)))
+			require.NoError(t, servers.GetPrimary().Query(t.Context(),
+				fmt.Sprintf("UPDATE %s.checkpoint SET generation = generation + 1", config.Schema)))
 		}
 	}
 	waitForFlush(t, d)
@@ -111,7 +125,8 @@ func TestReadsDuringFlushes(t *testing.T) {
 	// The log and the expired outcomes go away.
 	d.State.Horizon = d.Backends[0].Now() + time.Second.Microseconds()
 	d.Apply()
-	waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM %[1]s.outcomes) AND NOT EXISTS (
+	waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(
+		`SELECT NOT EXISTS (SELECT FROM %[1]s.outcomes) AND NOT EXISTS (
 		SELECT FROM (TABLE %[1]s.log_0 UNION ALL TABLE %[1]s.log_1 UNION ALL TABLE %[1]s.log_2 UNION ALL TABLE %[1]s.log_3) AS log
 		WHERE entries IS NOT NULL OR batches IS NOT NULL)`, config.Schema))
 }
@@ -122,7 +137,9 @@ func TestFlushedData(t *testing.T) {
 
 	t.Run("NewGatewayHasRecentSnapshots", func(t *testing.T) {
 		config := newConfig(servers)
-		config.timing = timing{segmentDuration: time.Millisecond, flushDelay: time.Hour, rotationInterval: time.Millisecond}
+		config.timing = timing{
+			segmentDuration: time.Millisecond, flushDelay: time.Hour, rotationInterval: time.Millisecond,
+		}
 		d := storetest.NewDriver(t, openGateways(t, config, 1))
 		first := d.Apply(d.NewWinner(storetest.Put("key", "first")))
 		d.Apply(d.NewWinner(storetest.Put("key", "second")))
@@ -152,7 +169,8 @@ func TestFlushedData(t *testing.T) {
 		d.Apply(d.NewWinner(storetest.DeleteRange("m", "n"), storetest.Put("m/1/7", "again")))
 		for _, isFlushed := range []bool{false, true} {
 			for _, reverse := range []bool{false, true} {
-				require.Equal(t, d.GetModel().Scan("", "", reverse), d.ScanAll(d.Backends[0], nil, &pb.ScanRange{Limit: 2, Reverse: reverse}), "flushed=%t", isFlushed)
+				require.Equal(t, d.GetModel().Scan("", "", reverse),
+					d.ScanAll(d.Backends[0], nil, &pb.ScanRange{Limit: 2, Reverse: reverse}), "flushed=%t", isFlushed)
 			}
 			waitForFlush(t, d)
 		}
@@ -181,12 +199,17 @@ func TestFlushedData(t *testing.T) {
 
 	t.Run("DeposedFlusherIsFenced", func(t *testing.T) {
 		gateway := openGateway(t, newConfig(servers), "owner")
-		require.Eventually(t, func() bool { return gateway.membership.Load().checkpoint.generation == 1 }, storetest.Timeout, retryDelay)
+		require.Eventually(t, func() bool {
+			return gateway.membership.Load().checkpoint.generation == 1
+		}, storetest.Timeout, retryDelay)
 		deposed := &flusher{gateway: gateway, claimed: checkpoint{generation: 0}}
 		s := gateway.database.newSession()
 		defer s.close()
-		err := deposed.runFenced(t.Context(), s, func(batch *pgx.Batch) { batch.Queue(`INSERT INTO rows VALUES ('key', 'stale', 1)`) })
+		err := deposed.runFenced(t.Context(), s, func(batch *pgx.Batch) {
+			batch.Queue(`INSERT INTO rows VALUES ('key', 'stale', 1)`)
+		})
 		require.ErrorContains(t, err, "generation 0 is not current")
-		waitForCondition(t, servers.GetPrimary(), fmt.Sprintf("SELECT count(*) = 0 FROM %s.rows", gateway.config.Schema))
+		waitForCondition(t, servers.GetPrimary(),
+			fmt.Sprintf("SELECT count(*) = 0 FROM %s.rows", gateway.config.Schema))
 	})
 }

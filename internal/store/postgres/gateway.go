@@ -132,18 +132,21 @@ var _ store.Backend = (*Gateway)(nil)
 // Open checks the server's settings, creates the schema if it is absent, and starts the gateway.
 // ctx bounds only the start. No error or log line of a gateway has the password.
 func Open(ctx context.Context, config Config) (*Gateway, error) {
-	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes,
+		defaultMemoryBytes)
 	config.timing = cmp.Or(config.timing, defaultTiming)
 	config.timing.stallTimeout = cmp.Or(config.timing.stallTimeout, defaultTiming.stallTimeout)
 	if config.WallClock == nil {
 		config.WallClock = time.Now
 	}
 	if !schemaPattern.MatchString(config.Schema) {
-		return nil, txn.ErrInvalidArgument.Withf("PostgreSQL schema is %.80q, expected a match of %s", config.Schema, schemaPattern)
+		return nil, txn.ErrInvalidArgument.Withf("PostgreSQL schema is %.80q, expected a match of %s",
+			config.Schema, schemaPattern)
 	}
 	for _, name := range config.IgnoredSettings {
 		if !slices.Contains(IgnorableSettings, name) {
-			return nil, txn.ErrInvalidArgument.Withf("ignored PostgreSQL setting is %.80q, expected one of %q", name, IgnorableSettings)
+			return nil, txn.ErrInvalidArgument.Withf("ignored PostgreSQL setting is %.80q, expected one of %q",
+				name, IgnorableSettings)
 		}
 	}
 	hosts, err := parseURL(config.URL, "seqkv "+config.Name)
@@ -151,11 +154,14 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, txn.ErrInvalidArgument.Withf("%w", err)
 	}
 	g := &Gateway{
-		config: config, database: &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
+		config:     config,
+		database:   &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
 		failureLog: rate.Sometimes{Interval: logInterval},
-		entries:    waitQueue[pendingEntry]{wake: make(chan struct{}, 1)}, batches: waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
+		entries:    waitQueue[pendingEntry]{wake: make(chan struct{}, 1)},
+		batches:    waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
 		rounds:     roundRequests{barrier: newBarrier(), wake: make(chan struct{}, 1)},
-		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1), heartbeatRequested: make(chan struct{}, 1),
+		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1),
+		heartbeatRequested: make(chan struct{}, 1),
 	}
 	if err := g.retryInitialize(ctx); err != nil {
 		return nil, err

@@ -75,7 +75,8 @@ func (g *Gateway) checkLog(ctx context.Context, s *session) error {
 		batch.Queue(`SELECT pg_advisory_xact_lock(hashtext($1))`, s.database.getSchemaLockName())
 		batch.Queue(`SELECT set_config('seqkv.cluster_id', $1, true), set_config('seqkv.gateway', $2, true),
 			set_config('seqkv.version', $3, true), set_config('seqkv.time', $4, true)`,
-			g.clusterID, g.config.Name, fmt.Sprint(known.state.Version), fmt.Sprint(max(g.Now(), known.state.MaxIdTime)))
+			g.clusterID, g.config.Name, fmt.Sprint(known.state.Version),
+			fmt.Sprint(max(g.Now(), known.state.MaxIdTime)))
 		batch.Queue(markLossStatement)
 	}))
 }
@@ -135,7 +136,8 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 			return err
 		}
 		batch := &pgx.Batch{}
-		batch.Queue(`SELECT insert_record(advance_head(ROW($1, 0, 0, $2, $3, $4, $5, false, $6, $7, NULL, $8), $9, NULL),
+		batch.Queue(
+			`SELECT insert_record(advance_head(ROW($1, 0, 0, $2, $3, $4, $5, false, $6, $7, NULL, $8), $9, NULL),
 			get_active_index())`, head.position, head.entryCount, state.Epoch, state.UpdateCount, state.Sequence,
 			encodeLease(state), encodeProgress(state), appendElement(nil, marshal(restart)), restart.Time)
 		batch.Queue(`UPDATE control SET cluster_id = $1`, clusterID)

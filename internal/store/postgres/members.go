@@ -42,13 +42,17 @@ type membership struct {
 // needsOwner reports whether the gateway called name, which does not own the checkpoint, should claim it.
 func (m *membership) needsOwner(name string) bool {
 	return m.checkpoint.state != nil && (m.checkpoint.owner == name ||
-		!slices.ContainsFunc(m.members, func(member *pb.Member) bool { return member.Name == m.checkpoint.owner && member.Health == healthReady }))
+		!slices.ContainsFunc(m.members, func(member *pb.Member) bool {
+			return member.Name == m.checkpoint.owner && member.Health == healthReady
+		}))
 }
 
 func (g *Gateway) newMember(health string) *pb.Member {
 	return &pb.Member{
-		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health, HasFeed: g.feedCount.Load() > 0,
-		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
+		HasFeed:  g.feedCount.Load() > 0,
+		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(),
+		MaxVersion: wire.MaxVersion,
 	}
 }
 
@@ -87,9 +91,11 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 	next := &membership{startTime: time.Now()}
 	var times []int64
 	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
-		batch.Queue(`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
+		batch.Queue(
+			`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
 			g.config.Name, g.Now(), marshal(g.describeSelf()))
-		batch.Queue(`DELETE FROM members WHERE name IN (SELECT name FROM members WHERE cluster_time < $1 FOR UPDATE SKIP LOCKED)`,
+		batch.Queue(
+			`DELETE FROM members WHERE name IN (SELECT name FROM members WHERE cluster_time < $1 FOR UPDATE SKIP LOCKED)`,
 			g.Now()-memberRetention.Microseconds())
 		batch.Queue(`UPDATE control SET requires_standby = true WHERE NOT requires_standby AND $1`,
 			g.database.requiresStandby.Load())
@@ -144,7 +150,8 @@ func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
 		changed := g.viewChanged.getChannel()
 		emit(&pb.View{
 			State: g.head.Load().state, StoreAddresses: g.membership.Load().addresses, LeaderAddresses: []string{""},
-			LeaseDuration: g.config.LeaseDuration.Microseconds(), OutcomeRetention: g.config.OutcomeRetention.Microseconds(),
+			LeaseDuration:    g.config.LeaseDuration.Microseconds(),
+			OutcomeRetention: g.config.OutcomeRetention.Microseconds(),
 		})
 		select {
 		case <-changed:
@@ -170,7 +177,8 @@ func (g *Gateway) refreshMembership(ctx context.Context) error {
 
 // GetStatus implements store.Backend. The leader is the gateway that owns the checkpoint.
 func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
-	ctx, cancel := context.WithTimeoutCause(ctx, heartbeatInterval, txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s", heartbeatInterval))
+	ctx, cancel := context.WithTimeoutCause(ctx, heartbeatInterval,
+		txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s", heartbeatInterval))
 	defer cancel()
 	err := g.refreshMembership(ctx)
 	if err == nil {
@@ -181,7 +189,9 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 		Backend: "postgres", ClusterId: g.clusterID, Leader: known.checkpoint.owner, State: g.head.Load().state,
 		QueueDepth: g.getQueueDepth(), Members: slices.Clone(known.members),
 	}
-	if index := slices.IndexFunc(status.Members, func(member *pb.Member) bool { return member.Name == g.config.Name }); index >= 0 {
+	if index := slices.IndexFunc(status.Members, func(member *pb.Member) bool {
+		return member.Name == g.config.Name
+	}); index >= 0 {
 		status.Members[index] = g.describeSelf()
 	} else {
 		status.Members = append(status.Members, g.describeSelf())
@@ -195,7 +205,8 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 		status.Warnings = append(status.Warnings, "autovacuum is off: the rows and outcomes tables grow without limit")
 	}
 	if known.checkpoint.state != nil && known.standbyNames == "" {
-		status.Warnings = append(status.Warnings, standbySetting+" is empty: commits are durable on one PostgreSQL server only")
+		status.Warnings = append(status.Warnings,
+			standbySetting+" is empty: commits are durable on one PostgreSQL server only")
 	}
 	status.Warnings = append(status.Warnings, g.clock.GetWarnings(g.config.Name)...)
 	return status

@@ -144,18 +144,22 @@ func (o *overlay) getSnapshot(version *uint64) (*snapshot, error) {
 	defer o.mutex.RUnlock()
 	s := &snapshot{mutex: &o.mutex, segments: latest.segments, floor: latest.floor, state: latest.floor}
 	for _, current := range s.segments {
-		if count := sort.Search(len(current.states), func(index int) bool { return current.states[index].Version > *version }); count > 0 {
+		if count := sort.Search(len(current.states), func(index int) bool {
+			return current.states[index].Version > *version
+		}); count > 0 {
 			s.state = current.states[count-1]
 		}
 	}
 	if s.state.Version != *version {
-		return nil, txn.ErrSnapshotUnknown.Withf("read_version %d is in the future or inside a batch; last version is %d", *version, latest.state.Version)
+		return nil, txn.ErrSnapshotUnknown.Withf(
+			"read_version %d is in the future or inside a batch; last version is %d", *version, latest.state.Version)
 	}
 	return s, nil
 }
 
 func newExpiredError(version uint64) error {
-	return txn.ErrSnapshotExpired.Withf("snapshot at version %d was superseded more than %s ago", version, txn.SnapshotAge)
+	return txn.ErrSnapshotExpired.Withf("snapshot at version %d was superseded more than %s ago",
+		version, txn.SnapshotAge)
 }
 
 // getCell returns the content of key, unless only the tables can tell.

@@ -148,5 +148,7 @@ func (u *unconfirmedAppends) confirm(records []*logRecord) {
 	u.finishIf(func(current unconfirmedAppend) bool {
 		return slices.ContainsFunc(records, func(record *logRecord) bool { return record.token == current.token })
 	}, nil)
-	u.finishIf(func(current unconfirmedAppend) bool { return time.Since(current.startTime) > roundTimeout }, errAppendLost)
+	u.finishIf(func(current unconfirmedAppend) bool {
+		return time.Since(current.startTime) > roundTimeout
+	}, errAppendLost)
 }

@@ -118,7 +118,8 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 	}
 	// The server checks its view too, which may be older or newer than this snapshot. An empty
 	// request is its health probe.
-	if r.snapshot.state.Restoring && (len(r.request.Keys) > 0 || len(r.request.OutcomeIds) > 0 || r.request.Scan != nil) {
+	if r.snapshot.state.Restoring &&
+		(len(r.request.Keys) > 0 || len(r.request.OutcomeIds) > 0 || r.request.Scan != nil) {
 		return errRestoring
 	}
 	if r.request.Scan != nil {
@@ -147,7 +148,8 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 	}
 	for index, id := range r.request.OutcomeIds {
 		if len(id) != len(txn.ID{}) {
-			return txn.ErrInvalidArgument.Withf("outcome_ids[%d] has %d bytes, expected %d", index, len(id), len(txn.ID{}))
+			return txn.ErrInvalidArgument.Withf("outcome_ids[%d] has %d bytes, expected %d", index,
+				len(id), len(txn.ID{}))
 		}
 		var isKnown bool
 		if r.outcomes[index], isKnown = r.snapshot.getOutcome(txn.ID(id)); !isKnown {
@@ -192,7 +194,9 @@ func (r *read) buildResult() *pb.ReadResult {
 	}
 	state := r.snapshot.state
 	const headerBytes = 8 // Typical size of the version and the length of one value.
-	result := &pb.ReadResult{Version: state.Version, Values: make([]byte, 0, valueBytes+headerBytes*len(r.cells)), Outcomes: r.outcomes}
+	result := &pb.ReadResult{
+		Version: state.Version, Values: make([]byte, 0, valueBytes+headerBytes*len(r.cells)), Outcomes: r.outcomes,
+	}
 	if r.request.Version == nil {
 		result.Sequence = state.Sequence
 	}

@@ -28,7 +28,8 @@ func splitList(list []byte) (elements [][]byte, err error) {
 		elements = append(elements, reader.ReadBytes())
 	}
 	if list[0] != listFormat || reader.Failed() {
-		return nil, txn.ErrMalformed.Withf("packed list of %d bytes with format %d is malformed; supported format is %d", len(list), list[0], listFormat)
+		return nil, txn.ErrMalformed.Withf("packed list of %d bytes with format %d is malformed; supported "+
+			"format is %d", len(list), list[0], listFormat)
 	}
 	return elements, nil
 }
@@ -38,7 +39,8 @@ func splitRecords(list []byte) ([][]byte, error) {
 	records, err := splitList(list)
 	for _, record := range records {
 		if len(record) < txn.RecordHeaderBytes {
-			return nil, txn.ErrMalformed.Withf("stored outcome record has %d bytes, minimum is %d", len(record), txn.RecordHeaderBytes)
+			return nil, txn.ErrMalformed.Withf("stored outcome record has %d bytes, minimum is %d", len(record),
+				txn.RecordHeaderBytes)
 		}
 	}
 	return records, err
@@ -60,8 +62,9 @@ func encodeLease(state *pb.State) []byte {
 
 func encodeProgress(state *pb.State) []byte {
 	return marshal(&pb.State{
-		Version: state.Version, Cursors: state.Cursors, Horizon: state.Horizon, MaxIdTime: state.MaxIdTime, RestoreTime: state.RestoreTime,
-		Restoring: state.Restoring, ExpiredThrough: state.ExpiredThrough, MaxExpireTime: state.MaxExpireTime,
+		Version: state.Version, Cursors: state.Cursors, Horizon: state.Horizon, MaxIdTime: state.MaxIdTime,
+		RestoreTime: state.RestoreTime,
+		Restoring:   state.Restoring, ExpiredThrough: state.ExpiredThrough, MaxExpireTime: state.MaxExpireTime,
 		CommitClock: state.CommitClock,
 	})
 }
@@ -88,7 +91,8 @@ type logRecord struct {
 func scanRecord(row pgx.Row) (*logRecord, error) {
 	r := &logRecord{state: &pb.State{}}
 	var lease, progress []byte
-	err := row.Scan(&r.position, &r.token, &r.time, &r.entryCount, &r.state.Epoch, &r.state.UpdateCount, &r.state.Sequence,
+	err := row.Scan(&r.position, &r.token, &r.time, &r.entryCount, &r.state.Epoch,
+		&r.state.UpdateCount, &r.state.Sequence,
 		&r.state.Restoring, &lease, &progress, &r.entries, &r.batches)
 	if err != nil {
 		return nil, err

@@ -90,7 +90,8 @@ func selectNewElements(list []byte, totalCount, knownCount uint64) ([][]byte, er
 		return nil, err
 	}
 	if totalCount-knownCount > uint64(len(elements)) {
-		return nil, txn.ErrTruncated.Withf("log continues with element %d, expected element %d", totalCount-uint64(len(elements)), knownCount)
+		return nil, txn.ErrTruncated.Withf("log continues with element %d, expected element %d",
+			totalCount-uint64(len(elements)), knownCount)
 	}
 	return elements[uint64(len(elements))-(totalCount-knownCount):], nil
 }
@@ -100,7 +101,8 @@ func (r *replica) appendEntries(buffer []queueEntry, start uint64, maxCount int)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if start < r.entryStart {
-		return nil, txn.ErrTruncated.Withf("queue position %d is before the oldest retained position %d", start, r.entryStart)
+		return nil, txn.ErrTruncated.Withf("queue position %d is before the oldest retained position %d",
+			start, r.entryStart)
 	}
 	entries := r.entries[min(start-r.entryStart, uint64(len(r.entries))):]
 	return append(buffer, entries[:min(len(entries), maxCount)]...), nil
@@ -154,7 +156,8 @@ func (g *Gateway) waitForRecords(ctx context.Context, added <-chan struct{}) err
 // Drain implements store.Log.
 func (g *Gateway) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
 	if request.Partition != 0 {
-		return txn.ErrInvalidArgument.Withf("partition is %d, but the PostgreSQL backend has only partition 0", request.Partition)
+		return txn.ErrInvalidArgument.Withf("partition is %d, but the PostgreSQL backend has only partition 0",
+			request.Partition)
 	}
 	var summarizer txn.Summarizer
 	var entries []queueEntry
@@ -163,10 +166,13 @@ func (g *Gateway) Drain(ctx context.Context, request *pb.DrainRequest, emit func
 	for start := request.Start; ctx.Err() == nil; {
 		added := g.entriesAdded.getChannel()
 		var err error
-		if entries, err = g.replica.Load().appendEntries(entries[:0], start, store.MaxChunkEntries); err == nil && len(entries) == 0 {
+		if entries, err = g.replica.Load().appendEntries(entries[:0], start, store.MaxChunkEntries); err == nil &&
+			len(entries) == 0 {
 			err = g.waitForRecords(ctx, added)
 		}
-		chunk := &pb.Chunk{Start: start, Times: make([]int64, 0, len(entries)), Entries: make([][]byte, 0, len(entries))}
+		chunk := &pb.Chunk{
+			Start: start, Times: make([]int64, 0, len(entries)), Entries: make([][]byte, 0, len(entries)),
+		}
 		scratch, ends = scratch[:0], ends[:0]
 		for index := 0; err == nil && index < len(entries) && len(scratch) < store.MaxChunkBytes; index++ {
 			scratch, err = summarizer.AppendSummary(scratch, entries[index].entry)

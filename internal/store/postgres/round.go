@@ -136,7 +136,9 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	queueHeadQuery(batch, &head)
 	const query = `SELECT * FROM read_log($1, $2)`
 	batch.Queue(query, current.position, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
-		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) })
+		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) {
+			return scanRecord(row)
+		})
 		return err
 	})
 	ctx, cancel := context.WithTimeout(g.ctx, roundTimeout)
@@ -179,7 +181,8 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	g.database.setPrimary(s.server)
 	g.clock.Observe(head.time)
 	g.noteConfirmed(head)
-	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
+	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount ||
+		previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()
 	}
 	for _, record := range records {
@@ -189,7 +192,9 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	if errors.Is(err, txn.ErrTruncated) {
 		slog.Warn("gateway fell behind the log and restarts from the checkpoint", "error", err)
 		var flushed checkpoint
-		if err = s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) }); err == nil {
+		if err = s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
+			queueCheckpointQuery(batch, &flushed)
+		}); err == nil {
 			current, hasEntries = newReplica(flushed.state), true
 			g.replica.Store(current)
 		}

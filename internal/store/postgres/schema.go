@@ -52,10 +52,13 @@ func (s *session) checkServer(ctx context.Context) error {
 		return err
 	}
 	if serverVersion < minServerVersion {
-		return fmt.Errorf("%w: server_version_num is %d, minimum is %d", errIncompatible, serverVersion, minServerVersion)
+		return fmt.Errorf("%w: server_version_num is %d, minimum is %d", errIncompatible,
+			serverVersion, minServerVersion)
 	}
-	if synchronousCommit == "off" || (settings.standbyNames != "" && synchronousCommit != "on" && synchronousCommit != "remote_apply") {
-		return fmt.Errorf("%w: synchronous_commit is %s, which can lose acknowledged commits; set it to on for the server or for this role",
+	if synchronousCommit == "off" ||
+		(settings.standbyNames != "" && synchronousCommit != "on" && synchronousCommit != "remote_apply") {
+		return fmt.Errorf("%w: synchronous_commit is %s, which can lose acknowledged commits; set it to on for the "+
+			"server or for this role",
 			errIncompatible, synchronousCommit)
 	}
 	return s.database.checkDurability(&settings)
@@ -82,7 +85,8 @@ func (s *session) createSchema(ctx context.Context) error {
 	return s.changeSchema(ctx, func(transaction pgx.Tx) error {
 		var hasSchema, hasTables bool
 		err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
-			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`, d.schema).Scan(&hasSchema, &hasTables)
+			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`, d.schema).Scan(&hasSchema,
+			&hasTables)
 		if err != nil {
 			return err
 		}
@@ -102,7 +106,8 @@ func (s *session) createSchema(ctx context.Context) error {
 		}
 		batch := &pgx.Batch{}
 		batch.Queue(`INSERT INTO control VALUES ($1, $2, false)`, schemaVersion, uuid.NewString())
-		batch.Queue(`INSERT INTO log_0 VALUES (1, 0, 0, 0, 0, 0, 0, false, $1, '')`, encodeLease(&pb.State{ClusterVersion: wire.MaxVersion}))
+		batch.Queue(`INSERT INTO log_0 VALUES (1, 0, 0, 0, 0, 0, 0, false, $1, '')`,
+			encodeLease(&pb.State{ClusterVersion: wire.MaxVersion}))
 		return transaction.SendBatch(ctx, batch).Close()
 	})
 }
@@ -114,10 +119,12 @@ func (d *database) readControl(ctx context.Context, connection *pgx.Conn) (clust
 		return "", err
 	}
 	if version != schemaVersion {
-		return "", fmt.Errorf("%w: schema %q has version %d, this release supports version %d", errIncompatible, d.schema, version, schemaVersion)
+		return "", fmt.Errorf("%w: schema %q has version %d, this release supports version %d", errIncompatible,
+			d.schema, version, schemaVersion)
 	}
 	var requiresStandby bool
-	err = connection.QueryRow(ctx, `SELECT cluster_id, requires_standby FROM control`).Scan(&clusterID, &requiresStandby)
+	err = connection.QueryRow(ctx, `SELECT cluster_id, requires_standby FROM control`).Scan(&clusterID,
+		&requiresStandby)
 	if requiresStandby {
 		d.requiresStandby.Store(true)
 	}

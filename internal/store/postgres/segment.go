@@ -97,8 +97,9 @@ type segment struct {
 // newSegment returns a segment with capacity for the given counts.
 func newSegment(writeCount, outcomeCount int) *segment {
 	return &segment{
-		writes:  make([]pointWrite, 0, writeCount),
-		newKeys: make([]string, 0, writeCount), filter: make([]uint64, max(minFilterWords, 1<<bits.Len(uint(writeCount/8)))),
+		writes:       make([]pointWrite, 0, writeCount),
+		newKeys:      make([]string, 0, writeCount),
+		filter:       make([]uint64, max(minFilterWords, 1<<bits.Len(uint(writeCount/8)))),
 		newestWrites: make(map[uint64]int32, writeCount), outcomes: make(map[txn.ID]storedOutcome, outcomeCount),
 	}
 }
@@ -196,7 +197,8 @@ func (s *segment) findWrite(key string, hash, sequence uint64) (write *pointWrit
 	if len(s.intervalVersions) > 0 {
 		_, deleted = findInterval(s.getIntervals(sequence), key)
 	}
-	for index := s.findNewestWrite(hash); index != noIndex && (deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
+	for index := s.findNewestWrite(hash); index != noIndex &&
+		(deleted == nil || index >= deleted.writeCount); index = s.writes[index].previous {
 		if write := &s.writes[index]; write.sequence <= sequence && write.key == key {
 			return write, true
 		}

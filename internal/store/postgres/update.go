@@ -64,7 +64,8 @@ func (g *Gateway) queueUpdate(batch *pgx.Batch, state *pb.State, beginsRestore b
 		restoreSequence = &state.Sequence
 	}
 	lease := encodeLease(state)
-	batch.Queue(`CALL append_update($1, $2, $3, $4, $5, NULL, NULL, NULL)`, g.Now(), state.UpdateCount-1, state.Epoch, lease, restoreSequence).
+	batch.Queue(`CALL append_update($1, $2, $3, $4, $5, NULL, NULL, NULL)`, g.Now(), state.UpdateCount-1, state.Epoch,
+		lease, restoreSequence).
 		QueryRow(func(row pgx.Row) error {
 			var sequence *uint64
 			var restoring *bool
@@ -72,7 +73,9 @@ func (g *Gateway) queueUpdate(batch *pgx.Batch, state *pb.State, beginsRestore b
 			if err := row.Scan(&sequence, &restoring, &progress); err != nil || sequence == nil {
 				return err
 			}
-			*applied = &pb.State{Epoch: state.Epoch, UpdateCount: state.UpdateCount, Sequence: *sequence, Restoring: *restoring}
+			*applied = &pb.State{
+				Epoch: state.Epoch, UpdateCount: state.UpdateCount, Sequence: *sequence, Restoring: *restoring,
+			}
 			return mergeState(*applied, lease, progress)
 		})
 }

@@ -35,16 +35,20 @@ func BenchmarkWrite(b *testing.B) {
 		}
 		slices.SortFunc(write.keys, bytes.Compare)
 		write.keys = slices.CompactFunc(write.keys, bytes.Equal)
-		write.values, write.versions = slices.Repeat([][]byte{make([]byte, 100)}, len(write.keys)), slices.Repeat([]int64{2}, len(write.keys))
+		write.values, write.versions = slices.Repeat([][]byte{make([]byte, 100)},
+			len(write.keys)), slices.Repeat([]int64{2}, len(write.keys))
 		return write
 	}
 	writeMerged := func(s *session, write *mergedWrite) error {
-		return s.runConfirmed(b.Context(), flushTimeout, func(batch *pgx.Batch) { batch.Queue(mergeQuery, write.keys, write.values, write.versions) })
+		return s.runConfirmed(b.Context(), flushTimeout, func(batch *pgx.Batch) {
+			batch.Queue(mergeQuery, write.keys, write.values, write.versions)
+		})
 	}
 	writeEachRow := func(s *session, write *mergedWrite) error {
 		return pgx.BeginFunc(b.Context(), s.connection, func(transaction pgx.Tx) (err error) {
 			for index := 0; err == nil && index < len(write.keys); index++ {
-				_, err = transaction.Exec(b.Context(), upsert, write.keys[index], write.values[index], write.versions[index])
+				_, err = transaction.Exec(b.Context(), upsert, write.keys[index], write.values[index],
+					write.versions[index])
 			}
 			return err
 		})
@@ -61,7 +65,8 @@ func BenchmarkWrite(b *testing.B) {
 		connectionCount int
 		write           func(*session, *mergedWrite) error
 	}{
-		{"RoundTripPerRow", 1, writeEachRow}, {"StatementPerRow", 1, writePipelined}, {"Merged", 1, writeMerged}, {"MergedParallel", flushSessionCount, writeMerged},
+		{"RoundTripPerRow", 1, writeEachRow}, {"StatementPerRow", 1, writePipelined}, {"Merged", 1, writeMerged},
+		{"MergedParallel", flushSessionCount, writeMerged},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			var group errgroup.Group

@@ -92,7 +92,8 @@ func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest)
 	}
 	s.sharedCost.Add(cost)
 	group := l.open
-	group.requests, group.sessions, group.requestIDs = append(group.requests, request), append(group.sessions, s), append(group.requestIDs, requestID)
+	group.requests, group.sessions, group.requestIDs = append(group.requests, request), append(group.sessions,
+		s), append(group.requestIDs, requestID)
 	if len(group.requests) == maxSharedReads {
 		l.dispatch()
 	}
@@ -100,7 +101,8 @@ func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest)
 }
 
 func (l *receiveLoop) canOpenGroup() bool {
-	if backend, ok := l.server.backend.(interface{ PrefersSeparateReads() bool }); ok && backend.PrefersSeparateReads() {
+	if backend, ok := l.server.backend.(interface{ PrefersSeparateReads() bool }); ok &&
+		backend.PrefersSeparateReads() {
 		return false
 	}
 	return l.groupCount.Load() < maxSharedGroups && time.Since(l.server.start) >= time.Duration(l.isolationEnd.Load())

@@ -149,7 +149,8 @@ func (s *Server) Drain(ctx context.Context) {
 		session.conn.Send(wire.Frame{Type: store.TypeGoAway}, nil)
 	}
 	s.mutex.Unlock()
-	for deadline := time.Now().Add(drainTimeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(drainPollInterval) {
+	for deadline := time.Now().Add(drainTimeout); ctx.Err() == nil &&
+		time.Now().Before(deadline); time.Sleep(drainPollInterval) {
 		s.mutex.Lock()
 		sessionCount := len(s.sessions)
 		s.mutex.Unlock()
@@ -245,7 +246,8 @@ func (s *Server) broadcastView() {
 	view := s.stampView()
 	subscribers := make([]*session, 0, len(s.subscribers))
 	for candidate, subscriber := range s.subscribers {
-		if store.IsOccupiedBy(view.State.Standby, candidate.Origin) || store.IsOccupiedBy(view.State.Holder, candidate.Origin) {
+		if store.IsOccupiedBy(view.State.Standby, candidate.Origin) ||
+			store.IsOccupiedBy(view.State.Holder, candidate.Origin) {
 			// A takeover waits for these two, so they go first.
 			subscribers = slices.Insert(subscribers, 0, subscriber)
 		} else {

@@ -53,7 +53,9 @@ type session struct {
 }
 
 func (s *Server) serveConnection(conn *wire.Conn) {
-	session := &session{server: s, conn: conn, readGate: lane.NewGate(), taskSlots: make(chan struct{}, maxSessionTasks)}
+	session := &session{
+		server: s, conn: conn, readGate: lane.NewGate(), taskSlots: make(chan struct{}, maxSessionTasks),
+	}
 	conn.SetGate(s.requestGate)
 	session.reads.initialize(session)
 	s.addSession(session)
@@ -149,7 +151,9 @@ func (s *session) handleFrame(frame wire.Frame) error {
 			s.conn.Reply(frame, &pb.UpdateResult{Error: wire.EncodeError(err)}, nil)
 			return nil
 		}
-		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) { return s.applyUpdate(ctx, update), nil })
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
+			return s.applyUpdate(ctx, update), nil
+		})
 	case store.TypeCommit:
 		batch := &pb.Batch{}
 		if err := s.conn.Parse(frame, batch); err != nil {
@@ -271,7 +275,8 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.UpdateResult {
 	if update.Kind == pb.Update_KIND_FINALIZE && update.ClusterVersion > wire.MaxVersion {
 		return &pb.UpdateResult{Error: wire.EncodeError(txn.ErrIncompatible.Withf(
-			"cluster version %d is above protocol version %d of store %q", update.ClusterVersion, wire.MaxVersion, s.server.endpoint.Name))}
+			"cluster version %d is above protocol version %d of store %q", update.ClusterVersion, wire.MaxVersion,
+			s.server.endpoint.Name))}
 	}
 	// The update outlives its connection so that the slot it writes is known and can be vacated.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
@@ -312,7 +317,12 @@ func (s *session) startCall(request wire.Frame, call func(context.Context) (wire
 	})
 }
 
-func startRequestStream[R wire.Unmarshaler, M wire.Message](s *session, frame wire.Frame, request R, run func(context.Context, R, func(M) error) error) error {
+func startRequestStream[R wire.Unmarshaler, M wire.Message](
+	s *session,
+	frame wire.Frame,
+	request R,
+	run func(context.Context, R, func(M) error) error,
+) error {
 	if err := s.conn.Parse(frame, request); err != nil {
 		return err
 	}

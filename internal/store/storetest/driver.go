@@ -63,9 +63,13 @@ func NewDriver(t testing.TB, backends []store.Backend) *Driver {
 		t: t, supersededAt: map[uint64]time.Time{},
 	}
 	for _, backend := range backends {
-		require.Eventually(t, func() bool { return backend.CheckReady() == nil }, Timeout, retryDelay, "backend is not ready")
+		require.Eventually(t, func() bool {
+			return backend.CheckReady() == nil
+		}, Timeout, retryDelay, "backend is not ready")
 	}
-	d.partitionCount = len(d.WaitForView(backends[0], func(view *pb.View) bool { return len(view.LeaderAddresses) > 0 }).LeaderAddresses)
+	d.partitionCount = len(d.WaitForView(backends[0], func(view *pb.View) bool {
+		return len(view.LeaderAddresses) > 0
+	}).LeaderAddresses)
 	d.Acquire()
 	return d
 }
@@ -136,7 +140,9 @@ func (d *Driver) NewWinner(mutations ...txn.Mutation) *Decision {
 // NewLoser returns a transaction that conflicts.
 func (d *Driver) NewLoser(mutations ...txn.Mutation) *Decision {
 	decision := d.NewWinner(mutations...)
-	decision.Outcome = txn.Outcome{Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictKey, Key: []byte("hot"), Version: 3}}
+	decision.Outcome = txn.Outcome{
+		Status: txn.StatusConflict, Conflict: &txn.Conflict{Reason: txn.ConflictKey, Key: []byte("hot"), Version: 3},
+	}
 	return decision
 }
 
@@ -149,7 +155,9 @@ func (d *Driver) Enqueue(decisions ...*Decision) {
 		slots <- struct{}{}
 		group.Go(func() {
 			d.retry(func() error {
-				failures[index] = WaitForCallback(func(done func(error)) { d.GetBackend(index).Enqueue(decision.encodeEntry(), done) })
+				failures[index] = WaitForCallback(func(done func(error)) {
+					d.GetBackend(index).Enqueue(decision.encodeEntry(), done)
+				})
 				return failures[index]
 			})
 			<-slots
@@ -189,8 +197,10 @@ func (d *Driver) drain(backend store.Backend, decisions []*Decision) []*pb.Chunk
 		merged[index] = all
 		getEnd := func() uint64 { return all.Start + uint64(len(all.Entries)) }
 		emit := func(chunk *pb.Chunk) error {
-			if chunk.Partition != all.Partition || chunk.Start != getEnd() || len(chunk.Times) != len(chunk.Entries) || len(chunk.Entries) > store.MaxChunkEntries {
-				d.t.Errorf("chunk has partition %d, start %d, %d entries and %d times; expected partition %d and start %d",
+			if chunk.Partition != all.Partition || chunk.Start != getEnd() || len(chunk.Times) != len(chunk.Entries) ||
+				len(chunk.Entries) > store.MaxChunkEntries {
+				d.t.Errorf(
+					"chunk has partition %d, start %d, %d entries and %d times; expected partition %d and start %d",
 					chunk.Partition, chunk.Start, len(chunk.Entries), len(chunk.Times), all.Partition, getEnd())
 			}
 			all.Entries, all.Times = append(all.Entries, chunk.Entries...), append(all.Times, chunk.Times...)
@@ -230,8 +240,9 @@ func (d *Driver) Prepare(decisions ...*Decision) *pb.Batch {
 func (d *Driver) Decide(decisions ...*Decision) *pb.Batch {
 	startTime := time.Now()
 	batch := &pb.Batch{
-		Epoch: d.State.Epoch, Sequence: d.State.Sequence + 1, FirstVersion: d.State.Version + 1, LastVersion: d.State.Version,
-		Time: d.Backends[0].Now(), Horizon: d.State.Horizon, MaxIdTime: d.State.MaxIdTime,
+		Epoch: d.State.Epoch, Sequence: d.State.Sequence + 1, FirstVersion: d.State.Version + 1,
+		LastVersion: d.State.Version,
+		Time:        d.Backends[0].Now(), Horizon: d.State.Horizon, MaxIdTime: d.State.MaxIdTime,
 	}
 	model := maps.Clone(d.GetModel())
 	byID := map[txn.ID]*Decision{}
@@ -245,7 +256,8 @@ func (d *Driver) Decide(decisions ...*Decision) *pb.Batch {
 	for _, chunk := range chunks {
 		if len(chunk.Entries) > 0 {
 			batch.Spans = append(batch.Spans, &pb.Span{
-				Partition: chunk.Partition, Start: chunk.Start, Count: uint32(len(chunk.Entries)), Committed: chunk.Committed,
+				Partition: chunk.Partition, Start: chunk.Start, Count: uint32(len(chunk.Entries)),
+				Committed: chunk.Committed,
 			})
 		}
 		for _, entry := range chunk.Entries {
@@ -277,7 +289,8 @@ func (d *Driver) decideEntry(batch *pb.Batch, model Model, entry txn.Entry, deci
 		outcome.AddResults = model.apply(&decision.Transaction, batch.LastVersion)
 	}
 	detail := txn.AppendDetail(nil, &outcome)
-	batch.Results, batch.MaxIdTime = store.AppendResult(batch.Results, outcome.Status, detail), max(batch.MaxIdTime, id.Time())
+	batch.Results, batch.MaxIdTime = store.AppendResult(batch.Results, outcome.Status,
+		detail), max(batch.MaxIdTime, id.Time())
 	d.Records[id] = txn.AppendRecord(nil, id, entry.Hash(), outcome.Status, batch.LastVersion, batch.Time, detail)
 }
 

@@ -63,7 +63,9 @@ func testDrainOrder(t *testing.T, d *Driver) {
 func testDrainSummaryForm(t *testing.T, d *Driver) {
 	long := strings.Repeat("long value ", 1000)
 	winner := d.NewWinner(Put("long", long), Put("short", "12345678901234567890"), Add("counter", 1))
-	winner.Transaction.Conditions = []txn.Condition{{Kind: txn.ConditionValue, Key: []byte("other"), Value: []byte(long)}}
+	winner.Transaction.Conditions = []txn.Condition{
+		{Kind: txn.ConditionValue, Key: []byte("other"), Value: []byte(long)},
+	}
 	query := d.NewWinner()
 	query.IsQuery, query.Outcome.Status = true, txn.StatusAborted
 	expected := map[txn.ID][]byte{}
@@ -143,7 +145,8 @@ func testUpdates(t *testing.T, d *Driver) {
 		actual, err := d.GetBackend(index).Update(d.NewContext(), update)
 		expectedErr := store.ApplyUpdate(d.State, update)
 		// A backend may repeat an update across a leader change, and then reports the last repetition.
-		for expectedErr == nil && (err != nil || actual.GetUpdateCount() > d.State.UpdateCount) && d.State.UpdateCount <= actual.GetUpdateCount() {
+		for expectedErr == nil && (err != nil || actual.GetUpdateCount() > d.State.UpdateCount) &&
+			d.State.UpdateCount <= actual.GetUpdateCount() {
 			expectedErr = store.ApplyUpdate(d.State, update)
 		}
 		if expectedErr == nil {
@@ -159,7 +162,9 @@ func testUpdates(t *testing.T, d *Driver) {
 		d.State.Cursors = append([]uint64(nil), actual.Cursors...)
 		requireEqualMessages(t, d.State, actual)
 		for _, backend := range d.Backends {
-			view := d.WaitForView(backend, func(view *pb.View) bool { return view.GetState().GetUpdateCount() >= d.State.UpdateCount })
+			view := d.WaitForView(backend, func(view *pb.View) bool {
+				return view.GetState().GetUpdateCount() >= d.State.UpdateCount
+			})
 			requireEqualMessages(t, d.State.Holder, view.State.Holder)
 			requireEqualMessages(t, d.State.Standby, view.State.Standby)
 		}
@@ -280,7 +285,8 @@ func testPipelinedBatches(t *testing.T, d *Driver) {
 	for _, backend := range d.Backends {
 		batches := make([]*pb.Batch, 8)
 		for index := range batches {
-			batches[index] = d.Prepare(d.NewWinner(Put("key", fmt.Sprint(index)), Add("counter", 1), Delete(fmt.Sprint("item/", index-1)), Put(fmt.Sprint("item/", index), "value")))
+			batches[index] = d.Prepare(d.NewWinner(Put("key", fmt.Sprint(index)), Add("counter", 1),
+				Delete(fmt.Sprint("item/", index-1)), Put(fmt.Sprint("item/", index), "value")))
 		}
 		results := make(chan error, len(batches))
 		for _, batch := range batches {

@@ -30,9 +30,15 @@ func newWinnerDated(d *Driver, offset time.Duration) *Decision {
 }
 
 func testOutcomes(t *testing.T, d *Driver) {
-	decisions := []*Decision{d.NewWinner(Add("a", 5), Add("b", -5)), d.NewLoser(), newWinnerDated(d, 4*time.Minute), newWinnerDated(d, -48*time.Hour)}
+	decisions := []*Decision{
+		d.NewWinner(Add("a", 5), Add("b", -5)), d.NewLoser(), newWinnerDated(d, 4*time.Minute),
+		newWinnerDated(d, -48*time.Hour),
+	}
 	for _, outcome := range []txn.Outcome{
-		{Status: txn.StatusConditionFailed, Failures: []txn.Failure{{Reason: txn.FailureBelowMin, Key: []byte("gold"), Version: 1, Number: 3}}},
+		{
+			Status:   txn.StatusConditionFailed,
+			Failures: []txn.Failure{{Reason: txn.FailureBelowMin, Key: []byte("gold"), Version: 1, Number: 3}},
+		},
 		{Status: txn.StatusDuplicate, Version: 1},
 		{Status: txn.StatusAborted},
 	} {
@@ -70,7 +76,8 @@ func testBackup(t *testing.T, d *Driver) {
 	for round := range 3 {
 		var decisions []*Decision
 		for index := range 400 {
-			decisions = append(decisions, d.NewWinner(Put(fmt.Sprintf("%c/%d/%d", 'a'+index%26, round, index), strings.Repeat("v", 4000))))
+			decisions = append(decisions,
+				d.NewWinner(Put(fmt.Sprintf("%c/%d/%d", 'a'+index%26, round, index), strings.Repeat("v", 4000))))
 		}
 		d.Apply(append(decisions, d.NewLoser())...)
 	}
@@ -83,7 +90,8 @@ func testBackup(t *testing.T, d *Driver) {
 		require.NoError(t, d.Backup(backend, func(dump *pb.Dump) error {
 			require.False(t, last.GetLast(), "a chunk follows the last one")
 			if last == nil {
-				d.Apply(d.NewWinner(Put("a/new", fmt.Sprint(index)), Put("z/new", fmt.Sprint(index)), DeleteRange("y", "z")))
+				d.Apply(d.NewWinner(Put("a/new", fmt.Sprint(index)), Put("z/new", fmt.Sprint(index)),
+					DeleteRange("y", "z")))
 			}
 			require.Equal(t, expectedState.Version, dump.Version)
 			for _, row := range ConvertRows(dump.Rows) {
@@ -99,7 +107,8 @@ func testBackup(t *testing.T, d *Driver) {
 		require.True(t, last.GetLast())
 		require.Equal(t, expectedState.Sequence, last.Sequence)
 		require.Equal(t, expectedState.Horizon, last.Horizon)
-		require.True(t, maps.Equal(expectedRows, rows), "backup has %d rows that differ from the %d of the model", len(rows), len(expectedRows))
+		require.True(t, maps.Equal(expectedRows, rows), "backup has %d rows that differ from the %d of the model",
+			len(rows), len(expectedRows))
 		require.Equal(t, expectedRecords, records)
 	}
 	require.ErrorIs(t, d.Backup(d.Backends[0], func(*pb.Dump) error { return errStop }), errStop)
@@ -112,7 +121,8 @@ func testRestore(t *testing.T, d *Driver) {
 	require.NoError(t, err)
 	require.True(t, state.Restoring)
 	d.State = state.CloneVT()
-	_, err = d.Backends[0].Update(d.NewContext(), &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: state.Epoch, Candidate: newCandidate(origin, 1)})
+	_, err = d.Backends[0].Update(d.NewContext(),
+		&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: state.Epoch, Candidate: newCandidate(origin, 1)})
 	require.ErrorIs(t, err, txn.ErrFenced)
 
 	restoreTime := d.Backends[0].Now()
@@ -123,11 +133,14 @@ func testRestore(t *testing.T, d *Driver) {
 		dump := &pb.Dump{Outcomes: [][]byte{d.Records[id]}, RestoreTime: restoreTime, Last: keys == nil}
 		for _, key := range keys {
 			model[key] = Row{key, "restored " + key, uint64(10 - index)}
-			dump.Rows = append(dump.Rows, &pb.Row{Key: []byte(key), Value: []byte(model[key].Value), Version: model[key].Version})
+			dump.Rows = append(dump.Rows,
+				&pb.Row{Key: []byte(key), Value: []byte(model[key].Value), Version: model[key].Version})
 		}
 		batch := &pb.Batch{
-			Epoch: d.State.Epoch, Sequence: d.State.Sequence + 1, FirstVersion: d.State.Version + 1, LastVersion: baseVersion,
-			Time: restoreTime, Horizon: restoreTime - time.Hour.Microseconds(), MaxIdTime: restoreTime, Restore: dump,
+			Epoch: d.State.Epoch, Sequence: d.State.Sequence + 1, FirstVersion: d.State.Version + 1,
+			LastVersion: baseVersion,
+			Time:        restoreTime, Horizon: restoreTime - time.Hour.Microseconds(),
+			MaxIdTime: restoreTime, Restore: dump,
 		}
 		require.NoError(t, d.Commit(d.Backends[0], batch))
 		_, err = store.ApplyBatch(d.State, batch)

@@ -27,7 +27,8 @@ func testPages(t *testing.T, d *Driver) {
 	middleTime := d.Apply(d.NewWinner(DeleteRange("c", "e"))).Time - 100_000
 	idBound, keyBound := txn.NewID(middleTime), []byte("k/2")
 	pending := []*pb.PageRequest{
-		{End: keyBound}, {Start: keyBound}, {HasOutcomes: true, End: idBound[:7]}, {HasOutcomes: true, Start: idBound[:7]},
+		{End: keyBound}, {Start: keyBound}, {HasOutcomes: true, End: idBound[:7]},
+		{HasOutcomes: true, Start: idBound[:7]},
 	}
 	rows, records := Model{}, map[txn.ID]txn.Record{}
 	for index := 0; index < len(pending); index++ {
@@ -49,7 +50,8 @@ func testPages(t *testing.T, d *Driver) {
 				return nil
 			}
 			require.Positive(t, bytes.Compare(page.ResumeKey, request.Start))
-			pending = append(pending, &pb.PageRequest{HasOutcomes: request.HasOutcomes, Start: page.ResumeKey, End: request.End})
+			pending = append(pending,
+				&pb.PageRequest{HasOutcomes: request.HasOutcomes, Start: page.ResumeKey, End: request.End})
 			return errStop
 		})
 		if err != nil {

@@ -28,13 +28,15 @@ func checkSnapshot(t *testing.T, d *Driver, version uint64, keys ...string) {
 		request := NewKeyRequest(keys...)
 		request.Version, request.Scan = &version, &pb.ScanRange{Limit: txn.MaxScanRows, Reverse: index%2 == 1}
 		result, err := d.TryRead(backend, request)
-		if superseded := d.supersededAt[version]; errors.Is(err, txn.ErrSnapshotExpired) && !superseded.IsZero() && time.Since(superseded) >= txn.SnapshotAge {
+		if superseded := d.supersededAt[version]; errors.Is(err, txn.ErrSnapshotExpired) && !superseded.IsZero() &&
+			time.Since(superseded) >= txn.SnapshotAge {
 			continue
 		}
 		require.NoError(t, err, "version %d", version)
 		require.Equal(t, version, result.Version)
 		require.Equal(t, d.Snapshots[version].Get(keys...), d.DecodeValues(request, result), "version %d", version)
-		require.Equal(t, d.Snapshots[version].Scan("", "", request.Scan.Reverse), ConvertRows(result.Rows), "version %d", version)
+		require.Equal(t, d.Snapshots[version].Scan("", "", request.Scan.Reverse), ConvertRows(result.Rows),
+			"version %d", version)
 	}
 }
 
@@ -86,7 +88,8 @@ func (d *Driver) NewRandomDecisions(random *rand.Rand, keys []string) []*Decisio
 			case kind < 5:
 				mutations = append(mutations, Delete(keys[index]))
 			default:
-				mutations = append(mutations, Put(keys[index], strings.Repeat(fmt.Sprint(random.Uint32()), random.IntN(5))))
+				mutations = append(mutations,
+					Put(keys[index], strings.Repeat(fmt.Sprint(random.Uint32()), random.IntN(5))))
 			}
 		}
 		if random.IntN(4) == 0 {
@@ -151,7 +154,8 @@ func testAtomicBatches(t *testing.T, d *Driver) {
 				assert.Equal(t, expected, d.DecodeValues(request, result))
 				assert.Equal(t, expected, ConvertRows(result.Rows))
 				for index, record := range result.Outcomes {
-					assert.Equal(t, uint64(index) < result.Version, len(record) > 0, "outcome %d at version %d", index+1, result.Version)
+					assert.Equal(t, uint64(index) < result.Version, len(record) > 0, "outcome %d at version %d",
+						index+1, result.Version)
 				}
 			}
 		})
@@ -169,7 +173,8 @@ func testFreshReads(t *testing.T, d *Driver) {
 			// A version that one process returned is readable at once on another.
 			request.Version = &batch.LastVersion
 		}
-		require.Equal(t, d.GetModel().Get("key", "absent"), d.DecodeValues(request, d.Read(d.GetBackend(round/2), request)))
+		require.Equal(t, d.GetModel().Get("key", "absent"),
+			d.DecodeValues(request, d.Read(d.GetBackend(round/2), request)))
 	}
 	// One call carries independent requests, and a refused one does not affect the others.
 	future := d.State.Version + 1
@@ -251,20 +256,28 @@ func testScans(t *testing.T, d *Driver) {
 	for _, mutations := range [][]txn.Mutation{changes, {DeleteRange("c", "q")}} {
 		previous := d.State.Version
 		d.Apply(d.NewWinner(mutations...))
-		for index, bounds := range [][2]string{{"", ""}, {"c/1", "r/1"}, {"x", ""}, {"", "b/1"}, {"d/", "d0"}, {"e/2", "e/3"}, {"g/0", "g/0"}} {
+		for index, bounds := range [][2]string{
+			{"", ""}, {"c/1", "r/1"}, {"x", ""}, {"", "b/1"}, {"d/", "d0"}, {"e/2", "e/3"}, {"g/0", "g/0"},
+		} {
 			for _, limit := range []uint32{7, 100} {
 				for _, reverse := range []bool{false, true} {
-					scan := &pb.ScanRange{Start: []byte(bounds[0]), End: []byte(bounds[1]), Limit: limit, Reverse: reverse}
-					require.Equal(t, d.GetModel().Scan(bounds[0], bounds[1], reverse), d.ScanAll(d.GetBackend(index), nil, scan), "%v", scan)
+					scan := &pb.ScanRange{
+						Start: []byte(bounds[0]), End: []byte(bounds[1]), Limit: limit, Reverse: reverse,
+					}
+					require.Equal(t, d.GetModel().Scan(bounds[0], bounds[1], reverse),
+						d.ScanAll(d.GetBackend(index), nil, scan), "%v", scan)
 					result, err := d.TryRead(d.GetBackend(index), &pb.ReadRequest{Scan: scan, Version: &previous})
-					if errors.Is(err, txn.ErrSnapshotExpired) && time.Since(d.supersededAt[previous]) >= txn.SnapshotAge {
+					if errors.Is(err, txn.ErrSnapshotExpired) &&
+						time.Since(d.supersededAt[previous]) >= txn.SnapshotAge {
 						continue
 					}
 					require.NoError(t, err)
 					expected := d.Snapshots[previous].Scan(bounds[0], bounds[1], reverse)
-					require.Equal(t, append([]Row(nil), expected[:min(len(expected), len(result.Rows))]...), ConvertRows(result.Rows), "%v", scan)
+					require.Equal(t, append([]Row(nil), expected[:min(len(expected), len(result.Rows))]...),
+						ConvertRows(result.Rows), "%v", scan)
 					require.LessOrEqual(t, len(result.Rows), int(limit))
-					require.True(t, len(result.Rows) == len(expected) || (result.More && len(result.Rows) > 0), "%v", scan)
+					require.True(t, len(result.Rows) == len(expected) || (result.More && len(result.Rows) > 0),
+						"%v", scan)
 				}
 			}
 		}
@@ -275,7 +288,8 @@ func testSizeLimits(t *testing.T, d *Driver) {
 	for transaction := range 2 {
 		var puts []txn.Mutation
 		for index := range 10 {
-			puts = append(puts, Put(fmt.Sprint("large/", transaction, index), strings.Repeat(fmt.Sprint(index), txn.MaxValueBytes)))
+			puts = append(puts,
+				Put(fmt.Sprint("large/", transaction, index), strings.Repeat(fmt.Sprint(index), txn.MaxValueBytes)))
 		}
 		d.Apply(d.NewWinner(puts...))
 	}
@@ -286,7 +300,8 @@ func testSizeLimits(t *testing.T, d *Driver) {
 	require.LessOrEqual(t, len(page.Rows), txn.MaxScanBytes/txn.MaxValueBytes)
 	require.True(t, slices.Equal(expected, d.ScanAll(d.GetBackend(2), nil, scan)), "pages differ from the model")
 
-	_, err := d.TryRead(d.Backends[0], NewKeyRequest(slices.Repeat([]string{expected[0].Key}, txn.MaxReadBytes/txn.MaxValueBytes+1)...))
+	_, err := d.TryRead(d.Backends[0],
+		NewKeyRequest(slices.Repeat([]string{expected[0].Key}, txn.MaxReadBytes/txn.MaxValueBytes+1)...))
 	require.ErrorIs(t, err, txn.ErrInvalidArgument)
 
 	// A result that max_bytes has cut must not pass for a whole one.
@@ -306,5 +321,6 @@ func testSizeLimits(t *testing.T, d *Driver) {
 	}
 	puts[0] = DeleteRange("large/", "large0")
 	d.Apply(d.NewWinner(puts...))
-	require.Equal(t, d.GetModel().Scan("", "", false), d.ScanAll(d.GetBackend(1), nil, &pb.ScanRange{Limit: txn.MaxScanRows}))
+	require.Equal(t, d.GetModel().Scan("", "", false),
+		d.ScanAll(d.GetBackend(1), nil, &pb.ScanRange{Limit: txn.MaxScanRows}))
 }

@@ -34,8 +34,9 @@ var (
 	workerCount     = flag.Int("workers", 8, "workers per node")
 	meanPause       = flag.Duration("pause", 10*time.Millisecond, "mean pause of a worker between scenarios")
 	seed            = flag.Uint64("seed", 1, "seed of the workload")
-	hasOtherWriters = flag.Bool("other-writers", false, "allow 'seqkv bench' on the same cluster; gaps in the versions then go unnoticed")
-	historyPath     = flag.String("history", "history.jsonl.gz", "file that receives the history if the check fails")
+	hasOtherWriters = flag.Bool("other-writers", false,
+		"allow 'seqkv bench' on the same cluster; gaps in the versions then go unnoticed")
+	historyPath = flag.String("history", "history.jsonl.gz", "file that receives the history if the check fails")
 )
 
 func main() {
@@ -57,7 +58,9 @@ func openClients(recorder *workload.Recorder) (clients []*workload.Client, err e
 	}
 	for index := range *embeddedCount {
 		name := fmt.Sprintf("embedded-%d", index+1)
-		db, err := seqkv.Open(ctx, seqkv.Config{Name: name, StoreAddresses: strings.Split(*stores, ","), ExcludeFromLease: true, Insecure: true})
+		db, err := seqkv.Open(ctx, seqkv.Config{
+			Name: name, StoreAddresses: strings.Split(*stores, ","), ExcludeFromLease: true, Insecure: true,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +80,8 @@ func logProgress(ctx context.Context, recorder *workload.Recorder) {
 		reportedCount += len(operations)
 		commitCount, unknownCount := 0, 0
 		for _, operation := range operations {
-			if operation.Method == history.MethodCommit && operation.Outcome != nil && operation.Outcome.Status == history.Committed {
+			if operation.Method == history.MethodCommit && operation.Outcome != nil &&
+				operation.Outcome.Status == history.Committed {
 				commitCount++
 			} else if operation.Error == history.ErrorUnknown {
 				unknownCount++
@@ -96,7 +100,8 @@ func runCheck() error {
 	loadContext, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	loadContext, cancelLoad := context.WithTimeout(loadContext, *duration)
 	defer cancelLoad()
-	stopWorkload := workload.Start(clients, workload.Options{Seed: *seed, WorkersPerClient: *workerCount, MeanPause: *meanPause})
+	stopWorkload := workload.Start(clients,
+		workload.Options{Seed: *seed, WorkersPerClient: *workerCount, MeanPause: *meanPause})
 	logProgress(loadContext, recorder)
 	stopSignals()
 	stopWorkload()
@@ -108,10 +113,12 @@ func runCheck() error {
 		keyRanges = workload.KeyRanges
 	}
 	err = workload.Complete(ctx, clients, keyRanges...)
-	report := history.Check(recorder.GetOperations(), history.Options{MaxCallDuration: workload.MaxCallDuration, HasOtherWriters: *hasOtherWriters})
+	report := history.Check(recorder.GetOperations(),
+		history.Options{MaxCallDuration: workload.MaxCallDuration, HasOtherWriters: *hasOtherWriters})
 	fmt.Println(report)
 	if err == nil && len(report.Violations) == 0 {
 		return nil
 	}
-	return errors.Join(fmt.Errorf("the check failed; the history is in %s", *historyPath), err, history.WriteFile(*historyPath, recorder.GetOperations()))
+	return errors.Join(fmt.Errorf("the check failed; the history is in %s", *historyPath), err,
+		history.WriteFile(*historyPath, recorder.GetOperations()))
 }

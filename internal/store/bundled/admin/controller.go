@@ -143,7 +143,8 @@ func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.
 	}
 	local := c.config.Replicas.GetReplica(0)
 	if existing == nil && local != nil {
-		snapshot := codec.Encode(&clusterpb.Snapshot{Topology: layout, State: &pb.State{ClusterVersion: wire.MaxVersion}})
+		snapshot := codec.Encode(
+			&clusterpb.Snapshot{Topology: layout, State: &pb.State{ClusterVersion: wire.MaxVersion}})
 		if err := local.Log.Bootstrap(
 			ctx,
 			topology.GetAddresses(layout, layout.Partitions[0].Placement.Members),
@@ -168,7 +169,8 @@ func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterp
 				address,
 			)
 		}
-		if !transport.IsRetryable(err) || time.Since(start) > joinTimeout || !wakeup.Sleep(ctx, membership.TickInterval) {
+		if !transport.IsRetryable(err) || time.Since(start) > joinTimeout ||
+			!wakeup.Sleep(ctx, membership.TickInterval) {
 			return nil, err
 		}
 	}

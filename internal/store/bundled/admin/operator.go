@@ -90,7 +90,8 @@ func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error)
 	if err := o.call(ctx, describeTimeout, transport.TypeDescribe, nil, description); err != nil {
 		return nil, err
 	}
-	if len(description.Reports) == 0 || (description.Topology != nil && topology.Validate(description.Topology) != nil) {
+	if len(description.Reports) == 0 ||
+		(description.Topology != nil && topology.Validate(description.Topology) != nil) {
 		return nil, txn.ErrMalformed.Withf("description of the cluster has no report or an invalid topology")
 	}
 	return description, nil
@@ -114,7 +115,8 @@ func (o *Operator) ForceRecovery(ctx context.Context) error {
 	results := make(chan error, len(o.addresses))
 	for _, address := range o.addresses {
 		go func() {
-			results <- NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout, transport.TypeRecover, nil, nil)
+			results <- NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout,
+				transport.TypeRecover, nil, nil)
 		}()
 	}
 	var err error

@@ -38,7 +38,8 @@ func (l *Log) retryUntilDone(ctx context.Context, step func(*replica) error) err
 func (l *Log) Bootstrap(ctx context.Context, addresses []string, snapshot []byte) error {
 	distinct := slices.Compact(slices.Sorted(slices.Values(addresses)))
 	if len(distinct) != len(addresses) || len(addresses) > maxMembers || !slices.Contains(addresses, l.config.Address) {
-		return txn.ErrInvalidArgument.Withf("addresses %q must be distinct, at most %d, and include the advertised address %s",
+		return txn.ErrInvalidArgument.Withf(
+			"addresses %q must be distinct, at most %d, and include the advertised address %s",
 			addresses, maxMembers, l.config.Address)
 	}
 	if err := checkSnapshotSize(snapshot); err != nil {
@@ -64,7 +65,9 @@ func (l *Log) TransferLeadership(ctx context.Context, name string) error {
 			return nil
 		case isStarted && leader.ID == 0:
 			return txn.ErrUnavailable.Withf("the election in term %d has not finished", r.term)
-		case name != "" && findMember(r.getMembership(), func(member *logpb.Member) bool { return member.Name == name && !member.IsLearner }) == nil:
+		case name != "" && findMember(r.getMembership(), func(member *logpb.Member) bool {
+			return member.Name == name && !member.IsLearner
+		}) == nil:
 			return txn.ErrInvalidArgument.Withf("no voter is named %q", name)
 		}
 		if err := r.transferLeadership(name); err != nil {

@@ -21,7 +21,9 @@ func reportPercentiles(b *testing.B, durations []time.Duration) {
 // BenchmarkCommit times entries from Propose to Apply on the leader, with compaction.
 func BenchmarkCommit(b *testing.B) {
 	const compactionBytes = 128 << 20
-	for _, load := range []struct{ entryBytes, inflightCount int }{{1 << 10, 1}, {40 << 10, 1}, {1 << 10, 64}, {40 << 10, 16}} {
+	for _, load := range []struct{ entryBytes, inflightCount int }{
+		{1 << 10, 1}, {40 << 10, 1}, {1 << 10, 64}, {40 << 10, 16},
+	} {
 		b.Run(fmt.Sprintf("bytes=%d/inflight=%d", load.entryBytes, load.inflightCount), func(b *testing.B) {
 			c := startCluster(b, 3, useRealDisk(b, 0))
 			leader, data := c.waitForLeader(), make([]byte, load.entryBytes)

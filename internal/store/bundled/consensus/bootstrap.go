@@ -26,7 +26,8 @@ func (r *replica) requestBootstrap(addresses []string, data []byte) {
 	state.bootstrap = bootstrapRequest{addresses: addresses, data: data, expiryTick: r.now + requestTicks}
 	if addresses[0] != r.address {
 		r.send(addresses[0], &logpb.Message{
-			Kind: logpb.Kind_KIND_BOOTSTRAP, Addresses: addresses, Snapshot: &logpb.Snapshot{Membership: &logpb.Membership{}, Data: data},
+			Kind: logpb.Kind_KIND_BOOTSTRAP, Addresses: addresses,
+			Snapshot: &logpb.Snapshot{Membership: &logpb.Membership{}, Data: data},
 		})
 	}
 	if !isRepeated {
@@ -54,7 +55,8 @@ func (r *replica) getBootstrapBlockers() (blockers []string) {
 func (r *replica) evaluateBootstrap() {
 	state := r.recovery
 	request := state.bootstrap
-	if r.now >= request.expiryTick || r.getGroupID() != 0 || request.addresses[0] != r.address || len(r.getBootstrapBlockers()) > 0 {
+	if r.now >= request.expiryTick || r.getGroupID() != 0 || request.addresses[0] != r.address ||
+		len(r.getBootstrapBlockers()) > 0 {
 		return
 	}
 	membership := &logpb.Membership{Index: BootstrapIndex}

@@ -180,7 +180,9 @@ func (c *testCluster) addReplica() *testReplica {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(c.t, err)
 	replica := &testReplica{listener: listener, memory: vfs.NewCrashableMem()}
-	replica.config = Config{Name: fmt.Sprintf("store-%d", len(c.replicas)), Address: listener.Addr().String(), Dir: "/data/log"}
+	replica.config = Config{
+		Name: fmt.Sprintf("store-%d", len(c.replicas)), Address: listener.Addr().String(), Dir: "/data/log",
+	}
 	c.replicas = append(c.replicas, replica)
 	c.t.Cleanup(func() {
 		c.stopReplica(replica)

@@ -115,7 +115,8 @@ func (r *replica) finishRecovery() {
 	for _, member := range state.memberships[0].Members {
 		if member.Id != r.id {
 			r.send(member.Address, &logpb.Message{
-				Kind: logpb.Kind_KIND_RAFT, RaftType: int32(raftpb.MsgHeartbeatResp), From: r.id, To: member.Id, Term: r.term,
+				Kind: logpb.Kind_KIND_RAFT, RaftType: int32(raftpb.MsgHeartbeatResp), From: r.id,
+				To: member.Id, Term: r.term,
 			})
 		}
 	}
@@ -170,8 +171,9 @@ func (r *replica) handleFetchReply(reply *logpb.Message) {
 		r.abandonSource(state.source)
 		return
 	case reply.Reject && state.previousIndex <= r.commit:
-		r.err = fmt.Errorf("committed entry %d is missing from the newer log at %s, as happens after a forced recovery: "+
-			"empty the data directory of replica %q and start it again", state.previousIndex, state.source, r.name)
+		r.err = fmt.Errorf(
+			"committed entry %d is missing from the newer log at %s, as happens after a forced recovery: "+
+				"empty the data directory of replica %q and start it again", state.previousIndex, state.source, r.name)
 		return
 	case reply.Reject:
 		state.previousIndex = r.commit

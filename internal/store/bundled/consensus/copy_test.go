@@ -27,7 +27,8 @@ func TestCopyFillsTheLinkWithoutQueueing(t *testing.T) {
 		bytesPerSecond int64
 		roundTrip      time.Duration
 	}{
-		{125e6, time.Millisecond}, {125e6, 14 * time.Millisecond}, {600e6, 3 * time.Millisecond}, {30e6, time.Millisecond},
+		{125e6, time.Millisecond}, {125e6, 14 * time.Millisecond}, {600e6, 3 * time.Millisecond},
+		{30e6, time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(link.bytesPerSecond, "/", link.roundTrip), func(t *testing.T) {
 			t.Parallel()
@@ -36,7 +37,8 @@ func TestCopyFillsTheLinkWithoutQueueing(t *testing.T) {
 			returning, byteCount := followers[0], int(3*link.bytesPerSecond/scale)
 			s.stopNode(returning, false)
 			s.appendBytes(leader, byteCount, 7500)
-			s.bytesPerSecond, s.minLatency, s.maxLatency = link.bytesPerSecond/scale, link.roundTrip/2, 100*time.Microsecond
+			s.bytesPerSecond, s.minLatency, s.maxLatency = link.bytesPerSecond/scale, link.roundTrip/2,
+				100*time.Microsecond
 			s.maxSyncTime = 5 * time.Millisecond
 			start := s.now
 			var longestQueue time.Duration

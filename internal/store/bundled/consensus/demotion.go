@@ -117,7 +117,9 @@ func (r *replica) needsForcedPromotion() bool {
 // fence has put above those of the silent voters.
 func (r *replica) forcePromotion() {
 	state, latest := r.recovery, r.log.getMembership(r.log.getLastIndex())
-	first := findMember(latest, func(member *logpb.Member) bool { return !member.IsLearner && state.hasAnswered(member) })
+	first := findMember(latest, func(member *logpb.Member) bool {
+		return !member.IsLearner && state.hasAnswered(member)
+	})
 	demoted := findMember(latest, func(member *logpb.Member) bool {
 		return member.IsDemoted && state.hasAnswered(member)
 	})

@@ -18,7 +18,8 @@ func startDemotingGroup(seed uint64, voterCount int, bug plantedBug) (*simulator
 func (s *simulator) awaitVoterCount(expected int) {
 	s.requireProgress("change of the voters", func() bool {
 		leader := s.findLeader()
-		return leader != nil && len(getVoters(leader.getMembership())) == expected && leader.checkMembershipChange() == nil
+		return leader != nil && len(getVoters(leader.getMembership())) == expected &&
+			leader.checkMembershipChange() == nil
 	})
 }
 

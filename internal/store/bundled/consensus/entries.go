@@ -177,7 +177,8 @@ func (l *entryLog) reset(snapshot *logpb.Snapshot) {
 // compact discards the entries through index and returns the new snapshot.
 func (l *entryLog) compact(index uint64, data []byte) *logpb.Snapshot {
 	snapshot := &logpb.Snapshot{
-		GroupId: l.snapshot.GroupId, Index: index, Term: l.getTerm(index), Membership: l.getMembership(index), Data: data,
+		GroupId: l.snapshot.GroupId, Index: index, Term: l.getTerm(index),
+		Membership: l.getMembership(index), Data: data,
 	}
 	count := index - l.snapshot.Index
 	clear(l.slots[:count])
@@ -190,7 +191,8 @@ func (l *entryLog) compact(index uint64, data []byte) *logpb.Snapshot {
 
 // setLocation records where entry was synced, unless it has left the log since.
 func (l *entryLog) setLocation(entry *raftpb.Entry, stored wal.Location) {
-	if index := entry.GetIndex(); index > l.snapshot.Index && index <= l.getLastIndex() && l.getSlot(index).entry == entry {
+	if index := entry.GetIndex(); index > l.snapshot.Index && index <= l.getLastIndex() &&
+		l.getSlot(index).entry == entry {
 		l.getSlot(index).location = stored
 	}
 }

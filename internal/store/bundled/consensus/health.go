@@ -117,7 +117,8 @@ func (r *replica) getLocalHealth() (conditions health) {
 // isReachable reports whether member is this replica or has been heard from recently.
 func (r *replica) isReachable(member *logpb.Member) bool {
 	known := r.peers[member.Address]
-	return member.Address == r.address || (known != nil && known.isConnected && r.now-known.messageTick < peerTimeoutTicks)
+	return member.Address == r.address ||
+		(known != nil && known.isConnected && r.now-known.messageTick < peerTimeoutTicks)
 }
 
 // getHealth returns the conditions of a reachable member, and none for any other.
@@ -193,7 +194,8 @@ func (r *replica) getRole() Role {
 func (r *replica) getStatus() Status {
 	status := Status{
 		Role: r.getRole(), Leader: r.getLeader(), IsDiskFull: r.isDiskFull,
-		SnapshotIndex: r.log.snapshot.Index, AppliedIndex: r.applied, CommitIndex: r.commit, LastIndex: r.log.getLastIndex(),
+		SnapshotIndex: r.log.snapshot.Index, AppliedIndex: r.applied, CommitIndex: r.commit,
+		LastIndex: r.log.getLastIndex(),
 	}
 	membership := r.getMembership()
 	if r.recovery != nil {
@@ -233,7 +235,8 @@ func (r *replica) checkReady() error {
 func (r *replica) checkPeers() error {
 	for _, member := range r.getMembership().Members {
 		conditions := r.getHealth(member)
-		if member.Address != r.address && !member.IsLearner && conditions&healthCatchingUp != 0 && conditions&healthStopping == 0 {
+		if member.Address != r.address && !member.IsLearner && conditions&healthCatchingUp != 0 &&
+			conditions&healthStopping == 0 {
 			return txn.ErrUnavailable.Withf("replica %q at %s is recovering", member.Name, member.Address)
 		}
 	}

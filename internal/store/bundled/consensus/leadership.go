@@ -176,7 +176,8 @@ func (r *replica) campaignIfDue() {
 		return
 	}
 	r.campaignTick = r.now + preVoteRetryTicks + r.random.Int64N(preVoteRetryTicks)
-	if local := findMemberByID(r.getMembership(), r.id); local != nil && !local.IsLearner && r.getLocalHealth()&healthDiskStalled == 0 {
+	if local := findMemberByID(r.getMembership(), r.id); local != nil && !local.IsLearner &&
+		r.getLocalHealth()&healthDiskStalled == 0 {
 		_ = r.raft.Campaign()
 		r.processReady(nil)
 	}

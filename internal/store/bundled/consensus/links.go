@@ -61,7 +61,8 @@ type peerLinks struct {
 func (k *link) write(message *logpb.Message) *wire.Conn {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.conn != nil && len(k.queue) == 0 && !hasPlaceholders(message) && k.conn.GetBacklogBytes() <= maxDirectBacklogBytes {
+	if k.conn != nil && len(k.queue) == 0 && !hasPlaceholders(message) &&
+		k.conn.GetBacklogBytes() <= maxDirectBacklogBytes {
 		k.conn.Write(wire.Frame{Type: typeMessage}, message)
 		return k.conn
 	}
@@ -206,7 +207,8 @@ func (l *Log) loadMessageEntries(message *logpb.Message) bool {
 	for offset, entry := range message.Entries {
 		if isPlaceholder(entry.Data) {
 			var err error
-			if entry.Data, err = l.loadEntry(position{term: entry.Term, index: message.Index + 1 + uint64(offset)}); err != nil {
+			if entry.Data, err = l.loadEntry(
+				position{term: entry.Term, index: message.Index + 1 + uint64(offset)}); err != nil {
 				return false
 			}
 		}

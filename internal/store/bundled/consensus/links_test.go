@@ -19,7 +19,9 @@ func TestLinkBacksOffFromPeerThatClosesAtOnce(t *testing.T) {
 	require.NoError(t, closed.Log.Close())
 	start := time.Now()
 	closed.Log.config.Endpoint.Handle(getServiceName(closed.config.Group), func(*wire.Conn) { acceptCount.Add(1) })
-	require.Eventually(t, func() bool { return acceptCount.Load() >= linkCount*attemptCount }, testTimeout, minRedialDelay)
+	require.Eventually(t, func() bool {
+		return acceptCount.Load() >= linkCount*attemptCount
+	}, testTimeout, minRedialDelay)
 	// One link has made attemptCount attempts, of which the last six each follow maxRedialDelay.
 	require.Greater(t, time.Since(start), 3*maxRedialDelay)
 }

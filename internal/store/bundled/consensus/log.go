@@ -46,7 +46,8 @@ type Log struct {
 // Open loads the log files and starts recovery. It does not wait for peers.
 func Open(config Config) (*Log, error) {
 	if config.Name == "" || config.Address == "" || config.Dir == "" || config.CacheBytes < 0 {
-		return nil, txn.ErrInvalidArgument.Withf("log needs a name, an address, a directory and a cache size of at least 0; got %q, %q, %q and %d",
+		return nil, txn.ErrInvalidArgument.Withf(
+			"log needs a name, an address, a directory and a cache size of at least 0; got %q, %q, %q and %d",
 			config.Name, config.Address, config.Dir, config.CacheBytes)
 	}
 	logger := slog.With("group", config.Group, "replica", config.Name)
@@ -122,7 +123,8 @@ func (l *Log) propose(data []byte, isControl bool, required position) (index, te
 			return ErrNotLeader
 		}
 		if required.index != 0 && r.isAcceptingProposals() && !r.log.hasEntry(required) {
-			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader", required.index, required.term)
+			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader",
+				required.index, required.term)
 		}
 		appended, err = r.propose(data, isControl)
 		return err

@@ -70,7 +70,9 @@ func TestConcurrentAndRepeatedBootstrapsCreateOneGroup(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	var calls sync.WaitGroup
 	for offset, replica := range c.replicas {
-		calls.Go(func() { assert.NoError(t, replica.Bootstrap(c.ctx, c.getAddresses(), []byte{byte(offset), 0, 0, 0})) })
+		calls.Go(func() {
+			assert.NoError(t, replica.Bootstrap(c.ctx, c.getAddresses(), []byte{byte(offset), 0, 0, 0}))
+		})
 	}
 	calls.Wait()
 	last := c.commitEntries(5, 10)
@@ -148,10 +150,14 @@ func corruptFiles(t *testing.T, fs *vfs.MemFS, directory string, corrupt func([]
 // voted before it had recovered, it would elect the lagging one and lose them.
 func TestDamagedReplicaWaitsForThePeerThatHasItsEntries(t *testing.T) {
 	damages := map[string]func(t *testing.T, replica *testReplica, old *vfs.MemFS){
-		"empty":       func(_ *testing.T, replica *testReplica, _ *vfs.MemFS) { replica.memory = vfs.NewCrashableMem() },
+		"empty": func(_ *testing.T, replica *testReplica, _ *vfs.MemFS) {
+			replica.memory = vfs.NewCrashableMem()
+		},
 		"rolled back": func(_ *testing.T, replica *testReplica, old *vfs.MemFS) { replica.memory = old },
 		"truncated": func(t *testing.T, replica *testReplica, _ *vfs.MemFS) {
-			corruptFiles(t, replica.memory, replica.config.Dir, func(data []byte) []byte { return data[:min(len(data)/2, 5000)] })
+			corruptFiles(t, replica.memory, replica.config.Dir, func(data []byte) []byte {
+				return data[:min(len(data)/2, 5000)]
+			})
 		},
 		"corrupt": func(t *testing.T, replica *testReplica, _ *vfs.MemFS) {
 			corruptFiles(t, replica.memory, replica.config.Dir, func(data []byte) []byte {
@@ -413,7 +419,8 @@ func TestLostReplicaIsReplaced(t *testing.T) {
 	require.NoError(t, c.runOnLeader(func(leader *testReplica) error {
 		return leader.AddMember(c.ctx, added.config.Name, added.config.Address)
 	}))
-	require.NoError(t, c.runOnLeader(func(leader *testReplica) error { return leader.RemoveMember(c.ctx, lost.config.Name) }))
+	require.NoError(t,
+		c.runOnLeader(func(leader *testReplica) error { return leader.RemoveMember(c.ctx, lost.config.Name) }))
 	c.requireEntry(last, added)
 	// The group can now restart one replica without the lost one, and then do without another.
 	c.stopReplica(followers[1])
@@ -429,13 +436,16 @@ func TestRolledBackReplicaRecoversAfterAllItsPeersWereReplaced(t *testing.T) {
 	c.requireEntry(c.commitEntries(3, 10), c.replicas...)
 	rolledBack, oldAddresses := c.waitForLeader(), c.getAddresses()
 	oldDisk := rolledBack.memory.CrashClone(vfs.CrashCloneCfg{})
-	for _, removed := range slices.DeleteFunc(slices.Clone(c.replicas), func(replica *testReplica) bool { return replica == rolledBack }) {
+	for _, removed := range slices.DeleteFunc(slices.Clone(c.replicas), func(replica *testReplica) bool {
+		return replica == rolledBack
+	}) {
 		added := c.addReplica()
 		c.startReplica(added)
 		require.NoError(t, c.runOnLeader(func(leader *testReplica) error {
 			return leader.AddMember(c.ctx, added.config.Name, added.config.Address)
 		}))
-		require.NoError(t, c.runOnLeader(func(leader *testReplica) error { return leader.RemoveMember(c.ctx, removed.config.Name) }))
+		require.NoError(t,
+			c.runOnLeader(func(leader *testReplica) error { return leader.RemoveMember(c.ctx, removed.config.Name) }))
 		c.stopReplica(removed)
 	}
 	last := c.commitEntries(3, 10)

@@ -103,7 +103,8 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.trackMembers(membership)
 	// Syncing the commit index keeps a later recovery from awaiting a removed member.
 	r.open.isDirty = true
-	r.logger.Info("membership changed", "index", entry.GetIndex(), "change", change.GetType().String(), "member_id", change.GetNodeId())
+	r.logger.Info("membership changed", "index", entry.GetIndex(), "change", change.GetType().String(), "member_id",
+		change.GetNodeId())
 	if change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == r.id {
 		r.needsRecovery = true
 	}
@@ -146,13 +147,16 @@ func (r *replica) stepAddMember(name, address string) error {
 		return err
 	}
 	next := r.getMembership().CloneVT()
-	member := findMember(next, func(member *logpb.Member) bool { return member.Name == name || member.Address == address })
+	member := findMember(next, func(member *logpb.Member) bool {
+		return member.Name == name || member.Address == address
+	})
 	switch {
 	case member == nil && len(next.Members) >= maxMembers:
 		return txn.ErrInvalidArgument.Withf("group has %d members, limit is %d", len(next.Members), maxMembers)
 	case member == nil:
 		next.LastId++
-		next.Members = append(next.Members, &logpb.Member{Id: next.LastId, Name: name, Address: address, IsLearner: true})
+		next.Members = append(next.Members,
+			&logpb.Member{Id: next.LastId, Name: name, Address: address, IsLearner: true})
 		r.proposeMembership(raftpb.ConfChangeAddLearnerNode, next.LastId, next)
 		return errMembershipBusy
 	case member.Name != name || member.Address != address:

@@ -24,7 +24,8 @@ func decodeMessage(body []byte) (*logpb.Message, error) {
 	if _, isKnown := logpb.Kind_name[int32(message.Kind)]; !isKnown || message.Kind == logpb.Kind_KIND_UNSPECIFIED {
 		return nil, fmt.Errorf("unknown message kind %d", message.Kind)
 	}
-	if message.Kind == logpb.Kind_KIND_RAFT && (!slices.Contains(linkRaftTypes, getRaftType(message)) || message.Term == 0) {
+	if message.Kind == logpb.Kind_KIND_RAFT &&
+		(!slices.Contains(linkRaftTypes, getRaftType(message)) || message.Term == 0) {
 		return nil, fmt.Errorf("invalid Raft message of type %d and term %d", message.RaftType, message.Term)
 	}
 	needsSnapshot := message.Kind == logpb.Kind_KIND_BOOTSTRAP || getRaftType(message) == raftpb.MsgSnap
@@ -118,7 +119,8 @@ func decodeRaftMessage(message *logpb.Message) *raftpb.Message {
 	decoded := &raftpb.Message{
 		Type: (*raftpb.MessageType)(&message.RaftType), From: &message.From, To: &message.To,
 		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
-		Entries: decodeEntries(message), Reject: &message.Reject, RejectHint: &message.RejectHint, Context: message.Context,
+		Entries: decodeEntries(message), Reject: &message.Reject, RejectHint: &message.RejectHint,
+		Context: message.Context,
 	}
 	if message.Snapshot != nil {
 		decoded.Snapshot = newRaftSnapshot(message.Snapshot)

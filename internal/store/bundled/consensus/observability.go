@@ -18,12 +18,14 @@ var (
 	spareFailureLog = rate.Sometimes{Interval: 10 * time.Second}
 
 	syncSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "seqkv_log_sync_seconds", Help: "Time to write and sync one group commit.", Buckets: metrics.LatencyBuckets,
+		Name: "seqkv_log_sync_seconds", Help: "Time to write and sync one group commit.",
+		Buckets: metrics.LatencyBuckets,
 	}, []string{"group"})
 	leaderChanges = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_log_leader_changes_total", Help: "Leaders that this replica has observed.",
 	}, []string{"group"})
-	replicaLag     = newGauge("seqkv_log_replica_lag_entries", "Entries that a member has not synced. Reported by the leader.", "member")
+	replicaLag = newGauge("seqkv_log_replica_lag_entries",
+		"Entries that a member has not synced. Reported by the leader.", "member")
 	applyLag       = newGauge("seqkv_log_apply_lag_entries", "Committed entries that this replica has not applied.")
 	diskBytes      = newGauge("seqkv_log_disk_bytes", "Size of the segments that the log needs.")
 	diskFullFlag   = newGauge("seqkv_log_disk_full", "1 while free space is below the reserve or writes are refused.")
@@ -32,7 +34,8 @@ var (
 )
 
 func newGauge(name, help string, labels ...string) *prometheus.GaugeVec {
-	return metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, append([]string{"group"}, labels...))
+	return metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help},
+		append([]string{"group"}, labels...))
 }
 
 type groupMetrics struct {
@@ -43,7 +46,10 @@ type groupMetrics struct {
 
 func newGroupMetrics(group uint32) *groupMetrics {
 	label := strconv.FormatUint(uint64(group), 10)
-	return &groupMetrics{group: label, syncSeconds: syncSeconds.WithLabelValues(label), leaderChanges: leaderChanges.WithLabelValues(label)}
+	return &groupMetrics{
+		group: label, syncSeconds: syncSeconds.WithLabelValues(label),
+		leaderChanges: leaderChanges.WithLabelValues(label),
+	}
 }
 
 func (m *groupMetrics) setGauges(status Status) {

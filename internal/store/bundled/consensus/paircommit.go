@@ -44,7 +44,8 @@ func (r *replica) observeAcknowledgement(message *raftpb.Message) {
 	r.leaderSynced = synced
 	for _, member := range r.getMembership().Members {
 		if member.Id != r.id && r.isPairedWith(member.Id) {
-			r.send(member.Address, &logpb.Message{Kind: logpb.Kind_KIND_SYNCED, To: member.Id, Term: r.term, Index: synced.index})
+			r.send(member.Address,
+				&logpb.Message{Kind: logpb.Kind_KIND_SYNCED, To: member.Id, Term: r.term, Index: synced.index})
 		}
 	}
 }

@@ -26,7 +26,8 @@ const (
 	maxWaitingReads = 1 << 18
 )
 
-var errReadTimeout = txn.ErrUnavailable.Withf("no leader confirmed a read index within %v", readTimeoutTicks*tickInterval)
+var errReadTimeout = txn.ErrUnavailable.Withf("no leader confirmed a read index within %v",
+	readTimeoutTicks*tickInterval)
 
 // reader is one request for a read index: of a client if done is set, of another replica if
 // address is set, and otherwise of checkCatchUp.
@@ -85,7 +86,8 @@ func (r *replica) advanceReads() {
 	}
 	if !r.isLeader() {
 		reads.sentTerm, reads.sentTick = r.term, r.now
-		r.send(r.addresses[r.leaderID], &logpb.Message{Kind: logpb.Kind_KIND_READ, Term: r.term, Sequence: reads.sequence})
+		r.send(r.addresses[r.leaderID],
+			&logpb.Message{Kind: logpb.Kind_KIND_READ, Term: r.term, Sequence: reads.sequence})
 		return
 	}
 	if !r.hasCommittedInTerm() {
@@ -97,7 +99,8 @@ func (r *replica) advanceReads() {
 	reads.sentTerm, reads.sentTick = r.term, r.now
 	for _, member := range r.getMembership().Members {
 		if member.Id != r.id && !member.IsLearner {
-			r.send(member.Address, &logpb.Message{Kind: logpb.Kind_KIND_CONFIRM, Term: r.term, Sequence: reads.sequence})
+			r.send(member.Address,
+				&logpb.Message{Kind: logpb.Kind_KIND_CONFIRM, Term: r.term, Sequence: reads.sequence})
 		}
 	}
 	r.confirmRound(r.address)
@@ -108,7 +111,9 @@ func (r *replica) confirmRound(address string) {
 	if !slices.Contains(reads.confirmed, address) {
 		reads.confirmed = append(reads.confirmed, address)
 	}
-	if hasQuorum(r.getMembership(), func(member *logpb.Member) bool { return slices.Contains(reads.confirmed, member.Address) }) {
+	if hasQuorum(r.getMembership(), func(member *logpb.Member) bool {
+		return slices.Contains(reads.confirmed, member.Address)
+	}) {
 		r.finishRound(reads.index)
 	}
 }
@@ -128,7 +133,8 @@ func (r *replica) finishRead(request reader, index uint64, err error) {
 	case request.address == "":
 		r.isCatchUpRequested, r.catchUpIndex, r.catchUpTick = false, index, r.now
 	case err == nil:
-		r.send(request.address, &logpb.Message{Kind: logpb.Kind_KIND_READ_REPLY, Sequence: request.sequence, Index: index})
+		r.send(request.address,
+			&logpb.Message{Kind: logpb.Kind_KIND_READ_REPLY, Sequence: request.sequence, Index: index})
 	}
 }
 
@@ -147,7 +153,8 @@ func (r *replica) handleReadMessage(address string, message *logpb.Message) {
 	case message.Kind == logpb.Kind_KIND_READ_REPLY && isCurrentRound:
 		r.finishRound(message.Index)
 	case message.Kind == logpb.Kind_KIND_CONFIRM && message.Term >= r.term:
-		r.send(address, &logpb.Message{Kind: logpb.Kind_KIND_CONFIRM_REPLY, Term: message.Term, Sequence: message.Sequence})
+		r.send(address,
+			&logpb.Message{Kind: logpb.Kind_KIND_CONFIRM_REPLY, Term: message.Term, Sequence: message.Sequence})
 	case message.Kind == logpb.Kind_KIND_CONFIRM_REPLY && isCurrentRound && isLeaderOfTerm:
 		r.confirmRound(address)
 	}

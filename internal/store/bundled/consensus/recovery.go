@@ -199,7 +199,9 @@ func (r *replica) tickRecovery() {
 }
 
 func (r *replica) findLocalMember(membership *logpb.Membership) *logpb.Member {
-	return findMember(membership, func(member *logpb.Member) bool { return member.Name == r.name && member.Address == r.address })
+	return findMember(membership, func(member *logpb.Member) bool {
+		return member.Name == r.name && member.Address == r.address
+	})
 }
 
 // getGroupReplies returns the sorted addresses whose reply comes from this replica's group.
@@ -271,7 +273,9 @@ func (s *recovery) getCoverage() coverage {
 	result := coverageAllWitnesses
 	for _, membership := range s.getCoveredMemberships() {
 		switch {
-		case countVoters(membership, func(member *logpb.Member) bool { return !s.isLocal(member) && !s.isWitness(member) }) == 0:
+		case countVoters(membership, func(member *logpb.Member) bool {
+			return !s.isLocal(member) && !s.isWitness(member)
+		}) == 0:
 		case countVoters(membership, func(member *logpb.Member) bool { return !s.hasAnswered(member) }) == 0:
 			result = min(result, coverageAll)
 		case !hasQuorum(membership, func(member *logpb.Member) bool { return !s.isWitness(member) }):
@@ -333,7 +337,8 @@ func (r *replica) evaluateReplies() {
 	}
 	switch {
 	case covered == coverageQuorum && !state.isForced:
-		r.logger.Warn("forced recovery: continuing without replicas", "awaited", formatMembers(state.getAwaitedMembers()))
+		r.logger.Warn("forced recovery: continuing without replicas", "awaited",
+			formatMembers(state.getAwaitedMembers()))
 		state.isForced, r.wasForced = true, true
 		r.startStage(stageAlign, highestTerm)
 	case state.stage == stageFence || (state.stage == stageDiscover && covered == coverageAllWitnesses):
@@ -371,20 +376,25 @@ func (r *replica) describeRecovery() error {
 	listed := findMemberByName(state.memberships[0], r.name)
 	switch {
 	case state.local != nil && state.stage < stageCopy && r.hasEmptyQuorum():
-		return txn.ErrUnavailable.Withf("replica %q cannot prove that any log is complete, because a majority of the replicas "+
-			"have empty directories; restore one of them, or force recovery", r.name)
+		return txn.ErrUnavailable.Withf(
+			"replica %q cannot prove that any log is complete, because a majority of the replicas "+
+				"have empty directories; restore one of them, or force recovery", r.name)
 	case state.local != nil && state.stage < stageCopy:
-		return txn.ErrUnavailable.Withf("replica %q is recovering and awaits %s", r.name, formatMembers(state.getAwaitedMembers()))
+		return txn.ErrUnavailable.Withf("replica %q is recovering and awaits %s", r.name,
+			formatMembers(state.getAwaitedMembers()))
 	case state.local != nil:
-		return txn.ErrUnavailable.Withf("replica %q is recovering: copied index %d of %d", r.name, r.log.getLastIndex(), state.target.index)
+		return txn.ErrUnavailable.Withf("replica %q is recovering: copied index %d of %d", r.name,
+			r.log.getLastIndex(), state.target.index)
 	case listed != nil:
-		return txn.ErrUnavailable.Withf("replica %q has address %s, but its group lists it at %s", r.name, r.address, listed.Address)
+		return txn.ErrUnavailable.Withf("replica %q has address %s, but its group lists it at %s", r.name,
+			r.address, listed.Address)
 	case r.log.snapshot.Index != 0:
 		return txn.ErrUnavailable.Withf("replica %q is not a member of its group", r.name)
 	case r.now < state.bootstrap.expiryTick:
 		return txn.ErrUnavailable.Withf("replica %q cannot create a group: no uninitialized replica advertises %q",
 			r.name, r.getBootstrapBlockers())
 	default:
-		return txn.ErrUnavailable.Withf("replica %q is uninitialized: its directory is empty and no peer lists it as a member", r.name)
+		return txn.ErrUnavailable.Withf(
+			"replica %q is uninitialized: its directory is empty and no peer lists it as a member", r.name)
 	}
 }

@@ -113,8 +113,9 @@ func (r *replica) startRaft(id uint64) {
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},
 		// RawNode.Tick is never called, because its timeouts are not seeded. See leadership.go.
 		ElectionTick: 2, HeartbeatTick: 1,
-		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxPendingBytes,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxMessageBytes, MaxCommittedSizePerReady: maxPendingBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 	})
 	r.trackMembers(r.getMembership())
@@ -176,7 +177,8 @@ func (r *replica) receive(address string, message *logpb.Message) {
 func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
 	raftType := getRaftType(message)
 	// A higher ID means that this replica was removed and added again.
-	if message.To != r.id || (raftType == raftpb.MsgHeartbeat && message.Term >= r.term && message.Commit > r.log.getLastIndex()) {
+	if message.To != r.id ||
+		(raftType == raftpb.MsgHeartbeat && message.Term >= r.term && message.Commit > r.log.getLastIndex()) {
 		r.needsRecovery = message.To >= r.id
 		return
 	}
@@ -193,7 +195,8 @@ func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
 	// with new entries at its end, for as long as a slow disk delays the first acknowledgement.
 	if raftType == raftpb.MsgApp && message.Index < r.commit && r.commit-message.Index <= uint64(len(message.Entries)) {
 		count := r.commit - message.Index
-		message.Index, message.LogTerm, message.Entries = r.commit, message.Entries[count-1].Term, message.Entries[count:]
+		message.Index, message.LogTerm, message.Entries = r.commit, message.Entries[count-1].Term,
+			message.Entries[count:]
 	}
 	// Step fails only for a response from a removed member.
 	_ = r.raft.Step(decodeRaftMessage(message))
@@ -257,7 +260,8 @@ func (r *replica) propose(data []byte, isControl bool) (position, error) {
 		return position{}, txn.ErrDiskFull
 	}
 	if pendingBytes > limit {
-		return position{}, txn.ErrOverloaded.Withf("log has %d uncommitted or unsynced bytes, limit is %d", pendingBytes, limit)
+		return position{}, txn.ErrOverloaded.Withf("log has %d uncommitted or unsynced bytes, limit is %d",
+			pendingBytes, limit)
 	}
 	if err := r.raft.Propose(data); err != nil {
 		return position{}, ErrNotLeader

@@ -150,13 +150,21 @@ func TestStallAfterLeaderFault(t *testing.T) {
 		limit  time.Duration
 		inject func(*simulator, *simulatedNode)
 	}{
-		"transfer":     {15 * time.Millisecond, func(s *simulator, leader *simulatedNode) { _ = leader.transferLeadership("") }},
-		"kill":         {100 * time.Millisecond, func(s *simulator, leader *simulatedNode) { s.stopNode(leader, false) }},
-		"power loss":   {time.Second, func(s *simulator, leader *simulatedNode) { s.stopNode(leader, true) }},
-		"pause":        {time.Second, func(s *simulator, leader *simulatedNode) { leader.pausedUntil = s.now + time.Minute }},
-		"partition":    {time.Second, (*simulator).isolateNode},
-		"cannot send":  {time.Second, func(s *simulator, leader *simulatedNode) { s.holdLinks(leader, s.nodes...) }},
-		"stalled disk": {15 * time.Millisecond, func(s *simulator, leader *simulatedNode) { leader.stalledUntil = s.now + time.Minute }},
+		"transfer": {15 * time.Millisecond, func(s *simulator, leader *simulatedNode) {
+			_ = leader.transferLeadership("")
+		}},
+		"kill": {100 * time.Millisecond, func(s *simulator, leader *simulatedNode) {
+			s.stopNode(leader, false)
+		}},
+		"power loss": {time.Second, func(s *simulator, leader *simulatedNode) { s.stopNode(leader, true) }},
+		"pause": {time.Second, func(s *simulator, leader *simulatedNode) {
+			leader.pausedUntil = s.now + time.Minute
+		}},
+		"partition":   {time.Second, (*simulator).isolateNode},
+		"cannot send": {time.Second, func(s *simulator, leader *simulatedNode) { s.holdLinks(leader, s.nodes...) }},
+		"stalled disk": {15 * time.Millisecond, func(s *simulator, leader *simulatedNode) {
+			leader.stalledUntil = s.now + time.Minute
+		}},
 		"cannot receive": {time.Second, func(s *simulator, leader *simulatedNode) {
 			for _, node := range s.nodes {
 				s.holdLinks(node, leader)
@@ -200,7 +208,8 @@ func TestHealthyRestartKeepsTheLeader(t *testing.T) {
 		s.stopNode(followers[0], false)
 		s.commitEntry()
 		s.startNode(followers[0])
-		require.True(t, s.runUntil(20*time.Millisecond, func() bool { return s.areReady(followers[0]) }), "seed %d", seed)
+		require.True(t, s.runUntil(20*time.Millisecond, func() bool { return s.areReady(followers[0]) }),
+			"seed %d", seed)
 		s.runFor(time.Second)
 		require.Equal(t, term, followers[0].term)
 	}
@@ -260,7 +269,8 @@ func TestReplicaThatDivergedFromForcedRecoveryStops(t *testing.T) {
 	s.startNode(followers[0])
 	s.startNode(followers[1])
 	s.runFor(time.Second)
-	require.Equal(t, []Member{exportMember(findMemberByName(followers[1].getMembership(), leader.config.Name))}, followers[0].getStatus().Awaited)
+	require.Equal(t, []Member{exportMember(findMemberByName(followers[1].getMembership(), leader.config.Name))},
+		followers[0].getStatus().Awaited)
 	followers[0].recovery.forceTick = followers[0].now + requestTicks
 	s.commitEntry()
 
@@ -290,6 +300,8 @@ func TestRecoveryCopiesEntriesAppendedDuringTheCopy(t *testing.T) {
 	s.requireProgress("start of the copy", func() bool { return returning.recovery.stage == stageCopy })
 	appendFetches(3)
 	lastIndex := leader.log.getLastIndex()
-	s.requireProgress("end of the copy", func() bool { return returning.recovery == nil || returning.recovery.stage == stageSync })
+	s.requireProgress("end of the copy", func() bool {
+		return returning.recovery == nil || returning.recovery.stage == stageSync
+	})
 	require.Equal(t, lastIndex, returning.log.getLastIndex())
 }

@@ -39,8 +39,10 @@ func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator,
 	voterCount, hasMembershipChanges := 3+2*int(seed%2), seed%3 == 0
 	scenario := &randomScenario{maxDamaged: voterCount / 2}
 	faults := []func(){
-		scenario.crashOne, scenario.crashOne, scenario.crashAll, scenario.damageOne, scenario.damageOne, scenario.pauseOne,
-		scenario.stallDisk, scenario.cutLinks, scenario.cutLinks, scenario.isolateOne, scenario.transferLeader, scenario.compactOne,
+		scenario.crashOne, scenario.crashOne, scenario.crashAll, scenario.damageOne,
+		scenario.damageOne, scenario.pauseOne,
+		scenario.stallDisk, scenario.cutLinks, scenario.cutLinks, scenario.isolateOne, scenario.transferLeader,
+		scenario.compactOne,
 	}
 	nodeCount := voterCount
 	if hasMembershipChanges {
@@ -277,7 +279,8 @@ func requireDetection(t *testing.T, hasPairCommit bool, bugs ...plantedBug) {
 			t.Parallel()
 			for seed := range uint64(maxSeedCount) {
 				// A bug may also stop progress, but the expected result is a wrong answer.
-				if _, err := runScenario(seed, bug, hasPairCommit); err != nil && !strings.Contains(err.Error(), "timeout") {
+				if _, err := runScenario(seed, bug, hasPairCommit); err != nil &&
+					!strings.Contains(err.Error(), "timeout") {
 					t.Logf("seed %d: %v", seed, err)
 					return
 				}

@@ -20,12 +20,14 @@ func (s *simulator) applyEntries(node *simulatedNode) {
 		}
 	}
 	for _, entry := range node.log.collectEntries(nil, node.applied+1, node.commit+1, 1<<30) {
-		node.applied, node.checksum = entry.Index, crc32.Update(node.checksum, crc32.IEEETable, s.loadData(node, entry.Index, entry.Data))
+		node.applied, node.checksum = entry.Index, crc32.Update(node.checksum, crc32.IEEETable,
+			s.loadData(node, entry.Index, entry.Data))
 		applied := historyEntry{term: entry.Term, checksum: node.checksum}
 		if entry.Index == uint64(len(s.history)) {
 			s.history = append(s.history, applied)
 		} else if s.history[entry.Index] != applied {
-			s.failf("node %d applied %+v at index %d, but %+v was committed", node.number, applied, entry.Index, s.history[entry.Index])
+			s.failf("node %d applied %+v at index %d, but %+v was committed", node.number, applied, entry.Index,
+				s.history[entry.Index])
 		}
 	}
 	node.advance()
@@ -45,7 +47,8 @@ func (s *simulator) proposeEntry(node *simulatedNode) position {
 }
 
 func (s *simulator) isCommitted(proposed position) bool {
-	return proposed.index != 0 && proposed.index <= s.getCommittedIndex() && s.history[proposed.index].term == proposed.term
+	return proposed.index != 0 && proposed.index <= s.getCommittedIndex() &&
+		s.history[proposed.index].term == proposed.term
 }
 
 // startRead checks that the read index covers everything that was applied when the read began.

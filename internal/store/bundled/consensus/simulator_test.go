@@ -138,7 +138,9 @@ func newSimulator(seed uint64, nodeCount int, bug plantedBug) *simulator {
 		s.links = append(s.links, make([]simulatedLink, nodeCount))
 	}
 	for number, address := range addresses {
-		config := Config{Name: "store-" + address, Address: address, Seeds: addresses, CacheBytes: 1 + s.random.IntN(4000)}
+		config := Config{
+			Name: "store-" + address, Address: address, Seeds: addresses, CacheBytes: 1 + s.random.IntN(4000),
+		}
 		s.nodes = append(s.nodes, &simulatedNode{number: number, config: config})
 	}
 	for _, node := range s.nodes {
@@ -207,7 +209,8 @@ func (s *simulator) startNode(node *simulatedNode) {
 	}
 	node.incarnation++
 	node.pausedUntil = 0
-	node.replica = newReplica(&node.config, log, state, slog.New(slog.DiscardHandler), rand.New(rand.NewPCG(s.random.Uint64(), 0)))
+	node.replica = newReplica(&node.config, log, state, slog.New(slog.DiscardHandler),
+		rand.New(rand.NewPCG(s.random.Uint64(), 0)))
 	node.fetchBytes = cmp.Or(s.fetchBytes, defaultFetchBytes)
 	if s.bug == bugRecoverySkipped && node.recovery.local != nil {
 		node.startRaft(node.recovery.local.Id)
@@ -364,7 +367,8 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 		s.failf("node %d sent an invalid message to %q: %v", from.number, outgoing.address, err)
 	}
 	if s.bytesPerSecond > 0 {
-		from.sendingUntil = max(from.sendingUntil, s.now) + time.Duration(len(body))*time.Second/time.Duration(s.bytesPerSecond)
+		from.sendingUntil = max(from.sendingUntil, s.now) +
+			time.Duration(len(body))*time.Second/time.Duration(s.bytesPerSecond)
 	}
 	to := s.nodes[outgoing.address[0]-'0']
 	s.transmit(from, to, isBulkMessage(message), func() {

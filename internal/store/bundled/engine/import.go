@@ -145,7 +145,9 @@ func (i *Importer) addToCache(ctx context.Context, changes *store.Changes, isWri
 		for _, record := range outcomes {
 			chunk.byteCount += int64(len(record))
 		}
-		if err := i.writeChunk(ctx, chunk, func() { e.cache.ApplyChanges(&store.Changes{Outcomes: outcomes}) }); err != nil {
+		if err := i.writeChunk(ctx, chunk, func() {
+			e.cache.ApplyChanges(&store.Changes{Outcomes: outcomes})
+		}); err != nil {
 			return err
 		}
 	}

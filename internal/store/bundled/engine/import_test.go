@@ -96,7 +96,8 @@ func TestImportLeavesOtherRowsCached(t *testing.T) {
 	makeCheckpoint(t, e)
 	importer := e.NewCachedImporter()
 	for chunk := range chunkCount {
-		require.NoError(t, importer.Add(t.Context(), makeDump(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
+		require.NoError(t,
+			importer.Add(t.Context(), makeDump(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
 		require.NoError(t, importer.WaitForRoom(t.Context()))
 		// This replaces the wait for the snapshots to expire.
 		if chunk%10 == 9 {

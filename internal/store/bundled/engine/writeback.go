@@ -68,7 +68,8 @@ func (e *Engine) writeTable(files *runWriter, t table, start []byte, until rowca
 		changes.Reset()
 		start = t.CollectChanges(&changes, start, e.durableStamp, until)
 		for index := range changes.GetRowCount() {
-			if err := w.addChange(changes.GetKey(index), changes.GetValue(index), changes.GetVersion(index)); err != nil {
+			if err := w.addChange(changes.GetKey(index), changes.GetValue(index),
+				changes.GetVersion(index)); err != nil {
 				return err
 			}
 		}

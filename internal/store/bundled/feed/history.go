@@ -35,7 +35,8 @@ type FilterHistory struct {
 func (h *FilterHistory) Add(batch *pb.Batch) {
 	filter := &batchFilter{
 		Head:      partition.Head{Sequence: batch.Sequence, Version: batch.LastVersion},
-		hasWrites: batch.LastVersion >= batch.FirstVersion || batch.Restore != nil, keys: bytes.Clone(batch.WriteFilter),
+		hasWrites: batch.LastVersion >= batch.FirstVersion || batch.Restore != nil,
+		keys:      bytes.Clone(batch.WriteFilter),
 	}
 	if filter.hasWrites {
 		h.isUnfiltered.Store(len(filter.keys) == 0)

@@ -59,7 +59,8 @@ func (a Availability) checkStops(isCandidate func(name string) bool) error {
 		})
 		quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
 		name, obstacles := a.findNeededHolder(partition.Placement, quorum, isCandidate, func(name string) bool {
-			return slices.Contains(voters, name) && topology.FindReplicaReport(a.Reports[name], uint32(index)).GetIsCurrent()
+			return slices.Contains(voters, name) &&
+				topology.FindReplicaReport(a.Reports[name], uint32(index)).GetIsCurrent()
 		})
 		if name != "" && partition.IsCreated {
 			return txn.ErrUnavailable.Withf("stopping store %q would leave partition %d without a quorum: %s",
@@ -135,14 +136,17 @@ func (a Availability) DescribeRemedy() string {
 		holders := topology.GetHolders(partition.Placement)
 		live := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return a.Reports[name] == nil })
 		hasRole := func(roles ...consensus.Role) bool {
-			return slices.ContainsFunc(live, func(name string) bool { return slices.Contains(roles, a.getRole(name, index)) })
+			return slices.ContainsFunc(live, func(name string) bool {
+				return slices.Contains(roles, a.getRole(name, index))
+			})
 		}
 		if len(live) == len(holders) || hasRole(consensus.RoleLeader) ||
 			!hasRole(consensus.RoleRecovering, consensus.RoleLearner) {
 			continue
 		}
 		partitions, hasQuorum = append(partitions, index), hasQuorum && len(live) >= topology.GetQuorum(a.Topology)
-		missing = append(missing, slices.DeleteFunc(holders, func(name string) bool { return a.Reports[name] != nil })...)
+		missing = append(missing,
+			slices.DeleteFunc(holders, func(name string) bool { return a.Reports[name] != nil })...)
 		addresses = append(addresses, topology.GetAddresses(a.Topology, live)...)
 	}
 	if len(partitions) == 0 {
@@ -152,7 +156,8 @@ func (a Availability) DescribeRemedy() string {
 	slices.Sort(addresses)
 	remedy := "start it under its old name and address with an empty --data-dir"
 	if hasQuorum {
-		remedy = "keep it stopped and run: seqkv cluster recover --stores " + strings.Join(slices.Compact(addresses), ",")
+		remedy = "keep it stopped and run: seqkv cluster recover --stores " +
+			strings.Join(slices.Compact(addresses), ",")
 	}
 	return fmt.Sprintf("partitions %d await stores %q. Start them. If one is lost, %s",
 		partitions, slices.Compact(missing), remedy)

@@ -105,7 +105,8 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 	}
 	switch {
 	case len(report.Loss.GetRows()) > 0:
-		return fmt.Sprintf("storage lost %d key ranges to disk damage, the first from %.64q, and imports them from its peers",
+		return fmt.Sprintf(
+			"storage lost %d key ranges to disk damage, the first from %.64q, and imports them from its peers",
 			len(report.Loss.Rows), report.Loss.Rows[0].Start)
 	case report.Loss != nil:
 		return "storage lost outcomes to disk damage, and imports them from its peers"

@@ -61,7 +61,9 @@ func TestPenaltyFollowsReadDelay(t *testing.T) {
 		var highest float64
 		for start, elapsed := time.Now(), time.Duration(0); elapsed < 10*time.Second; elapsed += TickInterval {
 			for _, process := range view.Topology.Processes {
-				view.Reports[process.Name] = &clusterpb.Report{Name: process.Name, Latency: 100, ReadLatency: millisecond}
+				view.Reports[process.Name] = &clusterpb.Report{
+					Name: process.Name, Latency: 100, ReadLatency: millisecond,
+				}
 				test.update(view.Reports[process.Name], elapsed)
 			}
 			now := start.Add(elapsed)

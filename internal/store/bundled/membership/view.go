@@ -198,7 +198,9 @@ func MoveToEnd(peers []*Peer, isAvoided func(*Peer) bool) {
 func RotateToReadGroup[T any](v *View, processes []T, getName func(T) string) []T {
 	first := slices.IndexFunc(processes, func(process T) bool {
 		name := getName(process)
-		rank := slices.IndexFunc(v.Topology.Processes, func(other *clusterpb.Process) bool { return other.Name == name })
+		rank := slices.IndexFunc(v.Topology.Processes, func(other *clusterpb.Process) bool {
+			return other.Name == name
+		})
 		return rank >= 0 && topology.GetReadGroup(v.Topology, rank) == topology.GetReadGroup(v.Topology, v.Rank)
 	})
 	if first < 0 {
@@ -230,7 +232,8 @@ func (v *View) describeLayout() *pb.View {
 		}
 	}
 	for _, leader := range v.Leaders {
-		layout.LeaderAddresses = append(layout.LeaderAddresses, topology.FindProcess(v.Topology, leader.Name).GetAddress())
+		layout.LeaderAddresses = append(layout.LeaderAddresses,
+			topology.FindProcess(v.Topology, leader.Name).GetAddress())
 	}
 	return layout
 }

@@ -63,13 +63,17 @@ func decideAdmission(view *membership.View) *Admission {
 	}
 	for _, placement := range topology.GetPartitionPlacements(view.Topology) {
 		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsLogIndexFull); full != nil {
-			a.TransactionRefusal = txn.ErrOverloaded.Withf("the logs of stores %q cannot be truncated until a majority "+
-				"of every shard's copies has made a checkpoint, and --memory cannot index more; the request was not enqueued", full)
+			a.TransactionRefusal = txn.ErrOverloaded.Withf(
+				"the logs of stores %q cannot be truncated until a majority "+
+					"of every shard's copies has made a checkpoint, and --memory cannot index more; the request was "+
+					"not enqueued", full)
 		}
 	}
-	for _, placement := range append(topology.GetShardPlacements(view.Topology), view.Topology.Partitions[0].Placement) {
+	for _, placement := range append(topology.GetShardPlacements(view.Topology),
+		view.Topology.Partitions[0].Placement) {
 		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsDiskFull); full != nil {
-			a.TransactionRefusal = txn.ErrDiskFull.Withf("the disks of stores %q are full; the request was not enqueued", full)
+			a.TransactionRefusal = txn.ErrDiskFull.Withf(
+				"the disks of stores %q are full; the request was not enqueued", full)
 		}
 	}
 	return a

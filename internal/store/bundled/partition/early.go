@@ -48,7 +48,8 @@ func (r *Replica) readEarlyChunk(position uint64, previous *pb.Guard) *pb.Chunk 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	records, start, end := r.getEarlyRecords(), r.entries.end, r.earlyEnd.GetValue()
-	if len(records) == 0 || position < start || position >= end || (previous != nil && previous.Term != records[0].term) {
+	if len(records) == 0 || position < start || position >= end ||
+		(previous != nil && previous.Term != records[0].term) {
 		return nil
 	}
 	builder := r.newChunkBuilder(position, end)

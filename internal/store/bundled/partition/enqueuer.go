@@ -68,8 +68,12 @@ func NewEnqueuer(
 ) *Enqueuer {
 	selectLeader := func() membership.Leader { return getView().QueueLeader }
 	e := &Enqueuer{
-		proposer:        proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
-		largeProposer:   proposer{link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica},
+		proposer: proposer{
+			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
+		},
+		largeProposer: proposer{
+			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
+		},
 		endpoint:        endpoint,
 		maxPendingBytes: maxPendingBytes,
 	}

@@ -12,7 +12,9 @@ import (
 
 // applyToNewReplica applies entries, from log index 1, to a replica that takes every truncation point.
 func applyToNewReplica(t *testing.T, entries ...consensus.Entry) (r *Replica, pointIndexes []uint64) {
-	r = &Replica{config: &Config{Clock: &clustertime.Clock{}}, state: &pb.State{}, truncationPoints: []truncationPoint{{}}}
+	r = &Replica{
+		config: &Config{Clock: &clustertime.Clock{}}, state: &pb.State{}, truncationPoints: []truncationPoint{{}},
+	}
 	for index := range entries {
 		entries[index].Index = uint64(index + 1)
 	}

@@ -26,7 +26,8 @@ const (
 func (r *Replica) manageGroup(ctx context.Context) {
 	stop := context.AfterFunc(r.Log.Context(), func() {
 		if ctx.Err() == nil && r.Log.GetStatus().Role != consensus.RoleRemoved {
-			r.config.OnFailure(fmt.Errorf("replica of partition %d stopped: %w", r.partition, context.Cause(r.Log.Context())))
+			r.config.OnFailure(fmt.Errorf("replica of partition %d stopped: %w", r.partition,
+				context.Cause(r.Log.Context())))
 		}
 	})
 	defer stop()

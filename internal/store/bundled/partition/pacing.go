@@ -31,7 +31,8 @@ func (r *Replica) awaitStorage() {
 	for start := time.Now(); time.Since(start) < largeRecordTimeout; {
 		view := r.config.Cluster.GetView()
 		isBehind := func(shard *clusterpb.Shard) bool { return getMajorityLag(view, shard) > maxLagForLargeRecords }
-		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) || !wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
+		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) ||
+			!wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
 			return
 		}
 	}

@@ -37,7 +37,9 @@ func (x *recordIndex) add(logIndex uint64, data record, clusterTime int64, versi
 	x.end += uint64(data.getCount())
 	x.refs = append(
 		x.refs,
-		recordRef{logIndex: logIndex, start: start, end: x.end, offset: x.endOffset, time: clusterTime, version: version},
+		recordRef{
+			logIndex: logIndex, start: start, end: x.end, offset: x.endOffset, time: clusterTime, version: version,
+		},
 	)
 	x.endOffset += uint64(data.getExpandedBytes())
 }

@@ -90,7 +90,8 @@ func (r *Router) awaitSequence(ctx context.Context, known partition.Head, sequen
 		}
 		if known = fresh; known.Sequence < sequence &&
 			(time.Since(start) > transport.ReadTimeout || !wakeup.Sleep(ctx, sequencePollInterval)) {
-			return known, txn.ErrUnavailable.Withf("batch %d is not committed, the last batch is %d", sequence, known.Sequence)
+			return known, txn.ErrUnavailable.Withf("batch %d is not committed, the last batch is %d",
+				sequence, known.Sequence)
 		}
 	}
 	return known, nil
@@ -147,8 +148,10 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 // newPart returns an empty part. Outcomes cannot be read at a version, so their parts have none.
 func (r *shardedRead) newPart(shardIndex int, hasVersion bool) *readPart {
 	part := &readPart{
-		shard:   shardIndex,
-		request: &pb.ReadRequest{MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes},
+		shard: shardIndex,
+		request: &pb.ReadRequest{
+			MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes,
+		},
 	}
 	if hasVersion {
 		part.request.Version, part.request.SnapshotId = &r.version, r.request.SnapshotId
@@ -192,7 +195,9 @@ func (r *shardedRead) advanceScan(table *routingTable) bool {
 	r.scanPart, r.scanShards = r.newPart(r.scanShards[0], true), r.scanShards[1:]
 	// With the limit reached, one more row tells whether there is more.
 	limit := max(scan.Limit-uint32(len(result.Rows)), 1)
-	r.scanPart.request.Scan = &pb.ScanRange{Start: keyRange.Start, End: keyRange.End, Limit: limit, Reverse: scan.Reverse}
+	r.scanPart.request.Scan = &pb.ScanRange{
+		Start: keyRange.Start, End: keyRange.End, Limit: limit, Reverse: scan.Reverse,
+	}
 	return true
 }
 
@@ -225,7 +230,8 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 	result := r.result
 	readers := make([]txn.Reader, len(r.parts))
 	for index, part := range r.parts {
-		if readers[index] = txn.NewReader(part.result.Values); len(part.result.Outcomes) != len(part.request.OutcomeIds) {
+		if readers[index] = txn.NewReader(
+			part.result.Values); len(part.result.Outcomes) != len(part.request.OutcomeIds) {
 			return txn.ErrMalformed.Withf(
 				"shard returned %d outcomes for %d IDs",
 				len(part.result.Outcomes),

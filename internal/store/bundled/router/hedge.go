@@ -156,7 +156,8 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		}
 		index := slices.IndexFunc(e.calls[firstCall:], func(call *partCall) bool { return call.target == target })
 		if index < 0 {
-			index, e.calls = len(e.calls)-firstCall, append(e.calls, &partCall{target: target, start: now, returned: e.returned})
+			index, e.calls = len(e.calls)-firstCall, append(e.calls,
+				&partCall{target: target, start: now, returned: e.returned})
 		}
 		call := e.calls[firstCall+index]
 		call.parts, call.requests = append(call.parts, part), append(call.requests, part.request)

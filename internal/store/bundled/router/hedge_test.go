@@ -27,7 +27,8 @@ func TestDamageIsFinalOnlyIfEveryCopyReportsIt(t *testing.T) {
 	} {
 		layout := &clusterpb.Topology{Shards: []*clusterpb.Shard{{Placement: &clusterpb.Placement{Members: members}}}}
 		table := &routingTable{
-			View: &membership.View{Topology: layout}, copies: [][]*membership.Peer{{nil}}, firstCopyShares: []float64{1},
+			View: &membership.View{Topology: layout}, copies: [][]*membership.Peer{{nil}},
+			firstCopyShares: []float64{1},
 		}
 		part := &readPart{request: &pb.ReadRequest{}}
 		(&Router{config: Config{Shards: damagedShards{}}}).executeParts(t.Context(), table, []*readPart{part})

@@ -61,7 +61,8 @@ func (p *pageReader) emitRows(ctx context.Context, keyRange txn.Range) error {
 		if err != nil {
 			return err
 		}
-		extent, part := assignment.Extent.CloneVT(), topology.IntersectRanges(keyRange, topology.GetRange(assignment.Extent))
+		extent, part := assignment.Extent.CloneVT(), topology.IntersectRanges(keyRange,
+			topology.GetRange(assignment.Extent))
 		extent.Start, extent.End = part.Start, part.End
 		stream, err := exports.OpenExport(ctx, address,
 			&clusterpb.ExportRequest{Kind: clusterpb.ExportRequest_KIND_ROWS, Extent: extent, Sequence: p.sequence})
@@ -108,7 +109,8 @@ func (p *pageReader) emitOutcomes(ctx context.Context, ids txn.Range) error {
 				if err != nil {
 					return err
 				}
-				position.Sequence, position.Version = max(position.Sequence, page.Sequence), max(position.Version, page.Version)
+				position.Sequence, position.Version = max(position.Sequence,
+					page.Sequence), max(position.Version, page.Version)
 				source.buffered, source.isDone = page.Outcomes, page.Last
 			}
 			if !source.isDone {

@@ -48,8 +48,10 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
 		r.firstCopyShares = append(r.firstCopyShares, r.getFirstCopyShare(assignment, copies))
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
-		r.isCoalescing = r.isCoalescing || (len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)
-		missingCount += len(assignment.Placement.Members) - len(r.FindCopies(assignment.Placement.Members, assignment.Extent))
+		r.isCoalescing = r.isCoalescing ||
+			(len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)
+		missingCount += len(assignment.Placement.Members) - len(
+			r.FindCopies(assignment.Placement.Members, assignment.Extent))
 	}
 	missingCopies.Set(float64(missingCount))
 	return r

@@ -44,8 +44,9 @@ func (c *ExportClient) OpenExport(
 // length. ids.Start must not be above every ID.
 func NewOutcomeExport(extents []*clusterpb.Extent, ids txn.Range, sequence uint64) *clusterpb.ExportRequest {
 	return &clusterpb.ExportRequest{
-		Kind: clusterpb.ExportRequest_KIND_OUTCOMES, Extent: extents[0], OutcomeExtents: extents[1:], Sequence: sequence,
-		AfterId: getPreviousID(roundUpToID(ids.Start)), EndId: ids.End,
+		Kind: clusterpb.ExportRequest_KIND_OUTCOMES, Extent: extents[0], OutcomeExtents: extents[1:],
+		Sequence: sequence,
+		AfterId:  getPreviousID(roundUpToID(ids.Start)), EndId: ids.End,
 	}
 }
 

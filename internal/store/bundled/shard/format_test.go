@@ -14,7 +14,9 @@ func TestMetadataFormat(t *testing.T) {
 		t,
 		"metadata_v1",
 		codec.Encode(
-			&clusterpb.Holdings{Extents: topology.ExtentSet{{End: []byte("m"), SlotEnd: 5, FromSequence: 6, FromVersion: 7}}},
+			&clusterpb.Holdings{
+				Extents: topology.ExtentSet{{End: []byte("m"), SlotEnd: 5, FromSequence: 6, FromVersion: 7}},
+			},
 		),
 	)
 }

@@ -13,7 +13,8 @@ func TestImportsSlowDownWhileReadsAreSlow(t *testing.T) {
 	p, now := newPacer(800), time.Now()
 	runFor := func(duration, latency time.Duration, running *clusterpb.ImportReport) []float64 {
 		for end := now.Add(duration); now.Before(end); now = now.Add(pacingInterval) {
-			p.update(now, map[string]*clusterpb.Report{"a": {ReadLatency: latency.Microseconds()}, "b": {Import: running}})
+			p.update(now,
+				map[string]*clusterpb.Report{"a": {ReadLatency: latency.Microseconds()}, "b": {Import: running}})
 		}
 		return []float64{float64(p.moves.Limit()), float64(p.rebuilds.Limit())}
 	}

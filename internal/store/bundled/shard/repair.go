@@ -70,7 +70,8 @@ func (d *Store) importLoss() error {
 		job := &importer{Store: d, extent: extent}
 		for _, lost := range before.Rows {
 			if getRange(lost).Overlaps(topology.GetRange(extent)) {
-				job.pending.Rows = append(job.pending.Rows, topology.IntersectRanges(getRange(lost), topology.GetRange(extent)))
+				job.pending.Rows = append(job.pending.Rows,
+					topology.IntersectRanges(getRange(lost), topology.GetRange(extent)))
 			}
 		}
 		job.pending.Outcomes = slices.DeleteFunc(rangeSet(before.Outcomes).getRanges(), func(ids txn.Range) bool {

@@ -47,7 +47,9 @@ func (d *Store) resumeCopy() error {
 	}
 	resumedCopies.Inc()
 	getRanges := func(loss *clusterpb.Loss) engine.Loss {
-		return engine.Loss{Rows: rangeSet(loss.GetRows()).getRanges(), Outcomes: rangeSet(loss.GetOutcomes()).getRanges()}
+		return engine.Loss{
+			Rows: rangeSet(loss.GetRows()).getRanges(), Outcomes: rangeSet(loss.GetOutcomes()).getRanges(),
+		}
 	}
 	job := &importer{
 		Store: d, extent: partial.Extent, pending: getRanges(partial.Pending), skipped: getRanges(partial.Skipped),

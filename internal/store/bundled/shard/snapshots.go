@@ -225,7 +225,8 @@ func (c *ExportClient) SendSnapshotRequest(
 ) ([]*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotRequestTimeout)
 	defer cancel()
-	stream, err := transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout, transport.TypeSnapshot, request)
+	stream, err := transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout,
+		transport.TypeSnapshot, request)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,8 @@ type importSource struct {
 func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) {
 	view := c.Cluster.GetView()
 	for name, report := range view.Reports {
-		if name != c.Name && report.Lag != membership.LagReplaying && topology.FindExtent(report.Extents, extent) != nil {
+		if name != c.Name && report.Lag != membership.LagReplaying &&
+			topology.FindExtent(report.Extents, extent) != nil {
 			source := importSource{address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss}
 			sources = append(sources, source)
 		}

@@ -105,7 +105,8 @@ func (d *Store) initialize(mustSkipLog bool) error {
 		return err
 	case position.Sequence > start.Sequence:
 		return fmt.Errorf(
-			"batch %d is applied, but the log ends at batch %d; remove %q if a peer has the data, or else restore a backup",
+			"batch %d is applied, but the log ends at batch %d; remove %q if a peer has the data, or "+
+				"else restore a backup",
 			position.Sequence,
 			start.Sequence,
 			d.config.Directory.GetStoragePath(),
@@ -219,7 +220,8 @@ func (d *Store) forceCheckpoints() error {
 		})
 		isLogLarge := false
 		for _, report := range d.config.Cluster.GetView().Reports {
-			isLogLarge = isLogLarge || (report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
+			isLogLarge = isLogLarge ||
+				(report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
 		}
 		if isAwaited || (durableSequence < appliedSequence && (isLogLarge || d.config.Directory.IsFull())) {
 			lastTime = time.Now()

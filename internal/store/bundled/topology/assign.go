@@ -163,7 +163,9 @@ func (b *balancer) findTarget(placement *clusterpb.Placement, replaced string, c
 // rankMembers returns the members in the order in which they should leave: those that must, those that are no
 // target, those in the zone with the most members, the most loaded, and the last.
 func (b *balancer) rankMembers(placement *clusterpb.Placement, mustLeave func(string) bool) []string {
-	isTarget := func(name string) bool { return slices.Contains(b.targets, name) || slices.Contains(b.logTargets, name) }
+	isTarget := func(name string) bool {
+		return slices.Contains(b.targets, name) || slices.Contains(b.logTargets, name)
+	}
 	members := slices.Clone(placement.Members)
 	slices.Reverse(members)
 	slices.SortStableFunc(members, func(first, second string) int {
@@ -217,7 +219,8 @@ func (b *balancer) evenOut(placement *clusterpb.Placement, keepsGroups bool) boo
 	for _, source := range b.rankMembers(placement, isNeverLost) {
 		isAvoided := func(name string) bool { return keepsGroups && b.sharesGroup(placement, source, name) }
 		target := b.findTarget(placement, source, func(first, second string) int {
-			return cmp.Or(compareBools(isAvoided(first), isAvoided(second)), cmp.Compare(b.loads[first], b.loads[second]))
+			return cmp.Or(compareBools(isAvoided(first), isAvoided(second)),
+				cmp.Compare(b.loads[first], b.loads[second]))
 		})
 		if target != "" && !isAvoided(target) && b.loads[source] > b.loads[target]+1 {
 			b.addMember(placement, b.removeMember(placement, source), target)

@@ -88,7 +88,8 @@ func (s ExtentSet) FindRange(keyRange txn.Range) *clusterpb.Extent {
 		next := s[index]
 		union = &clusterpb.Extent{
 			Start: union.Start, End: next.End, SlotStart: union.SlotStart, SlotEnd: next.SlotEnd,
-			FromSequence: max(union.FromSequence, next.FromSequence), FromVersion: max(union.FromVersion, next.FromVersion),
+			FromSequence: max(union.FromSequence, next.FromSequence),
+			FromVersion:  max(union.FromVersion, next.FromVersion),
 		}
 	}
 	return union

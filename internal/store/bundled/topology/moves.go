@@ -177,7 +177,8 @@ func (r *round) planMoves() (hasMoved bool) {
 	// The members of one shard may move together, but not while an earlier move is in progress.
 	movable := make(map[*measuredShard]bool)
 	for _, shard := range r.shards {
-		movable[shard] = !shard.isBusy && !r.growsTooFast(shard) && len(shard.Placement.Leaving)+len(shard.incoming) == 0
+		movable[shard] = !shard.isBusy && !r.growsTooFast(shard) &&
+			len(shard.Placement.Leaving)+len(shard.incoming) == 0
 	}
 	for isPassProductive := slices.Contains(r.isUneven[:], true); isPassProductive; {
 		isPassProductive = false

@@ -123,7 +123,8 @@ func PlanChange(
 	}
 	for _, placement := range GetPlacements(topology) {
 		if len(placement.Members) < int(topology.ReplicaCount) {
-			return txn.ErrInvalidArgument.Withf("too few reachable store processes for %d replicas", topology.ReplicaCount)
+			return txn.ErrInvalidArgument.Withf("too few reachable store processes for %d replicas",
+				topology.ReplicaCount)
 		}
 	}
 	return nil
@@ -164,7 +165,8 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 	remainingCount := len(getShardProcesses(topology.Processes))
 	switch {
 	case !slices.Contains([]uint32{1, 3, 5}, topology.ReplicaCount):
-		return txn.ErrInvalidArgument.Withf("replica count is %d, expected 3 or 5, or 1 for tests", topology.ReplicaCount)
+		return txn.ErrInvalidArgument.Withf("replica count is %d, expected 3 or 5, or 1 for tests",
+			topology.ReplicaCount)
 	case remainingCount < int(topology.ReplicaCount) || len(topology.Processes) > MaxProcesses:
 		return txn.ErrInvalidArgument.Withf(
 			"the cluster would have %d store processes for its shards, expected %d (the replica count) to %d",
@@ -180,7 +182,8 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 			store.MaxPartitions,
 		)
 	case len(topology.Shards) > MaxShards:
-		return txn.ErrInvalidArgument.Withf("the cluster would have %d shards, limit is %d", len(topology.Shards), MaxShards)
+		return txn.ErrInvalidArgument.Withf("the cluster would have %d shards, limit is %d",
+			len(topology.Shards), MaxShards)
 	}
 	addPartitions(topology, partitionCount)
 	return nil

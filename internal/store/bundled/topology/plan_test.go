@@ -43,7 +43,8 @@ func TestChangesKeepEveryCopyUntilMovesComplete(t *testing.T) {
 				index := slices.IndexFunc(layout.Shards, func(old *clusterpb.Shard) bool {
 					return topology.FindExtent(topology.ExtentSet{old.Extent}, shard.Extent) != nil
 				})
-				require.Subset(t, topology.GetHolders(shard.Placement), topology.GetHolders(layout.Shards[index].Placement))
+				require.Subset(t, topology.GetHolders(shard.Placement),
+					topology.GetHolders(layout.Shards[index].Placement))
 				for _, name := range shard.Placement.Members {
 					counts[name]++
 				}
@@ -95,7 +96,8 @@ func TestDurableSequences(t *testing.T) {
 		{[]uint64{90, 0, 0, 0}, 0, 0},
 		{[]uint64{90, 10, 20}, 0, 10},
 	} {
-		all, majority := topology.ComputeDurableSequences(layout, topologytest.NewReports(layout, test.durableSequences...))
+		all, majority := topology.ComputeDurableSequences(layout,
+			topologytest.NewReports(layout, test.durableSequences...))
 		require.Equal(
 			t,
 			[]uint64{test.expectedAll, test.expectedMajority},

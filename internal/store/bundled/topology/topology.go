@@ -68,7 +68,8 @@ func GetPlacements(topology *clusterpb.Topology) []*clusterpb.Placement {
 
 // Validate checks what the rest of the package assumes.
 func Validate(topology *clusterpb.Topology) error {
-	if topology.GetClusterId() == "" || len(topology.Partitions) == 0 || len(topology.Partitions) > store.MaxPartitions ||
+	if topology.GetClusterId() == "" || len(topology.Partitions) == 0 ||
+		len(topology.Partitions) > store.MaxPartitions ||
 		len(topology.Shards) == 0 {
 		return txn.ErrMalformed.Withf("topology has cluster ID %q, %d partitions and %d shards",
 			topology.GetClusterId(), len(topology.GetPartitions()), len(topology.GetShards()))

@@ -25,7 +25,9 @@ func hasZones(topology *clusterpb.Topology) bool {
 }
 
 func hasStoredGroups(topology *clusterpb.Topology) bool {
-	return slices.ContainsFunc(topology.Processes, func(process *clusterpb.Process) bool { return process.ReadGroup > 0 })
+	return slices.ContainsFunc(topology.Processes, func(process *clusterpb.Process) bool {
+		return process.ReadGroup > 0
+	})
 }
 
 func clearReadGroups(topology *clusterpb.Topology) {
@@ -218,7 +220,8 @@ func GetZoneWarnings(topology *clusterpb.Topology, reports map[string]*clusterpb
 		return warnings
 	}
 	if len(unlabeled) > 0 {
-		warnings = append(warnings, fmt.Sprintf("stores %q have no --zone, so each counts as a zone of its own", unlabeled))
+		warnings = append(warnings,
+			fmt.Sprintf("stores %q have no --zone, so each counts as a zone of its own", unlabeled))
 	}
 	rules, dependentCounts := newSpreadRules(topology), make(map[string]int)
 	for _, placement := range GetPlacements(topology) {

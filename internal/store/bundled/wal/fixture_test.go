@@ -94,7 +94,8 @@ func (f *diskFixture) changeLog() Write {
 	case choice < 5 && state.Commit > baseIndex:
 		count := state.Commit - baseIndex - f.random.Uint64N(state.Commit-baseIndex)
 		f.Snapshot = &logpb.Snapshot{
-			Index: baseIndex + count, Term: f.Entries[count-1].Term, Membership: &logpb.Membership{}, Data: []byte{byte(choice)},
+			Index: baseIndex + count, Term: f.Entries[count-1].Term, Membership: &logpb.Membership{},
+			Data: []byte{byte(choice)},
 		}
 		f.Entries = f.Entries[count:]
 		return Write{Snapshot: f.Snapshot}
@@ -104,7 +105,8 @@ func (f *diskFixture) changeLog() Write {
 			state.LastIndex = state.Commit + f.random.Uint64N(state.LastIndex-state.Commit+1)
 		}
 		data := bytes.Repeat([]byte{byte(f.random.Uint32())}, f.random.IntN(3000))
-		f.Entries = append(f.Entries[:state.LastIndex-baseIndex], StoredEntry{Term: state.Term, Size: len(data), Data: data})
+		f.Entries = append(f.Entries[:state.LastIndex-baseIndex],
+			StoredEntry{Term: state.Term, Size: len(data), Data: data})
 		state.LastIndex++
 		state.Commit += f.random.Uint64N(state.LastIndex - state.Commit + 1)
 		return Write{Entry: newRaftEntry(state.LastIndex, state.Term, false, data)}

@@ -185,7 +185,8 @@ func decodeRecord(data []byte, salt uint64) (record, error) {
 		isValid = decoded.snapshot.UnmarshalVT(payload) == nil && decoded.snapshot.Membership != nil
 	case recordState:
 		if isValid = len(payload) == stateBytes; isValid {
-			readUint64s(payload, &decoded.state.Term, &decoded.state.Vote, &decoded.state.Commit, &decoded.state.LastIndex)
+			readUint64s(payload, &decoded.state.Term, &decoded.state.Vote, &decoded.state.Commit,
+				&decoded.state.LastIndex)
 		}
 	}
 	if !isValid {

@@ -99,7 +99,8 @@ func readSegmentHeaders(files []spareFile) ([]*scannedSegment, error) {
 			header, err = decodeSegmentHeader(data)
 		}
 		if err == nil {
-			segments = append(segments, &scannedSegment{segment: &segment{segmentHeader: header, file: file.segmentFile}})
+			segments = append(segments,
+				&scannedSegment{segment: &segment{segmentHeader: header, file: file.segmentFile}})
 		} else if !errors.Is(err, errChecksum) {
 			return nil, fmt.Errorf("%s: %w", file.path, err)
 		}
@@ -235,7 +236,8 @@ func (p *logReplay) applySnapshot(snapshot *logpb.Snapshot, isReset bool) {
 
 // isComplete reports whether the replay has a snapshot and every entry that followed it.
 func (p *logReplay) isComplete() bool {
-	return p.snapshot != nil && p.baseIndex == p.snapshot.Index && p.baseIndex+uint64(len(p.entries)) == p.state.LastIndex
+	return p.snapshot != nil && p.baseIndex == p.snapshot.Index &&
+		p.baseIndex+uint64(len(p.entries)) == p.state.LastIndex
 }
 
 // getContents requires isComplete.

@@ -28,7 +28,9 @@ func isUnused(file *segmentFile) (bool, error) {
 // firstSequence on, which the newest log needs but the loaded one does not include.
 func (p *filePool) quarantineDamagedFiles(segments []*scannedSegment, firstSequence uint64, logger *slog.Logger) error {
 	for _, spare := range slices.Clone(p.spares) {
-		index := slices.IndexFunc(segments, func(scanned *scannedSegment) bool { return scanned.file == spare.segmentFile })
+		index := slices.IndexFunc(segments, func(scanned *scannedSegment) bool {
+			return scanned.file == spare.segmentFile
+		})
 		isObsolete := index >= 0 && segments[index].sequence < firstSequence
 		if index < 0 {
 			var err error

@@ -161,7 +161,8 @@ func TestIntactButUnknownFormatIsRefused(t *testing.T) {
 // FuzzSegment appends records with valid checksums, which random bytes would never have.
 func FuzzSegment(f *testing.F) {
 	f.Add(encodeGoldenSegment(), byte(recordEntry), appendUint64s(nil, 5, 2), uint64(3), uint64(5))
-	f.Add(encodeGoldenSegment()[:segmentHeaderBytes], byte(recordReset), []byte("\x10\x01\x22\x00"), uint64(1), uint64(1))
+	f.Add(encodeGoldenSegment()[:segmentHeaderBytes], byte(recordReset), []byte("\x10\x01\x22\x00"),
+		uint64(1), uint64(1))
 	f.Fuzz(func(t *testing.T, prefix []byte, kind byte, payload []byte, commit, lastIndex uint64) {
 		header, _ := decodeSegmentHeader(prefix)
 		data := appendRecord(slices.Clone(prefix), header.salt, recordKind(kind), payload)

@@ -13,7 +13,8 @@ import (
 // NewProcesses returns count processes named s<first>, s<first+1> and so on.
 func NewProcesses(first, count int) (processes []*clusterpb.Process) {
 	for index := first; index < first+count; index++ {
-		processes = append(processes, &clusterpb.Process{Name: fmt.Sprint("s", index), Address: fmt.Sprint("host:", index)})
+		processes = append(processes,
+			&clusterpb.Process{Name: fmt.Sprint("s", index), Address: fmt.Sprint("host:", index)})
 	}
 	return processes
 }
