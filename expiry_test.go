@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -88,12 +88,17 @@ func BenchmarkExpiringIdempotencyKeys(b *testing.B) {
 	db := seqkvtest.StartCluster(b).DB
 	ctx, cancel := context.WithTimeout(b.Context(), duration)
 	defer cancel()
-	limiter := rate.NewLimiter(commitsPerSecond, workerCount)
-	var commitCount atomic.Int64
+	var arrivalCount, commitCount atomic.Int64
+	start := time.Now()
+	// The schedule is fixed, so the workers make up for a stall.
+	waitForArrival := func() bool {
+		arrival := start.Add(time.Duration(arrivalCount.Add(1)) * time.Second / commitsPerSecond)
+		return wakeup.Sleep(ctx, time.Until(arrival)) && ctx.Err() == nil
+	}
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			for limiter.Wait(ctx) == nil {
+			for waitForArrival() {
 				id := db.NewID()
 				key := fmt.Appendf(nil, "trade/%x", id[8:])
 				transaction := &seqkv.Transaction{ID: id, IdempotencyKey: key, IdempotencyTTL: ttl}

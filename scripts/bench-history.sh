@@ -85,8 +85,10 @@ run_active() {
 
   "$binary" dev --dir "$directory/target" --base-port 0 --nodes 1 --store-memory-mib 8192 >"$directory/dev.log" 2>&1 &
   wait_until $! test -s "$directory/target/cluster.json"
-  "$binary" restore --from "$directory/archive" --stores "$(list_stores "$directory/target")" 2>&1 |
-    grep -E '^[a-z ]+: [0-9]+ [a-z]+ in|rror' | paste -s -d ';' | sed 's/^/  /'
+  stores=$(list_stores "$directory/target")
+  local TIMEFORMAT='whole restore: %1R s'
+  { time "$binary" restore --from "$directory/archive" --stores "$stores"; } 2>&1 |
+    grep -E '^[a-z ]+: [0-9]+ [a-z]+ in|^whole|^seqkv' | paste -s -d ';' | sed 's/^/  /'
 }
 
 run_stalled() {

@@ -14,7 +14,9 @@ import (
 
 const (
 	// foldPartCount goroutines share the keys by hash, because a write costs about three cache misses.
-	foldPartCount = 8
+	foldPartCount = 16
+	// foldBlockBytes is the unit in which a part allocates, so that it never copies what it has.
+	foldBlockBytes = 256 << 10
 	// foldedWriteBytes estimates the memory of a write beside its key and value.
 	foldedWriteBytes = 80
 	// maxFlushRows is the number of rows per chunk of a flush.
@@ -23,20 +25,24 @@ const (
 
 // foldedWrite is the last change of one key. It has no pointer, so the garbage collector skips the fold.
 type foldedWrite struct {
-	// The key and then the value are at offset in foldPart.data.
-	offset int
+	// The key and then the value are at offset in an element of foldPart.blocks.
+	blockIndex, offset int32
 	// version is zero for a delete.
 	version                               uint64
 	expireTime                            int64
 	keyLength, valueLength, valueCapacity int32
 	// rangeCount is the number of range deletes before it.
 	rangeCount int32
+	// isMerged says that mergeRows has applied it to the base.
+	isMerged bool
 }
 
 // foldPart is the net effect of consecutive transactions on a share of the keys.
 type foldPart struct {
-	data   []byte
-	writes []foldedWrite
+	blocks [][]byte
+	// dataBytes is the size of blocks, less the free end of the last one.
+	dataBytes int
+	writes    []foldedWrite
 	// indexes maps the hash of a key to its element of writes. A key whose hash is taken uses the next one.
 	indexes map[uint64]int32
 	// ranges has every range delete, whatever its keys.
@@ -49,7 +55,7 @@ type fold [foldPartCount]foldPart
 
 func (f *fold) getByteCount() (byteCount int) {
 	for index := range f {
-		byteCount += len(f[index].data) + len(f[index].writes)*foldedWriteBytes + f[index].rangeBytes
+		byteCount += f[index].dataBytes + len(f[index].writes)*foldedWriteBytes + f[index].rangeBytes
 	}
 	return byteCount
 }
@@ -84,19 +90,38 @@ func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
 }
 
 func (p *foldPart) getKey(write *foldedWrite) []byte {
-	return p.data[write.offset:][:write.keyLength]
+	return p.blocks[write.blockIndex][write.offset:][:write.keyLength]
 }
 
 func (p *foldPart) getValue(write *foldedWrite) []byte {
-	return p.data[write.offset+int(write.keyLength):][:write.valueLength]
+	return p.blocks[write.blockIndex][write.offset+write.keyLength:][:write.valueLength]
+}
+
+// findWrite returns the element of p.writes that has key, or else the first hash from hash on that is free.
+func (p *foldPart) findWrite(hash uint64, key []byte) (index int32, freeHash uint64, isFound bool) {
+	for ; ; hash++ {
+		if index, isFound = p.indexes[hash]; !isFound || bytes.Equal(p.getKey(&p.writes[index]), key) {
+			return index, hash, isFound
+		}
+	}
+}
+
+// storeChange copies the key and the value of change for write.
+func (p *foldPart) storeChange(write *foldedWrite, change *txn.Change) {
+	size, last := len(change.Key)+len(change.Value), len(p.blocks)-1
+	if last < 0 || len(p.blocks[last])+size > cap(p.blocks[last]) {
+		if last >= 0 {
+			p.dataBytes += cap(p.blocks[last]) - len(p.blocks[last])
+		}
+		last, p.blocks = last+1, append(p.blocks, make([]byte, 0, max(size, foldBlockBytes)))
+	}
+	write.blockIndex, write.offset = int32(last), int32(len(p.blocks[last]))
+	write.keyLength, write.valueCapacity = int32(len(change.Key)), int32(len(change.Value))
+	p.blocks[last], p.dataBytes = append(append(p.blocks[last], change.Key...), change.Value...), p.dataBytes+size
 }
 
 func (p *foldPart) addChange(hash uint64, change *txn.Change, version uint64) {
-	index, isFound := p.indexes[hash]
-	for isFound && !bytes.Equal(p.getKey(&p.writes[index]), change.Key) {
-		hash++
-		index, isFound = p.indexes[hash]
-	}
+	index, hash, isFound := p.findWrite(hash, change.Key)
 	if !isFound {
 		if p.indexes == nil {
 			p.indexes = map[uint64]int32{}
@@ -106,8 +131,7 @@ func (p *foldPart) addChange(hash uint64, change *txn.Change, version uint64) {
 	}
 	write := &p.writes[index]
 	if write.valueLength = int32(len(change.Value)); write.valueLength > write.valueCapacity {
-		write.offset, write.keyLength, write.valueCapacity = len(p.data), int32(len(change.Key)), write.valueLength
-		p.data = append(append(p.data, change.Key...), change.Value...)
+		p.storeChange(write, change)
 	} else {
 		copy(p.getValue(write), change.Value)
 	}
@@ -117,10 +141,27 @@ func (p *foldPart) addChange(hash uint64, change *txn.Change, version uint64) {
 	}
 }
 
-// flush emits the deletions, and then the rows of each part in key order, and empties f.
+// mergeRows applies f to rows of the base, in place, and returns those that remain. It may run concurrently
+// for different keys. A flush must follow the base, and its range deletes would remove a replaced row. So if
+// f has any, the changed rows are left to the flush.
+func (f *fold) mergeRows(rows []*pb.Row) []*pb.Row {
+	return slices.DeleteFunc(rows, func(row *pb.Row) bool {
+		hash := xxh3.Hash(row.Key)
+		p := &f[hash%foldPartCount]
+		index, _, isFound := p.findWrite(hash, row.Key)
+		if !isFound || len(p.ranges) > 0 {
+			return isFound
+		}
+		write := &p.writes[index]
+		row.Value, row.Version, row.ExpireTime, write.isMerged = p.getValue(write), write.version, write.expireTime, true
+		return write.version == 0
+	})
+}
+
+// flush emits the deletions, and then the rows of each part in key order. f is unusable afterwards.
 func (f *fold) flush(emit func(*pb.Dump) error) error {
-	defer func() { *f = fold{} }()
 	f.runParts(func(_ int, p *foldPart) {
+		p.writes = slices.DeleteFunc(p.writes, func(write foldedWrite) bool { return write.isMerged })
 		slices.SortFunc(p.writes, func(a, b foldedWrite) int { return bytes.Compare(p.getKey(&a), p.getKey(&b)) })
 		p.applyRanges()
 	})

@@ -3,6 +3,9 @@ package archive
 import (
 	"context"
 	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
@@ -11,7 +14,7 @@ import (
 )
 
 // Restore writes the state of p into the new cluster behind log, like the function Restore. It folds
-// the log in up to about foldBytes of memory, so that it writes a key once for many changes.
+// the log in two buffers of about foldBytes, so that it writes a key once for many changes.
 // The cluster must have version 4, below which stores ignore Dump.Deletions.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
 	source := Summary{Version: p.head.Version, Time: p.head.Time, Horizon: p.horizon}
@@ -20,52 +23,100 @@ func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progre
 	})
 }
 
-// replay emits chunks whose application in order gives the state at p.Target.
+// replay emits chunks whose application in order gives the state at p.Target. The first fold is merged into
+// the base, so a key is written once if the log fits. Each fold is flushed while the next one fills.
 func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error) error {
-	advance, finish := progress.Start(progressOutput, "restore base", int64(len(p.base.Parts)), "objects")
-	err := visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(_ string, pages []*pb.Dump) error {
-		advance(1)
-		for _, page := range pages {
-			if err := emit(&pb.Dump{Rows: page.Rows, Outcomes: p.selectOutcomes(page.Outcomes, false)}); err != nil {
+	var emitMutex sync.Mutex
+	emitExclusively := func(dump *pb.Dump) error {
+		emitMutex.Lock()
+		defer emitMutex.Unlock()
+		return emit(dump)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	folds := make(chan *fold)
+	group.Go(func() error {
+		defer close(folds)
+		return p.foldLog(ctx, foldBytes, progressOutput, emitExclusively, folds)
+	})
+	group.Go(func() error {
+		hasBase := false
+		for writes := range folds {
+			if !hasBase {
+				if err := p.emitBase(ctx, writes, progressOutput, emitExclusively); err != nil {
+					return err
+				}
+				hasBase = true
+			}
+			if err := writes.flush(emitExclusively); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if finish(); err != nil {
-		return err
+	return group.Wait()
+}
+
+// emitBase emits the base, with the rows that writes changes replaced or left out.
+func (p *Plan) emitBase(ctx context.Context, writes *fold, progressOutput io.Writer, emit func(*pb.Dump) error) error {
+	advance, finish := progress.Start(progressOutput, "restore base", int64(len(p.base.Parts)), "objects")
+	defer finish()
+	load := func(ctx context.Context, name string) ([]*pb.Dump, error) {
+		pages, err := p.repository.loadPart(ctx, name)
+		for index, page := range pages {
+			pages[index] = &pb.Dump{Rows: writes.mergeRows(page.Rows), Outcomes: p.selectOutcomes(page.Outcomes, false)}
+		}
+		return pages, err
 	}
-	advance, finish = progress.Start(
-		progressOutput,
-		"replay log",
-		int64(p.Target.Version-p.base.Start.Version),
-		"versions",
-	)
+	return visitInOrder(ctx, p.base.Parts, load, func(_ string, pages []*pb.Dump) error {
+		advance(1)
+		for _, page := range pages {
+			if err := emit(page); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// foldLog emits the outcomes of the log, and sends its changes to folds, which gets at least one.
+func (p *Plan) foldLog(
+	ctx context.Context, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error, folds chan<- *fold,
+) error {
+	versionCount := int64(p.Target.Version - p.base.Start.Version)
+	advance, finish := progress.Start(progressOutput, "replay log", versionCount, "versions")
 	defer finish()
 	writes, sequence := &fold{}, p.base.Start.Sequence
-	var events [][]byte
-	err = visitInOrder(ctx, p.segments, p.repository.loadSegment, func(_ segment, batches []*pb.ChangeBatch) error {
+	sendFold := func() error {
+		select {
+		case folds <- writes:
+			writes = &fold{}
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := visitInOrder(ctx, p.segments, p.repository.loadSegment, func(_ segment, batches []*pb.ChangeBatch) error {
+		var events, outcomes [][]byte
 		for _, batch := range batches {
 			if batch.Sequence <= sequence || batch.Sequence > p.Target.Sequence {
 				continue
 			}
 			sequence, events = batch.Sequence, append(events, batch.Events...)
+			outcomes = append(outcomes, p.selectOutcomes(batch.Outcomes, batch.LastVersion > p.Target.Version)...)
 			advance(int(min(batch.LastVersion, p.Target.Version) + 1 - batch.FirstVersion))
-			isCut := batch.LastVersion > p.Target.Version
-			if err := emit(&pb.Dump{Outcomes: p.selectOutcomes(batch.Outcomes, isCut)}); err != nil {
-				return err
-			}
 		}
-		writes.addEvents(events, p.Target.Version)
-		if events = events[:0]; writes.getByteCount() < foldBytes {
-			return nil
+		var folding sync.WaitGroup
+		folding.Go(func() { writes.addEvents(events, p.Target.Version) })
+		err := emit(&pb.Dump{Outcomes: outcomes})
+		if folding.Wait(); err != nil || writes.getByteCount() < foldBytes {
+			return err
 		}
-		return writes.flush(emit)
+		return sendFold()
 	})
 	if err != nil {
 		return err
 	}
-	return writes.flush(emit)
+	return sendFold()
 }
 
 // selectOutcomes returns those of records that hold at p.Target. If that is inside their batch, a loser

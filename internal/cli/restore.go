@@ -1,22 +1,29 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// restoreFoldBytes is the memory in which a restore merges the changes of each key.
-const restoreFoldBytes = 1 << 30
+// getRestoreFoldBytes returns the size of each of the two buffers in which a restore merges the changes of a key.
+func getRestoreFoldBytes() int {
+	const minBytes, maxBytes, memoryDivisor = 64 << 20, 4 << 30, 16
+	memoryBytes := cmp.Or(platform.GetMemoryBytes(), fallbackMemoryBytes)
+	return int(min(max(memoryBytes/memoryDivisor, minBytes), maxBytes, math.MaxInt))
+}
 
 func init() { registerCommand(newRestoreCommand) }
 
@@ -131,7 +138,7 @@ func verifyArchive(command *cobra.Command, from *locationFlags, point archive.Re
 		},
 		description: fmt.Sprintf("archive of cluster %s at %s", formatBytes([]byte(plan.ClusterID)), plan.Target),
 		restore: func(log store.Log) (uint64, error) {
-			return plan.Restore(command.Context(), log, restoreFoldBytes, command.ErrOrStderr())
+			return plan.Restore(command.Context(), log, getRestoreFoldBytes(), command.ErrOrStderr())
 		},
 	}, nil
 }
