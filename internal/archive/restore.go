@@ -101,7 +101,7 @@ type restorer struct {
 
 func (r *restorer) addChunk(dump *pb.Dump) error {
 	// The deletions of a batch apply before its rows.
-	if len(dump.Deletions) > 0 && len(r.next.Rows) > 0 {
+	if len(dump.Deletions) > 0 && len(r.next.Rows)+len(r.next.PackedRows) > 0 {
 		if err := r.sendBatch(); err != nil {
 			return err
 		}
@@ -117,8 +117,7 @@ func (r *restorer) addChunk(dump *pb.Dump) error {
 			return txn.ErrIncompatible.Withf("key %.64q has a deadline, which requires cluster version %d, "+
 				"but the cluster has version %d", row.Key, wire.ClusterVersion4, r.state.ClusterVersion)
 		}
-		r.next.Rows = append(r.next.Rows, row)
-		if err := r.addBytes(row.SizeVT()); err != nil {
+		if err := r.addBytes(r.addRow(row)); err != nil {
 			return err
 		}
 	}
@@ -129,6 +128,20 @@ func (r *restorer) addChunk(dump *pb.Dump) error {
 		}
 	}
 	return r.ctx.Err()
+}
+
+// addRow adds row to the next batch, and returns its size there.
+func (r *restorer) addRow(row *pb.Row) int {
+	if r.state.ClusterVersion < wire.ClusterVersion4 {
+		r.next.Rows = append(r.next.Rows, row)
+		return row.SizeVT()
+	}
+	size := len(r.next.PackedRows)
+	if size == 0 {
+		r.next.PackedRows = make([]byte, 0, maxBatchBytes*9/8-r.nextBytes)
+	}
+	r.next.PackedRows = store.AppendPackedRow(r.next.PackedRows, row)
+	return len(r.next.PackedRows) - size
 }
 
 func (r *restorer) addBytes(count int) error {

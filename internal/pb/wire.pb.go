@@ -1457,7 +1457,9 @@ type Dump struct {
 	// In a restore, from cluster version 4: they apply before rows.
 	Deletions []*Deletion `protobuf:"bytes,20,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	// In the answer to a PageRequest: if set, everything below this key or ID has been sent.
-	ResumeKey     []byte `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	ResumeKey []byte `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// In a restore, from cluster version 4: further rows, each a store.AppendPackedRow.
+	PackedRows    []byte `protobuf:"bytes,22,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,13 @@ func (x *Dump) GetDeletions() []*Deletion {
 func (x *Dump) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *Dump) GetPackedRows() []byte {
+	if x != nil {
+		return x.PackedRows
 	}
 	return nil
 }
@@ -3156,7 +3165,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
-	"expireTime\"\xd0\x02\n" +
+	"expireTime\"\xf1\x02\n" +
 	"\x04Dump\x12&\n" +
 	"\x04rows\x18\x01 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x18\n" +
@@ -3168,7 +3177,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\x125\n" +
 	"\tdeletions\x18\x14 \x03(\v2\x17.seqkv.wire.v1.DeletionR\tdeletions\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x15 \x01(\fR\tresumeKey\".\n" +
+	"resume_key\x18\x15 \x01(\fR\tresumeKey\x12\x1f\n" +
+	"\vpacked_rows\x18\x16 \x01(\fR\n" +
+	"packedRows\".\n" +
 	"\bDeletion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"X\n" +

@@ -418,6 +418,11 @@ func (m *Dump) CloneVT() *Dump {
 		copy(tmpBytes, rhs)
 		r.ResumeKey = tmpBytes
 	}
+	if rhs := m.PackedRows; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PackedRows = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1600,6 +1605,9 @@ func (this *Dump) EqualVT(that *Dump) bool {
 		}
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if string(this.PackedRows) != string(that.PackedRows) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3394,6 +3402,15 @@ func (m *Dump) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PackedRows) > 0 {
+		i -= len(m.PackedRows)
+		copy(dAtA[i:], m.PackedRows)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackedRows)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
@@ -5289,6 +5306,10 @@ func (m *Dump) SizeVT() (n int) {
 		}
 	}
 	l = len(m.ResumeKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PackedRows)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8963,6 +8984,40 @@ func (m *Dump) UnmarshalVT(dAtA []byte) error {
 			m.ResumeKey = append(m.ResumeKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.ResumeKey == nil {
 				m.ResumeKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedRows", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedRows = append(m.PackedRows[:0], dAtA[iNdEx:postIndex]...)
+			if m.PackedRows == nil {
+				m.PackedRows = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -15424,6 +15479,37 @@ func (m *Dump) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedRows", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedRows = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -69,7 +69,7 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 			}
 			c.Writes = append(c.Writes, write)
 		}
-		for _, row := range batch.Restore.Rows {
+		for row := range ListRows(batch.Restore) {
 			c.Writes = append(c.Writes, Write{
 				Kind: txn.MutationPut, Key: row.Key, Value: row.Value, Version: row.Version, ExpireTime: row.ExpireTime,
 			})

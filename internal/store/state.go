@@ -48,7 +48,7 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	}
 	if batch.Restore != nil {
 		state.RestoreTime, state.Restoring = batch.Restore.RestoreTime, !batch.Restore.Last
-		for _, row := range batch.Restore.Rows {
+		for row := range ListRows(batch.Restore) {
 			state.MaxExpireTime = max(state.MaxExpireTime, row.ExpireTime)
 		}
 	}

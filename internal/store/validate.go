@@ -86,7 +86,9 @@ func ValidateAddResults(t *txn.Transaction, detail []byte) error {
 }
 
 func validateRestore(batch *pb.Batch) error {
-	for index, row := range batch.Restore.Rows {
+	index := -1
+	for row := range ListRows(batch.Restore) {
+		index++
 		if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {
 			return fmt.Errorf("row %d has expire_time %d, expected 0 to %d", index, row.ExpireTime, txn.MaxExpireTime)
 		}

@@ -37,6 +37,8 @@ func TestValidateBatchNamesTheCause(t *testing.T) {
 		{restore, func(b *pb.Batch) { b.Restore.Rows[0].Key = nil }, "key of 0 bytes"},
 		{restore, func(b *pb.Batch) { b.Restore.Rows[0].Key = make([]byte, 2000) }, "key of 2000 bytes"},
 		{restore, func(b *pb.Batch) { b.Restore.Rows[0].Value = make([]byte, 300000) }, "value of 300000 bytes"},
+		{restore, func(b *pb.Batch) { b.Restore.PackedRows = []byte{1, 0, 1, 'k', 9} }, "key of 0 bytes"},
+		{restore, func(b *pb.Batch) { b.Restore.PackedRows = []byte{101, 0, 1, 'k', 0} }, "version 101"},
 		{restore, func(b *pb.Batch) { b.Restore.Rows[0].Version = 0 }, "version 0"},
 		{restore, func(b *pb.Batch) { b.Restore.Rows[0].Version = 101 }, "version 101"},
 		{restore, func(b *pb.Batch) { b.Restore.Outcomes[0] = []byte("short") }, "outcome 0"},
