@@ -48,6 +48,13 @@ type foldPart struct {
 	// ranges has every range delete, whatever its keys.
 	ranges     []*pb.Deletion
 	rangeBytes int
+	// routed has, for each part, the changes that this one has decoded last.
+	routed [foldPartCount][]routedChange
+}
+
+type routedChange struct {
+	txn.Change
+	hash, version uint64
 }
 
 // fold is the net effect of consecutive transactions. The zero value is empty.
@@ -68,25 +75,48 @@ func (f *fold) runParts(task func(index int, part *foldPart)) {
 	tasks.Wait()
 }
 
-// addEvents adds the encoded events, which are valid, through maxVersion.
+// addEvents adds the encoded events, which are valid, through maxVersion. Each part decodes a run of
+// them, and then takes its keys from all runs.
 func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
+	f.runParts(func(index int, part *foldPart) {
+		part.routeEvents(events[index*len(events)/foldPartCount:(index+1)*len(events)/foldPartCount], maxVersion)
+	})
 	f.runParts(func(partIndex int, part *foldPart) {
-		var event txn.Event
-		for _, encoded := range events {
-			if _ = event.Decode(encoded); event.Version > maxVersion {
-				return
-			}
-			for index := range event.Changes {
-				change := &event.Changes[index]
-				if change.Kind == txn.MutationDeleteRange {
+		for source := range f {
+			routed := f[source].routed[partIndex]
+			for index := range routed {
+				if change := &routed[index]; change.Kind == txn.MutationDeleteRange {
 					part.ranges = append(part.ranges, &pb.Deletion{Key: bytes.Clone(change.Key), End: bytes.Clone(change.End)})
 					part.rangeBytes += len(change.Key) + len(change.End) + 2*foldedWriteBytes
-				} else if hash := xxh3.Hash(change.Key); hash%foldPartCount == uint64(partIndex) {
-					part.addChange(hash, change, event.Version)
+				} else {
+					part.addChange(change.hash, &change.Change, change.version)
 				}
 			}
 		}
 	})
+}
+
+// routeEvents sets p.routed to the changes of events through maxVersion.
+func (p *foldPart) routeEvents(events [][]byte, maxVersion uint64) {
+	for index := range p.routed {
+		p.routed[index] = p.routed[index][:0]
+	}
+	var event txn.Event
+	for _, encoded := range events {
+		if _ = event.Decode(encoded); event.Version > maxVersion {
+			return
+		}
+		for _, change := range event.Changes {
+			routed := routedChange{Change: change, hash: xxh3.Hash(change.Key), version: event.Version}
+			targets := p.routed[routed.hash%foldPartCount:][:1]
+			if change.Kind == txn.MutationDeleteRange {
+				targets = p.routed[:]
+			}
+			for index := range targets {
+				targets[index] = append(targets[index], routed)
+			}
+		}
+	}
 }
 
 func (p *foldPart) getKey(write *foldedWrite) []byte {
