@@ -74,8 +74,8 @@ func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
 	cluster.Network.Reset(harness.NewIsolationRule(stale.Name).Matches)
 	heal()
 	require.NoError(t, errors.Join(os.RemoveAll(erased.DataDirectory), erased.Start()))
-	for deadline := time.Now().Add(2 * unavailabilityProbe); time.Now().Before(deadline); time.Sleep(
-		10 * time.Millisecond) {
+	deadline := time.Now().Add(2 * unavailabilityProbe)
+	for ; time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		require.Nil(t, client.Read(newTimeoutContext(t, unavailabilityProbe), []string{"trade"}, nil).Snapshot)
 	}
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))

@@ -122,13 +122,8 @@ func (a *Archiver) writePart(
 	result := partResult{request: request, name: path.Join(directory, "range-"+rand.Text())}
 	var records []byte
 	err := a.cluster.ReadPages(ctx, request, func(page *pb.Dump) (err error) {
-		result.end.Sequence, result.end.Version = max(
-			result.end.Sequence,
-			page.Sequence,
-		), max(
-			result.end.Version,
-			page.Version,
-		)
+		result.end.Sequence = max(result.end.Sequence, page.Sequence)
+		result.end.Version = max(result.end.Version, page.Version)
 		if records, err = appendMessage(records, page); err != nil {
 			return err
 		} else if err := waitForBytes(ctx, limiter, page.SizeVT()); err != nil {

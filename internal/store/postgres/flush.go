@@ -244,13 +244,13 @@ func (f *flusher) writeRows(ctx context.Context, due *segment) error {
 		if write, _ := due.findWrite(key, hashKey(key), due.getLastState().Sequence); write != nil &&
 			write.sequence > f.claimed.state.Sequence {
 			next.keys, next.values = append(next.keys, keys.clone([]byte(key))), append(next.values, write.value)
-			next.versions, next.byteCount = append(next.versions,
-				int64(write.version)), next.byteCount+len(key)+len(write.value)
+			next.versions = append(next.versions, int64(write.version))
+			next.byteCount += len(key) + len(write.value)
 		}
 		if len(next.keys) >= maxFlushRows || next.byteCount >= maxFlushBytes {
 			submit()
-			wakeup.Sleep(ctx, deadline.Sub(startTime)*time.Duration(visitedCount)/time.Duration(
-				len(due.newKeys))-time.Since(startTime))
+			pacedDuration := deadline.Sub(startTime) * time.Duration(visitedCount) / time.Duration(len(due.newKeys))
+			wakeup.Sleep(ctx, pacedDuration-time.Since(startTime))
 		}
 		return ctx.Err() == nil
 	})

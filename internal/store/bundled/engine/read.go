@@ -70,12 +70,8 @@ func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult
 	r := readerPool.Get().(*reader)
 	r.engine, r.snapshot = e, s
 	err := r.read(request, result)
-	if max(
-		cap(r.values),
-		cap(r.loadedValues),
-		r.scanner.Result.GetCapacity(),
-		r.scanner.window.GetCapacity(),
-	) <= maxPooledBytes {
+	bufferBytes := max(cap(r.values), cap(r.loadedValues))
+	if max(bufferBytes, r.scanner.Result.GetCapacity(), r.scanner.window.GetCapacity()) <= maxPooledBytes {
 		r.engine, r.snapshot, r.scanner.Table = nil, nil, nil
 		readerPool.Put(r)
 	}

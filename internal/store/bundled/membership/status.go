@@ -36,15 +36,10 @@ func (v *View) GetWarnings() (warnings []string) {
 		}
 	}
 	for _, shard := range v.Topology.Shards {
-		if count := len(
-			v.FindCopies(topology.GetHolders(shard.Placement), shard.Extent),
-		); count < int(
-			v.Topology.ReplicaCount,
-		) {
-			warnings = append(
-				warnings,
-				fmt.Sprintf("shard %.64q has %d of %d copies", shard.Extent.Start, count, v.Topology.ReplicaCount),
-			)
+		count := len(v.FindCopies(topology.GetHolders(shard.Placement), shard.Extent))
+		if count < int(v.Topology.ReplicaCount) {
+			warnings = append(warnings,
+				fmt.Sprintf("shard %.64q has %d of %d copies", shard.Extent.Start, count, v.Topology.ReplicaCount))
 		}
 	}
 	return append(warnings, topology.GetZoneWarnings(v.Topology, v.Reports)...)

@@ -152,12 +152,8 @@ func (s *Set) Place(ctx context.Context, layout *clusterpb.Topology) error {
 func (s *Set) openReplica(ctx context.Context, partition uint32, layout *clusterpb.Topology) (err error) {
 	seeds, replicaCount := s.config.Seeds, 1
 	if layout != nil {
-		replicaCount = len(
-			slices.DeleteFunc(
-				topology.GetPartitionPlacements(layout),
-				func(placement *clusterpb.Placement) bool { return !topology.IsHolder(placement, s.name) },
-			),
-		)
+		isRemote := func(placement *clusterpb.Placement) bool { return !topology.IsHolder(placement, s.name) }
+		replicaCount = len(slices.DeleteFunc(topology.GetPartitionPlacements(layout), isRemote))
 		seeds = topology.GetAddresses(layout, topology.GetHolders(layout.Partitions[partition].Placement))
 	}
 	local := &Replica{

@@ -39,11 +39,8 @@ func (r *Router) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 			isLast, dump.Last = dump.Last, dump.Last && index == len(streams)-1
 			// The source estimates its whole engine, which has a share of all copies.
 			layout := r.config.Cluster.GetTopology()
-			dump.EstimatedBytes = dump.EstimatedBytes * uint64(
-				min(len(layout.Processes), len(streams)*int(layout.ReplicaCount)),
-			) / uint64(
-				layout.ReplicaCount,
-			)
+			processCount := min(len(layout.Processes), len(streams)*int(layout.ReplicaCount))
+			dump.EstimatedBytes = dump.EstimatedBytes * uint64(processCount) / uint64(layout.ReplicaCount)
 			if err := emit(dump); err != nil {
 				return err
 			}

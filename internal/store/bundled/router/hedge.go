@@ -211,14 +211,8 @@ func (e *partExecution) hedgeCalls() {
 			continue
 		}
 		caller := call.target.GetLink(membership.LinkRead)
-		isSilent := caller != nil &&
-			min(
-				age,
-				caller.GetIdleTime(),
-			) >= max(
-				silentHedgeDelay,
-				silentHedgeFactor*e.table.forwarders[call.target].getLatency(),
-			)
+		isSilent := caller != nil && min(age, caller.GetIdleTime()) >=
+			max(silentHedgeDelay, silentHedgeFactor*e.table.forwarders[call.target].getLatency())
 		if isSilent {
 			call.target.MarkSuspect()
 		}

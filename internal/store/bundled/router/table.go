@@ -50,8 +50,8 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
 		r.isCoalescing = r.isCoalescing ||
 			(len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)
-		missingCount += len(assignment.Placement.Members) - len(
-			r.FindCopies(assignment.Placement.Members, assignment.Extent))
+		members := assignment.Placement.Members
+		missingCount += len(members) - len(r.FindCopies(members, assignment.Extent))
 	}
 	missingCopies.Set(float64(missingCount))
 	return r

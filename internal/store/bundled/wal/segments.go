@@ -160,9 +160,8 @@ func (w *WAL) selectSegment(batchBytes int64) (*segment, error) {
 		if w.isAppendable && (last.length == 0 || last.length+batchBytes <= last.file.size) {
 			return last, nil
 		}
-		header.previousSalt, header.previousLength, header.firstSequence = last.salt, uint64(
-			last.length,
-		), w.segments[0].sequence
+		header.previousSalt, header.previousLength = last.salt, uint64(last.length)
+		header.firstSequence = w.segments[0].sequence
 	}
 	file := w.pool.takeSpare()
 	if file == nil && w.isAppendable && last.length < maxSegmentBytes {
