@@ -158,7 +158,8 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 			tx.mayBeInUse = true
 			return nil, readErr
 		}
-		if tx.checkIdempotencyKey(response.Entries[0]); errors.Is(tx.err, ErrInvalidArgument) {
+		tx.checkIdempotencyKey(response.Entries[0])
+		if errors.Is(tx.err, ErrInvalidArgument) {
 			return nil, tx.err
 		}
 	}

@@ -85,7 +85,8 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	}
 	tx.request.ReadVersion, tx.request.HasReadVersion = response.ReadVersion, true
 	if readsIdempotencyKey {
-		if tx.checkIdempotencyKey(response.Entries[len(keys)]); tx.err != nil {
+		tx.checkIdempotencyKey(response.Entries[len(keys)])
+		if tx.err != nil {
 			return nil, tx.err
 		}
 	}

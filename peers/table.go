@@ -91,7 +91,8 @@ func printSummary(output io.Writer, rows []row) error {
 	for _, group := range groupBySystem(rows) {
 		var sustained, committed float64
 		for _, r := range group {
-			if committed = max(committed, r.committed); r.isSustained {
+			committed = max(committed, r.committed)
+			if r.isSustained {
 				sustained = max(sustained, r.offered)
 			}
 		}

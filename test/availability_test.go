@@ -133,7 +133,8 @@ func TestQueueStoreDoesNotReturnFromCrashOfAll(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if match = remedy.FindStringSubmatch(strings.Join(status.Warnings, "\n")); match == nil {
+		match = remedy.FindStringSubmatch(strings.Join(status.Warnings, "\n"))
+		if match == nil {
 			return fmt.Errorf("warnings are %q", status.Warnings)
 		}
 		return nil

@@ -34,7 +34,8 @@ func TestDevTradeWorksWhenPasted(t *testing.T) {
 		var match [][]byte
 		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
 			output, err := os.ReadFile(logPath)
-			if match = printedTradePattern.FindSubmatch(output); match == nil {
+			match = printedTradePattern.FindSubmatch(output)
+			if match == nil {
 				return errors.Join(err, errors.New("no trade in the output: "+string(output)))
 			}
 			return nil

@@ -76,7 +76,8 @@ func TestExpiryBacklog(t *testing.T) {
 		})
 		require.NoError(t, err)
 		if outcome.Status == seqkv.StatusConditionFailed {
-			if index--; index < keyCount-20 {
+			index--
+			if index < keyCount-20 {
 				break
 			}
 		} else if outcome.Status == seqkv.StatusCommitted {

@@ -100,7 +100,8 @@ func TestFullDisksRefuseWorkAndRecover(t *testing.T) {
 				}
 			})
 		}
-		if group.Wait(); !isRefused.Load() {
+		group.Wait()
+		if !isRefused.Load() {
 			return fmt.Errorf("no refusal names the disk; last error: %q", lastError.Load())
 		}
 		return nil

@@ -49,7 +49,8 @@ func (c *redisCounter) runOperation(t *testing.T, delta int, operation func() (i
 		return
 	}
 	assert.GreaterOrEqual(t, value, lowest, "%s is stale", c.key)
-	if c.highest = max(c.highest, value); delta > 0 {
+	c.highest = max(c.highest, value)
+	if delta > 0 {
 		assert.False(t, c.acknowledged[value], "two increments of %s returned %d", c.key, value)
 		c.acknowledged[value] = true
 	}

@@ -75,7 +75,8 @@ func (d *replyDropper) forward(client net.Conn, target string) {
 			d.dropCount.Add(1)
 			return
 		}
-		if isSilent = isSilent || d.isSilent.Load(); !isSilent {
+		isSilent = isSilent || d.isSilent.Load()
+		if !isSilent {
 			_, _ = client.Write(buffer[:count])
 		}
 	}

@@ -236,7 +236,8 @@ func TestClientReturnsToFirstNode(t *testing.T) {
 		}})
 		commitUntil := func(isDone func() bool, expected string) {
 			require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-				if requireStatus(t, history.Committed, run(newPlan(newAdd("n")))); !isDone() {
+				requireStatus(t, history.Committed, run(newPlan(newAdd("n"))))
+				if !isDone() {
 					return errors.New("expected " + expected)
 				}
 				return nil
@@ -269,7 +270,8 @@ func TestSlowCallIsNotResentWhileNodeAnswersOthers(t *testing.T) {
 			for ticks := time.Tick(10 * time.Millisecond); len(finished) == 0; <-ticks {
 				requireStatus(t, history.Committed, run(newPlan(newGet("n"))))
 			}
-			if requireStatus(t, history.Committed, <-finished); len(second.GetTransactions()) > 0 {
+			requireStatus(t, history.Committed, <-finished)
+			if len(second.GetTransactions()) > 0 {
 				return errors.New("the second node got the commit")
 			}
 			return nil

@@ -239,7 +239,8 @@ func (a *Archiver) reportLag(ctx context.Context) error {
 
 func (a *Archiver) setHasBase(isComplete bool) {
 	a.hasBase.Store(isComplete)
-	if hasBase.Set(0); isComplete {
+	hasBase.Set(0)
+	if isComplete {
 		hasBase.Set(1)
 	}
 }

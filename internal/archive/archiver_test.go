@@ -116,7 +116,8 @@ func commitRandomly(c *testCluster, count int) []state {
 		next := maps.Clone(states[version-1])
 		for _, mutation := range transactions[version].Mutations {
 			delete(next, string(mutation.Key))
-			if next.deleteRange(mutation.Key, mutation.End); mutation.Kind == txn.MutationPut {
+			next.deleteRange(mutation.Key, mutation.End)
+			if mutation.Kind == txn.MutationPut {
 				next[string(mutation.Key)] = formatRow(uint64(version), mutation.Value)
 			}
 		}

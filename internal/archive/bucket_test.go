@@ -52,7 +52,8 @@ func startSeaweedFS(t *testing.T) objectstore.BucketOptions {
 	server.Dir, server.Env, server.Stderr = directory, []string{"HOME=" + directory, "TMPDIR=" + directory}, &output
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
-		if _ = server.Wait(); t.Failed() {
+		_ = server.Wait()
+		if t.Failed() {
 			t.Log(&output)
 		}
 	})

@@ -78,7 +78,8 @@ type syncingWriter struct {
 
 func (w *syncingWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
-	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= syncIntervalBytes {
+	w.unsyncedBytes += count
+	if err == nil && w.unsyncedBytes >= syncIntervalBytes {
 		w.unsyncedBytes, err = 0, w.file.Sync()
 	}
 	return count, err

@@ -64,7 +64,8 @@ func ReadHistory(
 				continue
 			}
 			skipTo(batch.FirstVersion - 1)
-			if position = getPositionAfter(batch); batch.Time < since.UnixMicro() {
+			position = getPositionAfter(batch)
+			if batch.Time < since.UnixMicro() {
 				continue
 			}
 			if err := visitChanges(batch, keyRange, visit); err != nil {
@@ -92,7 +93,8 @@ func visitChanges(batch *pb.ChangeBatch, keyRange txn.Range, visit func(*txn.Eve
 				selected = append(selected, clipped)
 			}
 		}
-		if event.Changes = selected; len(selected) > 0 {
+		event.Changes = selected
+		if len(selected) > 0 {
 			if err := visit(&event); err != nil {
 				return err
 			}

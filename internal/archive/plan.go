@@ -115,7 +115,8 @@ func (p *Plan) verify(
 					p.Target.Version >= p.base.End.Version {
 					return errReached
 				}
-				if p.Target, p.horizon = getPositionAfter(batch), batch.Horizon; isReached() {
+				p.Target, p.horizon = getPositionAfter(batch), batch.Horizon
+				if isReached() {
 					p.Target.Version = *point.Version
 					return errReached
 				}

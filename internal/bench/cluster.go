@@ -34,7 +34,8 @@ func (r *runner) getStores() []*devcluster.Process {
 }
 
 func (r *runner) createDirectory() (err error) {
-	if r.directory = r.options.Cluster.Directory; r.directory == "" {
+	r.directory = r.options.Cluster.Directory
+	if r.directory == "" {
 		if r.directory, err = os.MkdirTemp("", "seqkv-bench-"); err != nil {
 			return err
 		}

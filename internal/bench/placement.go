@@ -24,14 +24,16 @@ func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
 	hasManyNodes := nodeCount >= 2*len(cpus)
 	if nodeCores == AutomaticNodeCores && len(cpus) >= minPartitionedCPUs {
 		// A few busy nodes coalesce their messages, and need less CPU than many that sleep.
-		if nodeCores = min(nodeCount, len(cpus)*3/8); hasManyNodes {
+		nodeCores = min(nodeCount, len(cpus)*3/8)
+		if hasManyNodes {
 			nodeCores = len(cpus) / 2
 		}
 		if nodeCount >= denseNodesPerCPU*len(cpus) {
 			nodeCores = len(cpus) * 9 / 16
 		}
 	}
-	if nodeCores = min(nodeCores, len(cpus)-1); nodeCores <= 0 {
+	nodeCores = min(nodeCores, len(cpus)-1)
+	if nodeCores <= 0 {
 		return placement{}
 	}
 	return placement{nodeCPUs: cpus[:nodeCores], serviceCPUs: cpus[nodeCores:], hasManyNodes: hasManyNodes}

@@ -46,7 +46,8 @@ func (r *runner) startProfiles(
 			group.Go(func() error { return r.profileServer(ctx, process.name, directory, end) })
 			continue
 		case process.role == roleNodes || process.role == roleClients:
-			if nodeCount++; nodeCount > profiledNodeCount {
+			nodeCount++
+			if nodeCount > profiledNodeCount {
 				continue
 			}
 			name = process.name

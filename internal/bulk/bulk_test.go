@@ -171,7 +171,8 @@ func TestExportWritesEachKeyOnceAcrossSnapshots(t *testing.T) {
 		}
 		db.rows["a"], db.rows["l"] = "", ""
 		db.onScan = func() {
-			if scanCount++; scanCount == 20 {
+			scanCount++
+			if scanCount == 20 {
 				db.version++
 			}
 		}

@@ -96,7 +96,8 @@ func (c *chunk) parse() {
 	c.puts, c.getSortedKeyHashes = make([]seqkv.Mutation, 0, c.lineCount), sync.OnceValue(c.sortKeyHashes)
 	number := c.firstLine - 1
 	for line := range bytes.Lines(c.text) {
-		if number++; len(bytes.TrimSpace(line)) == 0 {
+		number++
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		put, err := parseEntry(line)

@@ -47,7 +47,8 @@ func parseEntry(line []byte) (put seqkv.Mutation, err error) {
 	case e.Exists != nil && !*e.Exists:
 		return put, errors.New("exists is false; an import cannot delete keys")
 	case e.ExpireTime != nil:
-		if put.ExpireTime = e.ExpireTime.UnixMicro(); put.ExpireTime <= 0 {
+		put.ExpireTime = e.ExpireTime.UnixMicro()
+		if put.ExpireTime <= 0 {
 			return put, fmt.Errorf("expire_time is %s, expected a time after 1970", e.ExpireTime.Format(time.RFC3339))
 		}
 	}

@@ -71,7 +71,8 @@ func Export(ctx context.Context, db Database, output io.Writer, options ExportOp
 		return ExportSummary{}, err
 	}
 	if first.More {
-		if e.snapshot = options.OpenSnapshot(ctx); e.snapshot != nil {
+		e.snapshot = options.OpenSnapshot(ctx)
+		if e.snapshot != nil {
 			defer e.snapshot.Close()
 			e.version.Store(e.snapshot.GetID().Version)
 		}
@@ -134,7 +135,8 @@ func (e *exporter) scanRange(ctx context.Context, keys seqkv.Range) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if keys.Start = response.ContinueKey; !response.More {
+		keys.Start = response.ContinueKey
+		if !response.More {
 			return nil
 		}
 		if keys.End, err = e.shareRange(ctx, keys); err != nil {

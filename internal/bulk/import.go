@@ -55,7 +55,8 @@ func Import(ctx context.Context, db Database, input io.Reader, options ImportOpt
 			inFlight, inputErr = append(inFlight, c), c.inputErr
 		case <-oldestFinished:
 			c := inFlight[0]
-			if inFlight = inFlight[1:]; c.commitErr != nil {
+			inFlight = inFlight[1:]
+			if c.commitErr != nil {
 				return summary, fmt.Errorf("lines %d to %d: %w", c.firstLine, c.firstLine+c.lineCount-1, c.commitErr)
 			}
 			summary = Summary{
@@ -104,7 +105,8 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 	for _, other := range earlier {
 		if c.mayShareKey(other) {
 			<-other.finished
-			if c.commitErr = other.commitErr; c.commitErr != nil {
+			c.commitErr = other.commitErr
+			if c.commitErr != nil {
 				return
 			}
 		}

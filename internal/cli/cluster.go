@@ -92,7 +92,8 @@ continue if the command is interrupted.`,
 			Use: "set-placement automatic|manual", Short: "Turn automatic splits, merges and rebalancing on or off",
 			Args: cobra.ExactArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
-			if request.IsManual = new(arguments[0] == "manual"); !*request.IsManual && arguments[0] != "automatic" {
+			request.IsManual = new(arguments[0] == "manual")
+			if !*request.IsManual && arguments[0] != "automatic" {
 				return newUsageError("placement is %q, expected automatic or manual", arguments[0])
 			}
 			return nil

@@ -65,7 +65,8 @@ func formatCluster(description *clusterpb.Description) string {
 		}
 		var logBytes uint64
 		for _, replica := range report.GetReplicas() {
-			if logBytes += replica.LogBytes; replica.Role == "leader" {
+			logBytes += replica.LogBytes
+			if replica.Role == "leader" {
 				leaders[replica.Partition] = process.Name
 			}
 		}

@@ -233,7 +233,8 @@ var plainShellWord = regexp.MustCompile(`^[A-Za-z0-9_./:,=+@-]+$`)
 func quoteCommand(arguments []string) string {
 	words := make([]string, len(arguments))
 	for index, argument := range arguments {
-		if words[index] = argument; !plainShellWord.MatchString(argument) {
+		words[index] = argument
+		if !plainShellWord.MatchString(argument) {
 			words[index] = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 		}
 	}

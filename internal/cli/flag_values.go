@@ -68,7 +68,8 @@ func selectNormalizer(typeName string) func(string) (string, error) {
 	}
 	return func(text string) (_ string, err error) {
 		// A final line break, as in a list that a script has read from a file, loses nothing.
-		if text = strings.TrimRight(text, "\r\n"); listSpacePattern.MatchString(text) {
+		text = strings.TrimRight(text, "\r\n")
+		if listSpacePattern.MatchString(text) {
 			return "", errors.New("expected elements separated by commas, without spaces or line breaks")
 		}
 		elements := strings.Split(text, ",")

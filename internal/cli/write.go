@@ -42,7 +42,8 @@ func (app *application) newMutationCommand(
 		if command.Flags().Changed("idempotency-key") {
 			transaction.IdempotencyKey = []byte(*idempotencyKey)
 		}
-		if transaction.IdempotencyTTL = *idempotencyTTL; command.Flags().Changed("idempotency-ttl") {
+		transaction.IdempotencyTTL = *idempotencyTTL
+		if command.Flags().Changed("idempotency-ttl") {
 			if err := txn.ValidateTTL("--idempotency-ttl", *idempotencyTTL); err != nil {
 				return err
 			}

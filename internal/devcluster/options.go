@@ -90,7 +90,8 @@ func (o *Options) getMaxBasePort() int {
 // Normalize validates o and makes its paths absolute, so that commands work from any directory.
 // Errors name the flags of "seqkv dev".
 func (o *Options) Normalize() error {
-	if o.Backend = cmp.Or(o.Backend, BackendBundled); o.Backend == BackendBundled && o.PostgresURL != "" {
+	o.Backend = cmp.Or(o.Backend, BackendBundled)
+	if o.Backend == BackendBundled && o.PostgresURL != "" {
 		o.Backend = BackendPostgres
 	}
 	switch {

@@ -62,7 +62,8 @@ func (p *idleWatches) remove(key pollKey, matches func(*idleWatch) bool) txn.Wat
 	}
 	idle := watches[index]
 	idle.timer.Stop()
-	if p.byKey[key] = slices.Delete(watches, index, index+1); len(watches) == 1 {
+	p.byKey[key] = slices.Delete(watches, index, index+1)
+	if len(watches) == 1 {
 		delete(p.byKey, key)
 	}
 	return idle.Watcher

@@ -170,7 +170,8 @@ func (c *connection) lingerIfDrained() {
 func (c *connection) drainIfIdle() {
 	c.mutex.Lock()
 	isIdle := len(c.streams) == 0 && c.idleStreamID == c.lastStreamID
-	if c.idleStreamID = c.lastStreamID; !c.isClosed {
+	c.idleStreamID = c.lastStreamID
+	if !c.isClosed {
 		c.idleTimer.Reset(c.limits.IdleTimeout)
 	}
 	c.mutex.Unlock()

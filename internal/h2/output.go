@@ -78,7 +78,8 @@ func (c *connection) flush() {
 		if err != nil {
 			c.closeLocked()
 		}
-		if data.Reset(); data.Cap() > maxRetainedBytes && c.pending.Len() == 0 {
+		data.Reset()
+		if data.Cap() > maxRetainedBytes && c.pending.Len() == 0 {
 			data = &bytes.Buffer{}
 		}
 		c.spare = data

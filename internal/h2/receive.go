@@ -83,7 +83,8 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 		return err
 	}
 	for _, s := range c.streams {
-		if s.sendWindow += c.initialSendWindow - previousWindow; s.sendWindow > maxWindowBytes {
+		s.sendWindow += c.initialSendWindow - previousWindow
+		if s.sendWindow > maxWindowBytes {
 			return errFlowControl
 		}
 	}
@@ -94,11 +95,13 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 func (c *connection) handleWindowUpdate(id uint32, increment int64) error {
 	c.changed.Broadcast()
 	if id == 0 {
-		if c.sendWindow += increment; c.sendWindow > maxWindowBytes {
+		c.sendWindow += increment
+		if c.sendWindow > maxWindowBytes {
 			return errFlowControl
 		}
 	} else if s := c.streams[id]; s != nil {
-		if s.sendWindow += increment; s.sendWindow > maxWindowBytes {
+		s.sendWindow += increment
+		if s.sendWindow > maxWindowBytes {
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
 		}
 	}
@@ -127,7 +130,8 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if c.isDraining || len(c.streams) >= c.limits.MaxStreams {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
-	if s = newStream(c, frame); s == nil {
+	s = newStream(c, frame)
+	if s == nil {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
 	c.streams[id], c.unstarted = s, append(c.unstarted, s)
@@ -137,7 +141,8 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 func (c *connection) handleData(frame *http2.DataFrame) error {
 	// The window of the connection bounds the buffered bytes, so those of the streams need no check.
 	length, data := int(frame.Length), frame.Data()
-	if c.receiveWindow -= length; c.receiveWindow < 0 {
+	c.receiveWindow -= length
+	if c.receiveWindow < 0 {
 		return errFlowControl
 	}
 	s := c.streams[frame.StreamID]
@@ -155,7 +160,8 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 // returnWindow records that count bytes of a stream, or of the connection for id 0, have been consumed.
 // It writes an update once a quarter of the window is unreturned.
 func (c *connection) returnWindow(id uint32, unreturnedBytes *int, count int) {
-	if *unreturnedBytes += count; *unreturnedBytes < c.limits.ReceiveWindowBytes/4 {
+	*unreturnedBytes += count
+	if *unreturnedBytes < c.limits.ReceiveWindowBytes/4 {
 		return
 	}
 	if id == 0 {

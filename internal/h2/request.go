@@ -75,7 +75,8 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 		if !ok && connectionHeaders[name] || name == "Te" && field.Value != "trailers" {
 			return nil
 		}
-		if values[index] = field.Value; request.Header[name] == nil {
+		values[index] = field.Value
+		if request.Header[name] == nil {
 			request.Header[name] = values[index : index+1 : index+1]
 		} else {
 			request.Header[name] = append(request.Header[name], field.Value)
@@ -124,7 +125,8 @@ func (s *stream) receiveBody(data []byte, isLast bool) error {
 	s.body.Write(data)
 	s.connection.changed.Broadcast()
 	if s.expectedBytes >= 0 {
-		if s.expectedBytes -= int64(len(data)); s.expectedBytes < 0 || isLast && s.expectedBytes > 0 {
+		s.expectedBytes -= int64(len(data))
+		if s.expectedBytes < 0 || isLast && s.expectedBytes > 0 {
 			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 		}
 	}
@@ -172,13 +174,15 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	count, _ := s.body.Read(buffer)
 	if s.body.Len() == 0 {
 		// A stalled stream must not retain a buffer, which can be as large as the window.
-		if s.body.Reset(); s.body.Cap() <= maxRetainedBytes {
+		s.body.Reset()
+		if s.body.Cap() <= maxRetainedBytes {
 			c.spareBody = s.body
 		}
 		s.body = bytes.Buffer{}
 	}
 	pendingBytes := c.pending.Len()
-	if s.returnWindows(count); c.pending.Len() > pendingBytes {
+	s.returnWindows(count)
+	if c.pending.Len() > pendingBytes {
 		c.flush()
 	}
 	return count, nil

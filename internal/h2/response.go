@@ -118,7 +118,8 @@ func (s *stream) finish(hasPanicked bool) {
 	if hasPanicked {
 		s.reset(http2.ErrCodeInternal)
 	}
-	if s.writeHeaders(http.StatusOK); !s.isAborted {
+	s.writeHeaders(http.StatusOK)
+	if !s.isAborted {
 		s.writeTrailers()
 	}
 	if !s.hasRequestEnded {

@@ -108,7 +108,8 @@ func (c *testClient) requireEvents(streamID uint32, expected ...string) (data []
 	for len(c.events) > 0 {
 		next := <-c.events
 		require.Contains(c.t, []uint32{0, streamID}, next.streamID, next.text)
-		if data = append(data, next.data...); len(actual) == 0 || actual[len(actual)-1] != next.text {
+		data = append(data, next.data...)
+		if len(actual) == 0 || actual[len(actual)-1] != next.text {
 			actual = append(actual, next.text)
 		}
 	}

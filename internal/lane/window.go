@@ -103,7 +103,8 @@ func (w *Window) TryReserve(byteCount int, toleratedDelay time.Duration) (fragme
 		return Fragment{}, false
 	}
 	// Fragments that follow a probe could share its message, so they wait for its acknowledgement.
-	if w.isProbing = isProbeDue; isProbeDue || !w.isNearTarget {
+	w.isProbing = isProbeDue
+	if isProbeDue || !w.isNearTarget {
 		w.lastIdle = now
 	}
 	fragment = w.addFragment(byteCount, now, isProbeDue)

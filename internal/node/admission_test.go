@@ -220,7 +220,8 @@ func TestOverloadOfSlowClusterCausesNoTimeouts(t *testing.T) {
 		var timeoutCount atomic.Int64
 		cluster.serve[stageCommit] = func() {
 			start := time.Now()
-			if commit(); time.Since(start) > client.CallTimeout {
+			commit()
+			if time.Since(start) > client.CallTimeout {
 				timeoutCount.Add(1)
 			}
 		}

@@ -194,7 +194,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				return verdict.Result{}, txn.AsError(event.err)
 			}
 			// An overloaded store passes every verification, so a refused resend waits for the timer.
-			if lastErr, isRefused = event.err, isRefusal(event.err); !isRefused {
+			lastErr, isRefused = event.err, isRefusal(event.err)
+			if !isRefused {
 				retry = n.store.RequestRetry(sent)
 			}
 		case <-retry:

@@ -70,7 +70,8 @@ func (t *waiterTable) remove(w *waiter, isReusable bool) {
 				break
 			}
 		}
-		if t.byID[w.id] = head; head == nil {
+		t.byID[w.id] = head
+		if head == nil {
 			delete(t.byID, w.id)
 		}
 	}

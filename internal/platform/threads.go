@@ -30,7 +30,8 @@ type procsGovernor struct {
 // observe records a sample and returns GOMAXPROCS. It stays at maxProcs until there are enough
 // samples, because a process that starts has work for every core.
 func (g *procsGovernor) observe(busyCores float64) int {
-	if g.usage = append(g.usage, busyCores); len(g.usage) <= usageSampleCount {
+	g.usage = append(g.usage, busyCores)
+	if len(g.usage) <= usageSampleCount {
 		return g.maxProcs
 	}
 	g.usage = slices.Delete(g.usage, 0, 1)

@@ -99,7 +99,8 @@ func (c *Cluster) recordRestoredState() {
 	plan := c.planRestore()
 	c.trace.Logf("restore %s", plan.Target)
 	for _, m := range c.listMachines() {
-		if m.process.Kill(); m.disk != nil {
+		m.process.Kill()
+		if m.disk != nil {
 			m.disk.Erase()
 		}
 	}
@@ -118,7 +119,8 @@ func (c *Cluster) recordRestoredState() {
 	reader := workload.NewExecutorClient("restore", c.nodes[0].execute, workload.NewRecorder())
 	var scan history.Operation
 	c.waitUntil("the restored cluster answers", func(ctx context.Context) error {
-		if scan = reader.Scan(ctx, history.Scan{Limit: seqkv.MaxScanRows}, nil); scan.Snapshot == nil {
+		scan = reader.Scan(ctx, history.Scan{Limit: seqkv.MaxScanRows}, nil)
+		if scan.Snapshot == nil {
 			return fmt.Errorf("scan failed: %s", scan.ErrorText)
 		}
 		return nil

@@ -71,7 +71,8 @@ var restartUnderFastClocks = Fault{
 		offset, isReboot := pickOne(3*time.Second, 10*time.Minute), rand.N(2) == 0
 		c.hasClockJump = true
 		for _, m := range pickOne(c.stores, c.listMachines()) {
-			if m.clockOffset += offset; isReboot {
+			m.clockOffset += offset
+			if isReboot {
 				c.cutPower(m)
 			} else {
 				m.process.Kill()

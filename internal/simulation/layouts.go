@@ -91,7 +91,8 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
-	if shape.name = name; !ok {
+	shape.name = name
+	if !ok {
 		return shape, nil, fmt.Errorf("layout is %q, expected one of %q", name, names)
 	}
 	catalog := slices.Concat(commonFaults, shape.extraFaults)

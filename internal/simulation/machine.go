@@ -158,7 +158,8 @@ func (c *Cluster) cutPower(machines ...*Machine) {
 	for _, m := range machines {
 		c.network.SetPower(m.name, false)
 		m.process.Kill()
-		if m.bootCount++; m.disk != nil {
+		m.bootCount++
+		if m.disk != nil {
 			m.disk.DropUnsynced()
 		}
 	}

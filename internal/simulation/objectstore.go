@@ -29,7 +29,8 @@ func (s *objectStore) runCall(call func() error) error {
 		return errObjectStore
 	}
 	err := call()
-	if sleepUpTo(maxObjectLatency); s.isFailing && rand.N(3) == 0 {
+	sleepUpTo(maxObjectLatency)
+	if s.isFailing && rand.N(3) == 0 {
 		return errObjectStore
 	}
 	return err
@@ -45,7 +46,8 @@ func (s *objectStore) Put(_ context.Context, name string, data []byte) error {
 func (s *objectStore) Get(_ context.Context, name string) (data []byte, err error) {
 	err = s.runCall(func() error {
 		stored, exists := s.objects[name]
-		if data = bytes.Clone(stored); !exists {
+		data = bytes.Clone(stored)
+		if !exists {
 			return fs.ErrNotExist
 		}
 		return nil

@@ -66,7 +66,8 @@ func (c *Cluster) runRound(faults []Fault) {
 	var heals []func()
 	var target *Machine
 	for _, fault := range faults {
-		if target = c.pickTarget(fault.Target, status); target == nil {
+		target = c.pickTarget(fault.Target, status)
+		if target == nil {
 			c.trace.Logf("inject %s", fault.Name)
 		} else {
 			c.start(target)

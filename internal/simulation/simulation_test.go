@@ -107,7 +107,8 @@ func TestSimulation(t *testing.T) {
 		runs.Go(func() {
 			r := run{binary: binary, layout: *layoutName, faults: *faultNames, seed: *firstSeed + uint64(index)}
 			result, log := r.execute(t.Context())
-			if results[index] = result; result.Failure != "" {
+			results[index] = result
+			if result.Failure != "" {
 				t.Errorf("seed %d: %s\nend of the log:\n%s\nreplay with\n%s",
 					r.seed, result.Failure, getTail(log), r.formatReplayCommand("^TestSimulation$"))
 			}

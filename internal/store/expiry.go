@@ -120,7 +120,8 @@ func SetExpiryEntries(result *pb.ReadResult, scan *pb.ExpiryScan, entries [][]by
 	entries = slices.CompactFunc(entries, bytes.Equal)
 	byteCount := 0
 	for index, entry := range entries {
-		if byteCount += len(entry); index == int(scan.Limit) || byteCount > txn.MaxScanBytes {
+		byteCount += len(entry)
+		if index == int(scan.Limit) || byteCount > txn.MaxScanBytes {
 			entries, end = entries[:index], entry
 			break
 		}

@@ -21,7 +21,8 @@ func AppendValue(values []byte, version uint64, value []byte) []byte {
 
 // ReadValue reads one record written by AppendValue.
 func ReadValue(reader *txn.Reader) (version uint64, value []byte) {
-	if version = reader.ReadUvarint(); version != 0 {
+	version = reader.ReadUvarint()
+	if version != 0 {
 		value = reader.ReadBytes()
 	}
 	return version, value

@@ -58,7 +58,8 @@ func (d *Decoder) readBody(t *Transaction) {
 	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL) != 0 {
 		d.reader.fail()
 	}
-	if t.HasReadVersion = flags&flagReadVersion != 0; t.HasReadVersion {
+	t.HasReadVersion = flags&flagReadVersion != 0
+	if t.HasReadVersion {
 		t.ReadVersion = d.reader.ReadUvarint()
 	}
 	if flags&flagIdempotencyKey != 0 {

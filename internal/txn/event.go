@@ -78,7 +78,8 @@ func (e *Event) Decode(encoded []byte) error {
 	*e = Event{Version: reader.ReadUvarint(), Changes: e.Changes[:0]}
 	if reader.Len() > 0 {
 		copy(e.ID[:], reader.ReadFixed(uint64(len(e.ID))))
-		if e.CommitTime = int64(reader.ReadUvarint()); reader.Len() == 0 {
+		e.CommitTime = int64(reader.ReadUvarint())
+		if reader.Len() == 0 {
 			reader.fail()
 		}
 	}

@@ -76,7 +76,8 @@ func (b *frameBuilder) add(record txn.Record) bool {
 
 // writeTo buffers the frame, if it has a verdict, and starts a new one.
 func (b *frameBuilder) writeTo(conn *wire.Conn, frameType wire.Type) {
-	if b.frame.Type = frameType; len(b.frame.IDs) > 0 {
+	b.frame.Type = frameType
+	if len(b.frame.IDs) > 0 {
 		conn.Write(b.frame, nil)
 	}
 	*b = frameBuilder{frame: wire.Frame{IDs: b.frame.IDs[:0], Body: resetBody(b.frame.Body)}}

@@ -105,7 +105,8 @@ func (p *Publisher) Publish(verdicts []store.Verdict) {
 	defer p.mutex.Unlock()
 	for _, verdict := range verdicts {
 		if link := p.relays[verdict.Origin&^subscriptionMask]; link != nil && verdict.Origin&1 == 0 {
-			if link.body = appendPublication(link.body, verdict); len(link.body) >= maxBodyBytes {
+			link.body = appendPublication(link.body, verdict)
+			if len(link.body) >= maxBodyBytes {
 				link.sendBody()
 			}
 		}

@@ -62,7 +62,8 @@ func (r *Receiver) ObserveState(state *pb.State) {
 	sources := make(map[uint64]*source)
 	for _, slot := range []*pb.Slot{state.GetHolder(), state.GetStandby()} {
 		if candidate := slot.GetCandidate(); candidate != nil {
-			if sources[candidate.Origin] = r.sources[candidate.Origin]; sources[candidate.Origin] == nil {
+			sources[candidate.Origin] = r.sources[candidate.Origin]
+			if sources[candidate.Origin] == nil {
 				sources[candidate.Origin] = r.startSource(candidate)
 			}
 			delete(r.sources, candidate.Origin)

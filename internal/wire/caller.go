@@ -69,7 +69,8 @@ func (c *Caller) failCalls() {
 // It is called once, never on the calling goroutine, with the reply or an error, unless Forget
 // removes it first.
 func (c *Caller) Start(frame Frame, message Message, done func(Frame, error)) uint64 {
-	if frame.RequestID = c.addCall(done); frame.RequestID != 0 {
+	frame.RequestID = c.addCall(done)
+	if frame.RequestID != 0 {
 		c.Write(frame, message)
 	}
 	return frame.RequestID

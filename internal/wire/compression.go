@@ -22,7 +22,8 @@ var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func AppendCompressed(buffer, data []byte) ([]byte, bool) {
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
-	if *scratch = s2.Encode((*scratch)[:cap(*scratch)], data); len(*scratch) > len(data)-len(data)/minSavingDivisor {
+	*scratch = s2.Encode((*scratch)[:cap(*scratch)], data)
+	if len(*scratch) > len(data)-len(data)/minSavingDivisor {
 		return buffer, false
 	}
 	return append(buffer, *scratch...), true

@@ -135,7 +135,8 @@ func decodeHeader(header []byte, maxBytes int) (frame Frame, length, idCount int
 func decodeFrame(encoded []byte) (Frame, error) {
 	if len(encoded) >= headerBytes {
 		frame, length, idCount, err := decodeHeader(encoded, MaxFrameBytes)
-		if frame.Body = encoded[headerBytes:]; err == nil && length == len(frame.Body) {
+		frame.Body = encoded[headerBytes:]
+		if err == nil && length == len(frame.Body) {
 			return frame.splitIDs(idCount), nil
 		}
 	}
@@ -189,7 +190,8 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 		if count > 0 && r.length > allocationStep {
 			r.largeProgress.Store(new(time.Now()))
 		}
-		if *payload = (*payload)[:start+count]; err != nil && len(*payload) < r.length {
+		*payload = (*payload)[:start+count]
+		if err != nil && len(*payload) < r.length {
 			return r.frame, err
 		}
 		if r.onPartialRead != nil && len(*payload) < r.length {

@@ -139,17 +139,20 @@ func (l *largeLane) receiveFragment(fragment []byte) (frame Frame, isComplete bo
 	if err != nil {
 		return frame, false, err
 	}
-	if length += headerBytes; len(l.partial)+len(fragment) > cap(l.partial) {
+	length += headerBytes
+	if len(l.partial)+len(fragment) > cap(l.partial) {
 		l.partial = growBuffer(l.partial, length)
 	}
-	if l.partial = append(l.partial, fragment...); len(l.partial) < length {
+	l.partial = append(l.partial, fragment...)
+	if len(l.partial) < length {
 		return frame, false, nil
 	}
 	frame, err = decodeFrame(l.partial)
 	l.partial = nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if frame.reservation = l.reservations[frame.RequestID]; frame.reservation != nil {
+	frame.reservation = l.reservations[frame.RequestID]
+	if frame.reservation != nil {
 		frame.reservation.markArrived()
 	}
 	return frame, true, err
@@ -202,7 +205,8 @@ func (c *Caller) StartLarge(frame Frame, message Message, done func(Frame, error
 	if c.Version < ClusterVersion4 {
 		return c.Start(frame, message, done)
 	}
-	if frame.RequestID, frame.Version = c.addCall(done), c.Version; frame.RequestID == 0 {
+	frame.RequestID, frame.Version = c.addCall(done), c.Version
+	if frame.RequestID == 0 {
 		return 0
 	}
 	// The caller may reuse the message once the call has ended, and that can precede the last fragment.

@@ -154,7 +154,8 @@ func (l *pollLoop) poll(gate uintptr) bool {
 	if age := now.Sub(l.windowStart); age >= loadWindow {
 		if isBusy := l.windowFrameCount >= busyFrameCount*int(age/loadWindow); isBusy != l.isBusy {
 			event := unix.EpollEvent{Events: unix.EPOLLIN}
-			if l.isBusy = isBusy; isBusy {
+			l.isBusy = isBusy
+			if isBusy {
 				event.Events = 0
 			}
 			_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, l.sockets, &event)
@@ -169,7 +170,8 @@ func (l *pollLoop) poll(gate uintptr) bool {
 	}
 	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.sockets),
 		uintptr(unsafe.Pointer(&l.events)), maxRoundEvents, 0, 0, 0)
-	if l.roundStart, l.eventCount = now, int(count); errno != 0 {
+	l.roundStart, l.eventCount = now, int(count)
+	if errno != 0 {
 		l.eventCount = 0
 	}
 	return l.eventCount > 0 || l.isBusy || errno != 0

@@ -37,7 +37,8 @@ type transfer struct {
 func (t *transfer) call(number, descriptor, flags uintptr) {
 	count, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&t.data[0])),
 		uintptr(min(len(t.data), maxRawBytes)), flags, 0, 0)
-	if t.count, t.errno = int(count), errno; errno != 0 {
+	t.count, t.errno = int(count), errno
+	if errno != 0 {
 		t.count = 0
 	}
 }
@@ -70,7 +71,8 @@ func (r *rawIO) Read(data []byte) (int, error) {
 	err := r.raw.Read(r.read.attempt)
 	r.read.data = nil
 	// A short read has emptied the socket.
-	if r.readBudget -= r.read.count; r.read.count < len(data) {
+	r.readBudget -= r.read.count
+	if r.read.count < len(data) {
 		r.readBudget = 0
 	}
 	switch {

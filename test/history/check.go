@@ -168,7 +168,8 @@ func Check(operations []Operation, options Options) *Report {
 
 // reportViolation formats each pointer and slice in arguments as JSON.
 func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
-	if c.report.ViolationCounts[rule]++; c.report.ViolationCounts[rule] > maxViolationsPerRule {
+	c.report.ViolationCounts[rule]++
+	if c.report.ViolationCounts[rule] > maxViolationsPerRule {
 		return
 	}
 	for index, argument := range arguments {
@@ -197,7 +198,8 @@ func (c *checker) orderCommits(ids []string) {
 			c.reportViolation(RuleGapFree, "commit %v follows commit %v", commit.outcome, previous)
 			hasGap = true
 		}
-		if previous = commit.outcome; !hasGap {
+		previous = commit.outcome
+		if !hasGap {
 			c.commits, c.lastVersion = append(c.commits, commit), commit.outcome.Version
 		}
 	}

@@ -18,7 +18,8 @@ func TestFeedViolationsAreFound(t *testing.T) {
 			Transaction: &Transaction{Mutations: []Mutation{{Kind: Put, Key: key, Value: "v"}}},
 			Outcome:     &Outcome{ID: id, Status: Committed, Version: version},
 		})
-		if events = append(events, Event{Version: version}); key != "b/1" {
+		events = append(events, Event{Version: version})
+		if key != "b/1" {
 			events[version].ID, events[version].Changes = id, []Change{{Kind: Put, Key: key, Value: "v"}}
 		}
 	}

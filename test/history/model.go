@@ -145,7 +145,8 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 
 func (m *model) applyWrites(writes map[string]cell, version uint64, commitTime int64) {
 	for key, written := range writes {
-		if written.version = version; written.ttl != 0 {
+		written.version = version
+		if written.ttl != 0 {
 			written.expireTime = commitTime + written.ttl.Microseconds()
 		}
 		m.cells[key] = append(m.cells[key], written)

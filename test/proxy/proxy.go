@@ -228,7 +228,8 @@ func (n *Network) copyFrames(
 	})
 	writer := bufio.NewWriter(destination)
 	for frame := range queue {
-		if link.FrameType = frame.frameType; !n.isUnimpaired(link) {
+		link.FrameType = frame.frameType
+		if !n.isUnimpaired(link) {
 			_ = writer.Flush()
 			n.waitForDelivery(ctx, link, frame.arrival)
 		}

@@ -103,7 +103,8 @@ func (c *Client) ScanPages(ctx context.Context, scan history.Scan) history.Opera
 		if page == nil || !page.More {
 			return operation
 		}
-		if atVersion = &page.Version; scan.Reverse {
+		atVersion = &page.Version
+		if scan.Reverse {
 			scan.Range.End = page.ContinueKey
 		} else {
 			scan.Range.Start = page.ContinueKey

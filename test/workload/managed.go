@@ -43,7 +43,8 @@ func (c *Client) RunTransaction(ctx context.Context, plan ManagedPlan) {
 	if commit == nil {
 		return
 	}
-	if commit.Outcome = decodeOutcome(outcome); outcome != nil {
+	commit.Outcome = decodeOutcome(outcome)
+	if outcome != nil {
 		err = nil
 	}
 	c.finishOperation(commit, err)

@@ -71,7 +71,8 @@ func StartLargeValues(clients []*Client, seed uint64) (stop func()) {
 		for offset := range value {
 			value[offset] = byte('0' + g.IntN(64))
 		}
-		if values[index] = string(value); index%2 == 0 {
+		values[index] = string(value)
+		if index%2 == 0 {
 			values[index] = strings.Repeat(values[index][:len(value)/64], 64)
 		}
 	}

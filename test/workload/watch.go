@@ -118,7 +118,8 @@ func (c *Client) OpenWatch(ctx context.Context) (OpenWatch, error) {
 		for version := uint64(0); w.lastVersion.Load() == 0 || version < w.lastVersion.Load(); {
 			pollContext, cancel := context.WithTimeout(ctx, followUpTimeout)
 			event, err := watcher.Next(pollContext)
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				w.feed.Events, version = append(w.feed.Events, DecodeEvent(event)), event.Version
 			} else if ctx.Err() != nil || !errors.Is(err, seqkv.ErrDeadlineExceeded) {
 				w.ended <- err

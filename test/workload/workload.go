@@ -206,7 +206,8 @@ func (w *worker) buildConditional(snapshot *history.Snapshot) *history.Transacti
 // submitTransaction commits transaction, sometimes in a race with another request for its ID, and
 // then looks for its effect through any node.
 func (w *worker) submitTransaction(transaction *history.Transaction) {
-	if transaction.IdempotencyKey = w.pickIdempotencyKey(); transaction.IdempotencyKey != "" {
+	transaction.IdempotencyKey = w.pickIdempotencyKey()
+	if transaction.IdempotencyKey != "" {
 		transaction.IdempotencyTTL = w.pickTTL()
 	}
 	var lead time.Duration

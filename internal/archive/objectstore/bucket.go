@@ -55,7 +55,8 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 	}
 	client, err := minio.New(endpoint.Host,
 		&minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region})
-	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+	prefix = strings.Trim(prefix, "/")
+	if prefix != "" {
 		prefix += "/"
 	}
 	return &bucket{client: client, name: name, prefix: prefix}, err

@@ -25,7 +25,8 @@ func SearchRate(initialRate float64, measure func(rate float64) (*Result, error)
 			return err
 		}
 		if result.IsSustained {
-			if sustained = rate; isRising {
+			sustained = rate
+			if isRising {
 				failed = math.Inf(1)
 			}
 		} else {

@@ -120,7 +120,8 @@ func generateDocumentRows(first, end int, emit func(key, value []byte)) {
 // drawDocuments selects both documents of one or two players, or the profiles of a match.
 func (t *Transaction) drawDocuments() {
 	suffixes, playerCount := []string{profileSuffix, stateSuffix}, 1
-	if t.IsLarge = t.random.IntN(matchPeriod) == 0; t.IsLarge {
+	t.IsLarge = t.random.IntN(matchPeriod) == 0
+	if t.IsLarge {
 		suffixes, playerCount = suffixes[:1], matchPlayerCount
 	} else if t.random.IntN(5) < 2 {
 		playerCount = 2

@@ -113,7 +113,8 @@ func TestBlobsMatchTheirDefinition(t *testing.T) {
 	transaction := newTestTransaction(t, Spec{Name: Blobs, PlayerCount: 200, NodeIndex: 1, NodeCount: 2})
 	var largeCount, hugeCount int
 	for index := range 10_000 {
-		if transaction.Draw(loadgen.Time(0).Add(time.Duration(index) * time.Millisecond)); transaction.isPeriodic {
+		transaction.Draw(loadgen.Time(0).Add(time.Duration(index) * time.Millisecond))
+		if transaction.isPeriodic {
 			hugeCount++
 		} else if transaction.IsLarge {
 			largeCount++

@@ -71,7 +71,8 @@ func (c Config) dial(ctx context.Context, address string, protocols []string) (n
 		return conn, nil
 	}
 	config := c.NewTLSConfig()
-	if config.NextProtos = protocols; config.ServerName == "" {
+	config.NextProtos = protocols
+	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	secured := tls.Client(wire.NewRawConn(conn), config)

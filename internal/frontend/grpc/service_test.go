@@ -322,7 +322,8 @@ func FuzzDecodeCommit(f *testing.F) {
 			require.NoError(t, codec.Unmarshal(bytes.Clone(data), request))
 			call, err := service.BeginCall(frontend.MethodCommit, gateway.NewSession("", ""))
 			require.NoError(t, err)
-			if err = request.err; err == nil {
+			err = request.err
+			if err == nil {
 				_, err = call.Serve(t.Context(), request.message)
 			}
 			call.End()

@@ -102,7 +102,8 @@ func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send fu
 			err = send(&envelope{message: convert.EncodeEvent(event)})
 		}
 	}
-	if w.hasMore = false; w.server.draining.Err() != nil {
+	w.hasMore = false
+	if w.server.draining.Err() != nil {
 		return errWatchDrained
 	}
 	return err

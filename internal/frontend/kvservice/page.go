@@ -19,7 +19,8 @@ const (
 func truncatePage(page *txn.ScanResponse, isReverse bool) *txn.ScanResponse {
 	size := pageOverheadBytes
 	for index, item := range page.Entries {
-		if size += len(item.Key) + len(item.Value) + entryOverheadBytes; size <= maxPageMessageBytes {
+		size += len(item.Key) + len(item.Value) + entryOverheadBytes
+		if size <= maxPageMessageBytes {
 			continue
 		}
 		truncated := *page

@@ -74,7 +74,8 @@ func (c *connection) serveHello(arguments [][]byte) error {
 		return errNoAuth
 	}
 	reply, protocolVersion := &c.replies, int64(2)
-	if reply.isRESP3 = isRESP3; isRESP3 {
+	reply.isRESP3 = isRESP3
+	if isRESP3 {
 		protocolVersion = 3
 	}
 	reply.writeMapHeader(7)

@@ -66,10 +66,12 @@ func parseSet(arguments [][]byte) (operation, error) {
 		switch name := string(upperName.convertToUpper(option)); name {
 		case "EX", "PX":
 			previousUnit := unit
-			if unit = time.Second; name == "PX" {
+			unit = time.Second
+			if name == "PX" {
 				unit = time.Millisecond
 			}
-			if index++; index == len(arguments) || (previousUnit != 0 && previousUnit != unit) {
+			index++
+			if index == len(arguments) || (previousUnit != 0 && previousUnit != unit) {
 				return operation{err: errSyntax}, nil
 			}
 			ttlArgument = arguments[index]

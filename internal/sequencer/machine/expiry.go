@@ -21,7 +21,8 @@ func (m *Machine) advanceExpiry() {
 		return
 	}
 	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetCommitClock())
-	if m.isReadingDeadlines = requests != nil; m.isReadingDeadlines {
+	m.isReadingDeadlines = requests != nil
+	if m.isReadingDeadlines {
 		m.environment.Read(deadlineSequence, requests)
 		return
 	}
@@ -36,7 +37,8 @@ func (m *Machine) convertCommitTime(commitTime int64) time.Duration {
 }
 
 func (m *Machine) supplyDeadlines(e ReadEvent) {
-	if m.isReadingDeadlines = false; m.phase != PhaseHolding {
+	m.isReadingDeadlines = false
+	if m.phase != PhaseHolding {
 		return
 	}
 	if err := m.resolver.SupplyDeadlines(e.Results); err != nil {

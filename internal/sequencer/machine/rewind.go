@@ -31,7 +31,8 @@ type rewind struct {
 // startRewind requests up to batchCount batches before acquiredState.
 func (m *Machine) startRewind(batchCount uint64) {
 	m.discardState()
-	if m.rewindCount = min(batchCount, m.acquiredState.Sequence); m.rewindCount > 0 {
+	m.rewindCount = min(batchCount, m.acquiredState.Sequence)
+	if m.rewindCount > 0 {
 		m.followStream = m.environment.Follow(
 			&pb.FollowRequest{AfterSequence: m.acquiredState.Sequence - m.rewindCount})
 	}
@@ -40,7 +41,8 @@ func (m *Machine) startRewind(batchCount uint64) {
 func (m *Machine) addRewoundBatch(batch *pb.Batch) {
 	m.followStream.Release(getBatchBytes(batch))
 	header := &pb.Batch{FirstVersion: batch.FirstVersion, Time: store.GetClusterTime(batch), Spans: batch.Spans}
-	if m.rewound = append(m.rewound, header); batch.Restore != nil {
+	m.rewound = append(m.rewound, header)
+	if batch.Restore != nil {
 		m.rewound = nil
 	}
 	if batch.Sequence == m.acquiredState.Sequence {

@@ -157,7 +157,8 @@ func (s *session) step() {
 	events, now := s.inbox, s.getTime()
 	s.inbox = nil
 	wait := min(s.machine.Step(now, events)-now.Monotonic, time.Hour)
-	if s.immediateSteps++; wait > 0 {
+	s.immediateSteps++
+	if wait > 0 {
 		s.immediateSteps = 0
 	} else if s.immediateSteps > maxImmediateSteps {
 		s.fail(fmt.Errorf("machine in phase %s never waits", s.machine.GetPhase()))
@@ -327,7 +328,8 @@ func (s *stream) deliver(event machine.Event, size int) error {
 }
 
 func (s *stream) Release(size int) {
-	if s.bufferedBytes -= size; s.bufferedBytes < 0 {
+	s.bufferedBytes -= size
+	if s.bufferedBytes < 0 {
 		s.fail(fmt.Errorf("stream was released %d bytes more than it delivered", -s.bufferedBytes))
 	}
 }

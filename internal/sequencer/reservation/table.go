@@ -151,7 +151,8 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 		t.End(r)
 		r = nil
 	}
-	if r = t.withhold(r, attempt, verdict, attempt.getSignatures(), now); r == nil {
+	r = t.withhold(r, attempt, verdict, attempt.getSignatures(), now)
+	if r == nil {
 		return false
 	}
 	r.lossCount++
@@ -174,7 +175,8 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	}
 	blocker, id := t.exclusive[index], attempt.Transaction.ID
 	verdict := store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}
-	if r = t.withhold(r, attempt, verdict, signatures{getIDSignature(id)}, now); r == nil {
+	r = t.withhold(r, attempt, verdict, signatures{getIDSignature(id)}, now)
+	if r == nil {
 		return false
 	}
 	if !wasDeferred {
@@ -309,7 +311,8 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	case previous != nil && previous.state == stateInactive && r.lossCount == 1:
 		// The callers on these keys may not retry at all. Each would then add a timeout to the wait.
 	default:
-		if r.blocker = t.findBlocker(r); r.blocker != nil {
+		r.blocker = t.findBlocker(r)
+		if r.blocker != nil {
 			if previous == nil {
 				t.Counts.Withheld++
 			}

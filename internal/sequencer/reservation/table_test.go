@@ -146,7 +146,8 @@ func BenchmarkLoss(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		attempt := attempts[index%len(attempts)]
 		table.End(table.Find(attempt, 0))
-		if addLoss(&table, attempt, 0); index%32 == 0 {
+		addLoss(&table, attempt, 0)
+		if index%32 == 0 {
 			table.FinishBatch(nil, 0, 0)
 		}
 	}

@@ -72,7 +72,8 @@ func (b *Batch) IsFull() bool { return len(b.items) >= b.maxEntries || b.size >=
 // segment is valid only until b is replayed or acknowledged.
 func (b *Batch) Add(segment *Segment) (enqueueTime int64) {
 	it := &segment.items[segment.takenCount]
-	if segment.takenCount++; segment.Len() == 0 {
+	segment.takenCount++
+	if segment.Len() == 0 {
 		b.finishedSegments = append(b.finishedSegments, segment)
 	}
 	b.items, b.size = append(b.items, it), b.size+it.size

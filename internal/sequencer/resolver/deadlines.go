@@ -114,7 +114,8 @@ func (q *deadlineQueue) subtractDue(budget, index int, now int64, floor uint64) 
 func (r *Resolver) trackDeadlines(t *txn.Transaction) {
 	q := &r.deadlines
 	track := func(key []byte, expireTime int64) {
-		if q.maxExpireTime = max(q.maxExpireTime, expireTime); expireTime != 0 && expireTime <= q.targetTime {
+		q.maxExpireTime = max(q.maxExpireTime, expireTime)
+		if expireTime != 0 && expireTime <= q.targetTime {
 			q.push(deadline{key: bytes.Clone(key), expireTime: expireTime, asOf: r.window.version - 1})
 		}
 	}
@@ -137,7 +138,8 @@ func (r *Resolver) PlanDeadlineRead(now int64) (requests []*pb.ReadRequest, next
 		return nil, math.MaxInt64
 	}
 	if q.cursorTime > q.targetTime {
-		if nextTime = q.targetTime - expiryLookahead.Microseconds()*3/4; now < nextTime {
+		nextTime = q.targetTime - expiryLookahead.Microseconds()*3/4
+		if now < nextTime {
 			return nil, nextTime
 		}
 		q.targetTime, q.targetSequence = now+expiryLookahead.Microseconds(), r.sequence
@@ -166,7 +168,8 @@ func (r *Resolver) PlanDeadlineRead(now int64) (requests []*pb.ReadRequest, next
 func (r *Resolver) SupplyDeadlines(results []*pb.ReadResult) error {
 	q := &r.deadlines
 	requests := q.requests
-	if q.requests = nil; requests == nil {
+	q.requests = nil
+	if requests == nil {
 		return nil
 	}
 	if err := checkResults(requests, results); err != nil {
@@ -177,7 +180,8 @@ func (r *Resolver) SupplyDeadlines(results []*pb.ReadResult) error {
 		if page := results[0]; isTooShort(page.ExpiryEnd) || slices.ContainsFunc(page.ExpiryEntries, isTooShort) {
 			return txn.ErrMalformed.Withf("page of the expiry index has an entry or an end without a deadline")
 		}
-		if q.page = results[0]; len(q.page.ExpiryEntries) > 0 {
+		q.page = results[0]
+		if len(q.page.ExpiryEntries) > 0 {
 			return nil
 		}
 	} else if err := q.pushVerified(requests, results); err != nil {

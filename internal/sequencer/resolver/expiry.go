@@ -127,7 +127,8 @@ func (r *Resolver) expireKeys(b *Batch) {
 		write.ExpiredThrough = q.expiredThrough
 		return
 	}
-	if r.ObserveTime(write.Time); r.needsExpiryChecks(b) {
+	r.ObserveTime(write.Time)
+	if r.needsExpiryChecks(b) {
 		panic("resolver: Resolve was called for a stale batch")
 	}
 	for count := 0; count < r.limits.ExpiryKeys && q.getFirstTime() <= write.Time; count++ {

@@ -36,7 +36,8 @@ func (r prefixRule) cutPrefix(key []byte) []byte {
 	remaining := r.count
 	for index, character := range key {
 		if character == r.delimiter {
-			if remaining--; remaining == 0 {
+			remaining--
+			if remaining == 0 {
 				return key[:index+1]
 			}
 		}

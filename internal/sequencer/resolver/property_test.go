@@ -127,7 +127,8 @@ func (r *propertyRun) resolve() error {
 		return nil
 	}
 	b := r.prepared[0]
-	if r.holder.ObserveTime(r.getClusterTime()); r.holder.IsStale(b.Batch) {
+	r.holder.ObserveTime(r.getClusterTime())
+	if r.holder.IsStale(b.Batch) {
 		b.requests = r.holder.PlanPrefetch(b.Batch)
 		if len(b.requests) == 1 && len(b.requests[0].Keys) > 0 && !b.requests[0].Summarize {
 			r.store.Coverage["full value prefetch"]++
@@ -201,7 +202,8 @@ func (r *propertyRun) acknowledge() error {
 		delete(r.unanswered, key)
 	}
 	for key, since := range r.unanswered {
-		if r.store.Coverage["withheld"]++; resolveTime-since >= reservation.MaxDelay {
+		r.store.Coverage["withheld"]++
+		if resolveTime-since >= reservation.MaxDelay {
 			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id,
 				key.origin, resolveTime-since)
 		}
@@ -241,7 +243,8 @@ func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
 	steps := []func() error{r.prepare, r.prefetch, r.prefetch, r.prefetch, r.resolve, r.commit, r.acknowledge}
-	if r.generator.HasDeadlines = hasDeadlines; hasDeadlines {
+	r.generator.HasDeadlines = hasDeadlines
+	if hasDeadlines {
 		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
 	}
 	for range 115 * len(steps) {

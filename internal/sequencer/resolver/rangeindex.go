@@ -114,7 +114,8 @@ func (x *rangeIndex) searchRuns(runs []*run, q *query) uint64 {
 
 func (x *rangeIndex) searchRun(r *run, q *query) uint64 {
 	if !r.isSorted && r.first >= q.from && r.recordCount >= x.leafRecords {
-		if r.visitCount++; r.visitCount*recordsPerVisit >= r.recordCount {
+		r.visitCount++
+		if r.visitCount*recordsPerVisit >= r.recordCount {
 			x.sortRun(r, q.log)
 		}
 	}

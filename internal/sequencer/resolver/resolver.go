@@ -193,7 +193,8 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		}
 		status := r.decide(b, it, write)
 		write.Results = store.AppendResult(write.Results, status, r.detail)
-		if b.Counts[status]++; status == txn.StatusCommitted {
+		b.Counts[status]++
+		if status == txn.StatusCommitted {
 			b.winners = append(b.winners, &it.transaction)
 		}
 	}
@@ -222,7 +223,8 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 		record = b.earlierOutcomes[id]
 		delete(r.deferredIDs, id)
 	}
-	if record = store.SelectOutcome(id, record, r.horizon, r.restoreTime); record != nil {
+	record = store.SelectOutcome(id, record, r.horizon, r.restoreTime)
+	if record != nil {
 		b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
 		return store.StatusSkipped
 	}

@@ -61,7 +61,8 @@ func (l *writeLog) appendMutation(
 // range delete that covers key, or 0.
 func (l *writeLog) findWrite(hash uint64, key []byte, from uint64) uint64 {
 	position := l.find(hash, key, from)
-	if from = max(from, position); l.rangeDeletes.hasRecordsFrom(from) {
+	from = max(from, position)
+	if l.rangeDeletes.hasRecordsFrom(from) {
 		return max(position, l.rangeDeletes.find(&query{log: &l.recordLog, from: from, start: key, isPoint: true}))
 	}
 	return position

@@ -100,7 +100,8 @@ func (s *Store) scanRows(scan *pb.ScanRange, sequence uint64, result *pb.ReadRes
 		if !(txn.Range{Start: scan.Start, End: scan.End}).Contains([]byte(key)) {
 			continue
 		}
-		if result.More = len(result.Rows) == min(int(scan.Limit), maxRows); result.More {
+		result.More = len(result.Rows) == min(int(scan.Limit), maxRows)
+		if result.More {
 			return
 		}
 		current := s.snapshots[sequence][key]
@@ -135,7 +136,8 @@ func (g *Generator) addDeadlines(t *txn.Transaction, now int64) {
 		if mutation.Kind != txn.MutationPut {
 			continue
 		}
-		if mutation.TTL = g.drawTTL(); mutation.TTL != 0 && g.isChosen(30) {
+		mutation.TTL = g.drawTTL()
+		if mutation.TTL != 0 && g.isChosen(30) {
 			// Many keys share such a deadline, and some have passed it.
 			mutation.TTL, mutation.ExpireTime = 0, (now+mutation.TTL.Microseconds())&^(1<<19-1)
 		}

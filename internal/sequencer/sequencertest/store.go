@@ -157,7 +157,8 @@ func (s *Store) Commit(batch *pb.Batch) (refusal, violation error) {
 	}
 	for _, write := range changes.Writes {
 		if filter := store.WriteFilter(batch.WriteFilter); len(filter) > 0 {
-			if s.Coverage["write filter"]++; write.Kind == txn.MutationDeleteRange ||
+			s.Coverage["write filter"]++
+			if write.Kind == txn.MutationDeleteRange ||
 				!filter.MayContain(store.HashFilterKey(write.Key)) {
 				return nil, fmt.Errorf("write filter of batch %d lacks the write of kind %d to %q", batch.Sequence,
 					write.Kind, write.Key)

@@ -78,7 +78,8 @@ func (d *Disk) startOperation(operation errorfs.Op) error {
 			return syscall.EIO
 		}
 	case errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
-		if time.Sleep(operationLatency); d.IsFull {
+		time.Sleep(operationLatency)
+		if d.IsFull {
 			return syscall.ENOSPC
 		}
 	default:

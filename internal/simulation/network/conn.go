@@ -97,7 +97,8 @@ func (c *conn) checkUsable(operation string, deadline time.Time) error {
 // waitForSignal also returns at the earliest of deadlines that is not zero.
 func waitForSignal(signal <-chan struct{}, deadlines ...time.Time) {
 	var timeout <-chan time.Time
-	if deadlines = slices.DeleteFunc(deadlines, time.Time.IsZero); len(deadlines) > 0 {
+	deadlines = slices.DeleteFunc(deadlines, time.Time.IsZero)
+	if len(deadlines) > 0 {
 		timeout = time.After(time.Until(slices.MinFunc(deadlines, time.Time.Compare)))
 	}
 	select {
@@ -143,7 +144,8 @@ func (c *conn) Read(buffer []byte) (count int, err error) {
 	for count < len(buffer) && len(c.input) > 0 && c.input[0].err == nil && !c.input[0].arrival.After(time.Now()) {
 		first := &c.input[0]
 		copied := copy(buffer[count:], first.data)
-		if count, first.data = count+copied, first.data[copied:]; len(first.data) == 0 {
+		count, first.data = count+copied, first.data[copied:]
+		if len(first.data) == 0 {
 			c.input = c.input[1:]
 		}
 	}
@@ -185,7 +187,8 @@ func (c *conn) Write(data []byte) (count int, err error) {
 		if err := c.checkUsable("write", c.writeDeadline); err != nil {
 			return count, err
 		}
-		if count += c.WriteNonblocking(data[count:]); count == len(data) {
+		count += c.WriteNonblocking(data[count:])
+		if count == len(data) {
 			return count, nil
 		}
 		waitForSignal(c.writable, c.writeDeadline)

@@ -102,7 +102,8 @@ func (o *Overlay) applyPatches(root string, patches []Patch) error {
 func (o *Overlay) Build(ctx context.Context, directory string) (string, error) {
 	replacements := make(map[string]string)
 	for path, content := range o.files {
-		if replacements[path] = ""; content == "" {
+		replacements[path] = ""
+		if content == "" {
 			continue
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d-%s", len(replacements), filepath.Base(path)))

@@ -110,7 +110,8 @@ func TestPartialRestoreIsNotReadable(t *testing.T) {
 			w.Read(backend, &pb.ReadRequest{})
 			c.waitUntil(func() error {
 				result := backend.Read(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest("a")})[0]
-				if require.NotNil(t, result.Error); result.Error.Message != shard.ErrRestoring.Message {
+				require.NotNil(t, result.Error)
+				if result.Error.Message != shard.ErrRestoring.Message {
 					return errors.New(result.Error.Message)
 				}
 				return nil

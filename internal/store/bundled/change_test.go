@@ -75,7 +75,8 @@ func TestLostProcessIsRebuiltOnOthers(t *testing.T) {
 	c.stop(lost)
 	layout := w.applyUntilSettled(1)
 	w.applyUntil(func() error {
-		if layout = c.processes[0].cluster.GetTopology(); countCopies(topology.GetPlacements(layout))[lost.name] > 0 {
+		layout = c.processes[0].cluster.GetTopology()
+		if countCopies(topology.GetPlacements(layout))[lost.name] > 0 {
 			return errors.New("the lost process still has copies")
 		}
 		return nil

@@ -85,7 +85,8 @@ func (w *workload) applyUntilSettled(version uint64) (layout *clusterpb.Topology
 		if err != nil || description.Topology.GetVersion() < version {
 			return fmt.Errorf("topology version is %d: %w", description.GetTopology().GetVersion(), err)
 		}
-		if layout = description.Topology; len(topology.ComputeProgress(description).Pending) > 0 {
+		layout = description.Topology
+		if len(topology.ComputeProgress(description).Pending) > 0 {
 			return fmt.Errorf("pending: %q", topology.ComputeProgress(description).Pending)
 		}
 		return nil

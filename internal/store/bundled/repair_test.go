@@ -242,7 +242,8 @@ func TestImportWithoutASourceDoesNotBlockOtherShards(t *testing.T) {
 	c.start(importer)
 	var blocked *clusterpb.Extent
 	c.waitUntil(func() error {
-		if blocked = importer.cluster.GetView().Local.Import.GetExtent(); blocked == nil {
+		blocked = importer.cluster.GetView().Local.Import.GetExtent()
+		if blocked == nil {
 			return errors.New("no import has begun")
 		}
 		return nil

@@ -139,7 +139,8 @@ func (c *cursor) matchEvent(event *txn.Event) {
 			return
 		}
 		if w.matchIndex >= len(c.matches) || c.matches[w.matchIndex].watch != w {
-			if w.matchIndex = len(c.matches); w.matchIndex == cap(c.matches) {
+			w.matchIndex = len(c.matches)
+			if w.matchIndex == cap(c.matches) {
 				c.matches = append(c.matches, match{})
 			}
 			c.matches = c.matches[:w.matchIndex+1]
@@ -150,7 +151,8 @@ func (c *cursor) matchEvent(event *txn.Event) {
 		}
 	}
 	for index := range event.Changes {
-		if change = &event.Changes[index]; change.Kind == txn.MutationDeleteRange {
+		change = &event.Changes[index]
+		if change.Kind == txn.MutationDeleteRange {
 			c.index.visitRange(txn.Range{Start: change.Key, End: change.End}, addMatch)
 		} else {
 			c.index.visitKey(change.Key, addMatch)
@@ -173,7 +175,8 @@ func (c *cursor) sendEvent(event *txn.Event) {
 			c.encoded = txn.AppendEvent(c.encoded[:0], &part)
 			w.subscriber.addEvent(w, event.Version, c.encoded)
 			hadCredit := w.credit > 0
-			if w.credit -= int64(len(c.encoded)); hadCredit && w.credit <= 0 {
+			w.credit -= int64(len(c.encoded))
+			if hadCredit && w.credit <= 0 {
 				c.exhausted = append(c.exhausted, w)
 			}
 		}

@@ -62,7 +62,8 @@ func (x *watchIndex) remove(w *watch) {
 	watches[last].prefixIndex = w.prefixIndex
 	watches[w.prefixIndex] = watches[last]
 	watches[last] = nil
-	if byPrefix[prefix] = watches[:last]; last == 0 {
+	byPrefix[prefix] = watches[:last]
+	if last == 0 {
 		delete(byPrefix, prefix)
 	}
 	if len(byPrefix) == 0 {

@@ -88,7 +88,8 @@ func (s *Subscriber) HandleFrame(frame wire.Frame) error {
 			return txn.ErrMalformed.Withf("credit of watch %d is %d, expected a positive number", w.id, message.Credit)
 		}
 		hadCredit := w.credit > 0
-		if w.credit += message.Credit; !hadCredit {
+		w.credit += message.Credit
+		if !hadCredit {
 			s.resumeWatch(w)
 		}
 	}
@@ -222,7 +223,8 @@ func (s *Subscriber) writeEvents() {
 		s.conn.Write(wire.Frame{Type: store.TypeEvents, Body: s.buffer}, nil)
 		s.hasSent.Store(true)
 	}
-	if s.buffer, s.isUnsent = s.buffer[:0], false; cap(s.buffer) > maxRetainedBufferBytes {
+	s.buffer, s.isUnsent = s.buffer[:0], false
+	if cap(s.buffer) > maxRetainedBufferBytes {
 		s.buffer = nil
 	}
 }

@@ -40,7 +40,8 @@ func (c *Client) FollowChanges(ctx context.Context, afterSequence uint64, emit f
 		}
 		// A stream that resumes within a batch sends it again from its first event.
 		batch.Events = append(leading[:batch.EventOffset], batch.Events...)
-		if leading = batch.Events; batch.IsPartial {
+		leading = batch.Events
+		if batch.IsPartial {
 			return nil
 		}
 		request.AfterSequence, leading, batch.EventOffset = batch.Sequence, nil, 0

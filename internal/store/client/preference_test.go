@@ -12,7 +12,8 @@ func TestPenaltyMovesOnlyItsShareOfClients(t *testing.T) {
 	for seed := range uint64(clientCount) {
 		before := orderAddresses(addresses, nil, seed)[0]
 		after := orderAddresses(addresses, []uint32{0, 0, 50, 100}, seed)[0]
-		if counts[after]++; before == "a:1" || before == "b:1" {
+		counts[after]++
+		if before == "a:1" || before == "b:1" {
 			require.Equal(t, before, after)
 		}
 	}

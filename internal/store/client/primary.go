@@ -141,7 +141,8 @@ func (c *Client) maintainPrimary() {
 		case <-c.checkRequests:
 		case <-current.Context().Done():
 		case <-heartbeat.C:
-			if heartbeatCount++; heartbeatCount%rebalanceHeartbeats == 0 {
+			heartbeatCount++
+			if heartbeatCount%rebalanceHeartbeats == 0 {
 				c.returnToPreferred(current)
 				current = c.primary.Load()
 			}

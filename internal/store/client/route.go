@@ -97,7 +97,8 @@ func (r *route) watchLeader(
 			}
 			view = r.client.view.Load()
 			previous := leader
-			if leader = r.getLeader(view.View); leader != previous && leader != "" && leader != address {
+			leader = r.getLeader(view.View)
+			if leader != previous && leader != "" && leader != address {
 				return
 			}
 		}

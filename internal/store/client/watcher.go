@@ -63,7 +63,8 @@ func (w *watcher) writeRequest(conn *wire.Conn) {
 
 func (w *watcher) addEvent(encoded []byte) {
 	reader := txn.NewReader(encoded)
-	if w.version, w.hasProgress = reader.ReadUvarint(), reader.Len() == 0; !w.hasProgress {
+	w.version, w.hasProgress = reader.ReadUvarint(), reader.Len() == 0
+	if !w.hasProgress {
 		// The copy keeps a stalled watch from retaining the frames of the others.
 		w.queue, w.queuedBytes = append(w.queue, bytes.Clone(encoded)), w.queuedBytes+int64(len(encoded))
 	}

@@ -187,7 +187,8 @@ func (g *Gateway) runBatchAppender() {
 			if count == 0 && err == nil {
 				count, err = a.answerLeading(batches)
 			}
-			if batches = batches[count:]; err != nil {
+			batches = batches[count:]
+			if err != nil {
 				finishAll(batches, err)
 				g.batches.failAll(err)
 				break

@@ -74,7 +74,8 @@ func (p *expiryPage) setResult(result *pb.ReadResult, s *snapshot) {
 			if entry >= viewString(end) {
 				return false
 			}
-			if count++; count > p.scan.Limit {
+			count++
+			if count > p.scan.Limit {
 				end = []byte(entry)
 				return false
 			}

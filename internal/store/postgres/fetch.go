@@ -213,7 +213,8 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 				if current.owner.summarize {
 					value = store.AppendPackedSummary(nil, version, value)
 				}
-				if current.owner.valueBytes += len(value); current.owner.valueBytes <= txn.MaxReadBytes {
+				current.owner.valueBytes += len(value)
+				if current.owner.valueBytes <= txn.MaxReadBytes {
 					*current.destination = cell{values.clone(value), version}
 				}
 			}

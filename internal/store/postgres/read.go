@@ -40,7 +40,8 @@ func (g *Gateway) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 	freshError := g.waitUntilFresh(ctx, requests)
 	for index, request := range requests {
 		r := &reads[index]
-		if r.request, r.err = request, freshError; r.err == nil {
+		r.request, r.err = request, freshError
+		if r.err == nil {
 			r.err = g.startRead(ctx, r)
 		}
 		if r.err == nil && r.lookup.getCost() > 0 {
@@ -56,7 +57,8 @@ func (g *Gateway) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Re
 	for index := range reads {
 		r := &reads[index]
 		if r.err == nil && r.lookup.getCost() > 0 {
-			if r.err = fetchError; r.err == nil {
+			r.err = fetchError
+			if r.err == nil {
 				r.err = g.finishLookups(ctx, r, tables)
 			}
 		}
@@ -167,7 +169,8 @@ func (g *Gateway) finishLookups(ctx context.Context, r *read, tables tableRange)
 		if err := r.snapshot.checkTables(tables, isSuperseded); err != nil || current == nil {
 			return err
 		}
-		if r.scanner.mergePage(current); r.scanner.isDone() {
+		r.scanner.mergePage(current)
+		if r.scanner.isDone() {
 			return nil
 		}
 		current = r.scanner.getNextPage()

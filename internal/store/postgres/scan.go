@@ -53,7 +53,8 @@ func (s *scanner) compare(a, b string) int {
 // getNextPage returns the page to fetch for mergePage. It skips stored rows that a range delete hides.
 func (s *scanner) getNextPage() *page {
 	p := &page{start: s.start, end: s.end, limit: s.limit - len(s.rows) + 1, maxBytes: s.maxBytes, reverse: s.reverse}
-	if s.pageCount++; s.pageCount == 1 {
+	s.pageCount++
+	if s.pageCount == 1 {
 		return p
 	}
 	p.limit = max(p.limit, minPageRows)
@@ -97,7 +98,8 @@ func (s *scanner) mergePage(p *page) {
 			if key < s.start || key >= s.end || (lastKey != "" && s.compare(key, lastKey) > 0) {
 				return false
 			}
-			if keys, count = append(keys, key), count+1; count == p.limit {
+			keys, count = append(keys, key), count+1
+			if count == p.limit {
 				lastKey = key
 			}
 			return count < p.limit
@@ -130,7 +132,8 @@ func (s *scanner) mergePage(p *page) {
 
 func (s *scanner) addRow(row *pb.Row) bool {
 	s.byteCount += len(row.Key) + len(row.Value)
-	if s.hasMore = len(s.rows) == s.limit || (len(s.rows) > 0 && s.byteCount > s.maxBytes); !s.hasMore {
+	s.hasMore = len(s.rows) == s.limit || (len(s.rows) > 0 && s.byteCount > s.maxBytes)
+	if !s.hasMore {
 		s.rows = append(s.rows, row)
 	}
 	return !s.hasMore

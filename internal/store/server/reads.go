@@ -179,9 +179,11 @@ func (q *readQueue) serveReads() {
 		for index, result := range results {
 			size := q.session.writeResult(requestIDs[index], requests[index], result)
 			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
-			if bufferedBytes += size; bufferedBytes >= flushBytes || index == len(results)-1 {
+			bufferedBytes += size
+			if bufferedBytes >= flushBytes || index == len(results)-1 {
 				conn.Flush()
-				if bufferedBytes = 0; conn.WaitWritable(conn.Context()) != nil {
+				bufferedBytes = 0
+				if conn.WaitWritable(conn.Context()) != nil {
 					return
 				}
 			}

@@ -244,13 +244,15 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 	if err := s.transaction.Validate(); err != nil {
 		return err
 	}
-	if s.subscribeToRelay(); store.IsRelayed(s.server.view.Load()) && s.origin != 0 {
+	s.subscribeToRelay()
+	if store.IsRelayed(s.server.view.Load()) && s.origin != 0 {
 		txn.Entry(frame.Body).SetOrigin(s.origin)
 	}
 	entry := frame.Body
 	frame.Body = nil
 	s.server.backend.Enqueue(entry, func(err error) {
-		if frame.Release(); err != nil {
+		frame.Release()
+		if err != nil {
 			s.conn.Reply(frame, nil, err)
 		}
 	})

@@ -93,7 +93,8 @@ func testFollow(t *testing.T, d *Driver) {
 		d.retry(func() error {
 			request := &pb.FollowRequest{AfterSequence: afterSequence + uint64(len(batches))}
 			return backend.Follow(d.NewContext(), request, func(batch *pb.Batch) error {
-				if batches = append(batches, batch); batch.Sequence == batchCount {
+				batches = append(batches, batch)
+				if batch.Sequence == batchCount {
 					return errStop
 				}
 				return nil
@@ -242,7 +243,8 @@ func testInvalidBatch(t *testing.T, d *Driver) {
 				existing.Count, span = existing.Count+span.Count, nil
 			}
 		}
-		if b.Results = append(b.Results, make([]byte, 1000)...); span != nil {
+		b.Results = append(b.Results, make([]byte, 1000)...)
+		if span != nil {
 			b.Spans = append(b.Spans, span)
 		}
 	}

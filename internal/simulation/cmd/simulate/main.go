@@ -33,7 +33,8 @@ func watchProgress() {
 	for stepCount := uint64(0); ; {
 		time.Sleep(stepTimeout)
 		previous := stepCount
-		if stepCount = process.GetStepCount(); stepCount == previous {
+		stepCount = process.GetStepCount()
+		if stepCount == previous {
 			stacks := make([]byte, maxStackBytes)
 			for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
 				if strings.Contains(stack, "[runnable") {

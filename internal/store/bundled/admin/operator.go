@@ -71,7 +71,8 @@ func (o *Operator) Initialize(ctx context.Context, layout *clusterpb.InitRequest
 		if ctx.Err() != nil && lastErr != nil {
 			return false, lastErr
 		}
-		if lastErr = err; !transport.IsRetryable(err) || !wakeup.Sleep(ctx, progressInterval) {
+		lastErr = err
+		if !transport.IsRetryable(err) || !wakeup.Sleep(ctx, progressInterval) {
 			return result.IsNew, err
 		}
 	}
@@ -139,7 +140,8 @@ func (o *Operator) WaitUntilSettled(ctx context.Context, version uint64, onProgr
 				progress = progress.Intersect(*earlier)
 			}
 			earlier = &progress
-			if onProgress(progress); len(progress.Pending) == 0 {
+			onProgress(progress)
+			if len(progress.Pending) == 0 {
 				return nil
 			}
 			err = errors.New(progress.Pending[0])

@@ -294,7 +294,8 @@ func (c *testCluster) commitEntries(count, size int) (last committedEntry) {
 				return err
 			}
 			checksum, appliedTerm, err := leader.machine.waitForIndex(c.ctx, index)
-			if last = (committedEntry{index: index, checksum: checksum}); err == nil && appliedTerm != term {
+			last = (committedEntry{index: index, checksum: checksum})
+			if err == nil && appliedTerm != term {
 				return ErrNotLeader
 			}
 			return err

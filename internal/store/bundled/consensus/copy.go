@@ -188,7 +188,8 @@ func (r *replica) handleFetchReply(reply *logpb.Message) {
 		for len(entries) > 0 && r.log.getTerm(entries[0].GetIndex()) == entries[0].GetTerm() {
 			entries = entries[1:]
 		}
-		if r.appendEntries(entries); r.err != nil {
+		r.appendEntries(entries)
+		if r.err != nil {
 			return
 		}
 		r.commit = max(r.commit, min(reply.Commit, state.previousIndex))

@@ -195,7 +195,8 @@ func (l *Log) runApplier() {
 		clear(entries)
 		entries = entries[:0]
 		isRunning := l.update(func(r *replica) {
-			if r.applied = applied; !r.isCaughtUp {
+			r.applied = applied
+			if !r.isCaughtUp {
 				r.advance()
 			}
 			if applied < r.log.snapshot.Index {

@@ -223,7 +223,8 @@ func (l *entryLog) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var totalBytes uint64
 	for index := from; index < to; index++ {
 		current := l.getSlot(index)
-		if totalBytes += uint64(getWeight(current.size)); totalBytes > maxBytes && index > from {
+		totalBytes += uint64(getWeight(current.size))
+		if totalBytes > maxBytes && index > from {
 			break
 		}
 		entry := current.entry
@@ -263,7 +264,8 @@ func (l *entryLog) Snapshot() (*raftpb.Snapshot, error) { return newRaftSnapshot
 func (l *entryLog) collectEntries(entries []Entry, from, to uint64, maxBytes int) []Entry {
 	for index := from; index < to; index++ {
 		current := l.getSlot(index)
-		if maxBytes -= current.size; maxBytes < 0 && index > from {
+		maxBytes -= current.size
+		if maxBytes < 0 && index > from {
 			break
 		}
 		entry := Entry{Index: index, Term: current.term}

@@ -77,7 +77,8 @@ func (k *link) write(message *logpb.Message) *wire.Conn {
 func (k *link) setConn(conn *wire.Conn) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.conn = conn; conn == nil {
+	k.conn = conn
+	if conn == nil {
 		k.queue = nil
 	}
 }
@@ -95,7 +96,8 @@ func (k *link) advanceQueue(sentCount int) *logpb.Message {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	clear(k.queue[:sentCount])
-	if k.queue = k.queue[sentCount:]; len(k.queue) == 0 {
+	k.queue = k.queue[sentCount:]
+	if len(k.queue) == 0 {
 		return nil
 	}
 	return k.queue[0]

@@ -264,7 +264,8 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	stalled.faults.syncGate.Lock()
 	defer stalled.faults.syncGate.Unlock()
 	c.waitUntil(func() error {
-		if c.commitEntries(1, 10); c.waitForLeader() == stalled {
+		c.commitEntries(1, 10)
+		if c.waitForLeader() == stalled {
 			return errors.New("the stalled replica still leads")
 		}
 		return nil

@@ -92,7 +92,8 @@ func (r *storedReader) iterate(
 // tombstones.
 func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
 	pointCount := r.iterator.Stats().InternalStats.PointCount
-	if r.iterator.ResetStats(); pointCount < rowcache.MinTombstoneRun {
+	r.iterator.ResetStats()
+	if pointCount < rowcache.MinTombstoneRun {
 		return
 	}
 	var key []byte

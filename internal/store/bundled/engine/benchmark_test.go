@@ -339,7 +339,8 @@ func BenchmarkQueueHead(b *testing.B) {
 			b.Run(fmt.Sprintf("%s,cached=%t", name, isCached), func(b *testing.B) {
 				e := openEngine(b, Options{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 2 << 30})
 				fillQueue(b, e, rowCount, 200)
-				if makeCheckpoint(b, e); !isCached {
+				makeCheckpoint(b, e)
+				if !isCached {
 					evictAllRows(b, e)
 				}
 				consume(b, e, deletedCount)

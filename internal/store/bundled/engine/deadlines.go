@@ -48,7 +48,8 @@ func (e *Engine) writeDeadlines(files *runWriter, s *snapshot) error {
 func (r *spanRewrite) rebuildDeadlines(lost keySpan) error {
 	var index keySpan
 	index.start, index.end = deadlineKeyspace.getBounds()
-	if lost = lost.intersect(index); !rowcache.IsBelow(lost.start, lost.end) {
+	lost = lost.intersect(index)
+	if !rowcache.IsBelow(lost.start, lost.end) {
 		return nil
 	}
 	lower, upper := rowKeyspace.getBounds()

@@ -63,7 +63,8 @@ func TestImportBuildsTheExpiryIndex(t *testing.T) {
 	for _, usesTables := range []bool{false, true} {
 		target := openEngine(t, Options{})
 		importer := target.NewCachedImporter()
-		if applyWrites(t, target); usesTables {
+		applyWrites(t, target)
+		if usesTables {
 			importer = newTableImporter(t, target, txn.Range{})
 		}
 		require.NoError(t, export.Emit(t.Context(), Selection{Ranges: []txn.Range{{}}}, func(dump *pb.Dump) error {

@@ -168,7 +168,8 @@ func TestDeletedRowsCostNoStepsAndNoSpace(t *testing.T) {
 				t.Parallel()
 				e, head := openEngine(t, Options{CheckpointInterval: time.Hour}), makeKey(deletedCount)
 				fillQueue(t, e, rowCount, 100)
-				if makeCheckpoint(t, e); !isCached {
+				makeCheckpoint(t, e)
+				if !isCached {
 					evictAllRows(t, e)
 				}
 				fullBytes := getTableBytes(e)

@@ -119,7 +119,8 @@ func (x *Export) Close() {
 	x.engine.history.releaseOutcomes(x)
 	go func() {
 		defer x.engine.users.Done()
-		if <-x.request.done; x.request.data != nil {
+		<-x.request.done
+		if x.request.data != nil {
 			_ = x.request.data.Close()
 		}
 	}()

@@ -65,7 +65,8 @@ func readStoredValues(stored *storedReader, request *pb.ReadRequest) (values []b
 		if err != nil {
 			return nil, err
 		}
-		if remainingBytes -= len(value); remainingBytes < 0 {
+		remainingBytes -= len(value)
+		if remainingBytes < 0 {
 			return nil, store.ErrReadTooLarge
 		}
 		values = store.AppendValue(values, version, value)

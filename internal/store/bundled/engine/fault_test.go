@@ -137,7 +137,8 @@ func rewriteFile(t *testing.T, fs vfs.FS, path string, damage func([]byte) []byt
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	require.NoError(t, fs.Remove(path))
-	if content = damage(content); content == nil {
+	content = damage(content)
+	if content == nil {
 		return
 	}
 	file, err = fs.Create(path, vfs.WriteCategoryUnspecified)

@@ -70,7 +70,8 @@ func (g *garbageCompactor) findSpan() (keySpan, error) {
 				return keySpan{}, err
 			}
 		}
-		if spanBytes[table.FileNum] = totalBytes; garbageBytes*100 >= totalBytes*minPercent {
+		spanBytes[table.FileNum] = totalBytes
+		if garbageBytes*100 >= totalBytes*minPercent {
 			return span, nil
 		}
 	}

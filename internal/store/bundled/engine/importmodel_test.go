@@ -31,7 +31,8 @@ func (s *simulation) importRange() {
 			return s.model.isWritten(key, requestSequence, s.engine.GetApplied().Sequence)
 		}
 		for range 3 {
-			if pageCount++; pageCount == 3 {
+			pageCount++
+			if pageCount == 3 {
 				advanceToCheckpoint(s.t, s.engine)
 			}
 			dump, page := &pb.Dump{}, keys[min(index, len(keys)):min(index+pageKeyCount, len(keys))]

@@ -46,7 +46,8 @@ func (i *Importer) startTables() {
 func (i *Importer) addToTables(ctx context.Context, changes *store.Changes, isWritten IsWrittenFunc) error {
 	t := &i.tables
 	t.mutex.Lock()
-	if t.isDirty = true; t.err == nil {
+	t.isDirty = true
+	if t.err == nil {
 		t.err = t.writeChanges(changes, isWritten)
 	}
 	t.mutex.Unlock()
@@ -84,7 +85,8 @@ func (t *importedTables) set(space keyspace, key, value []byte) error {
 		if err := t.files.finishFile(); err != nil {
 			return err
 		}
-		if t.space, t.files.getFileLimit = space, nil; space == outcomeKeyspace {
+		t.space, t.files.getFileLimit = space, nil
+		if space == outcomeKeyspace {
 			t.files.getFileLimit = func(start []byte) []byte { return getPartitionStart(getPartition(start[1:]) + 1) }
 		}
 	}

@@ -75,7 +75,8 @@ type metadataFile struct {
 func (f *metadataFile) Write(data []byte) (int, error) {
 	for writtenBytes := 0; ; {
 		length, err := f.File.Write(data[writtenBytes:])
-		if writtenBytes += length; !f.fs.waitForSpace(err) {
+		writtenBytes += length
+		if !f.fs.waitForSpace(err) {
 			return writtenBytes, err
 		}
 	}

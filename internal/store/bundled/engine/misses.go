@@ -23,7 +23,8 @@ func newMissLimiter() *semaphore.Weighted {
 
 // admitMiss waits until a client's read may use the tables. The caller passes the result to finishMiss.
 func (e *Engine) admitMiss() (weight int64) {
-	if weight = 1; e.sublevelCount.Load() >= urgentSublevels {
+	weight = 1
+	if e.sublevelCount.Load() >= urgentSublevels {
 		weight = urgentMissWeight
 	}
 	_ = e.missLimiter.Acquire(context.Background(), weight)

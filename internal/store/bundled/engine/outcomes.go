@@ -75,7 +75,8 @@ func (e *Engine) newOutcomeCutter(s *snapshot) (func(start []byte) []byte, error
 		} else if rowcache.IsBelow(start, futureStart) {
 			limit = futureStart
 		}
-		if tableCount++; tableCount > maxPartitionCuts {
+		tableCount++
+		if tableCount > maxPartitionCuts {
 			return limit
 		}
 		return slices.MinFunc([][]byte{limit, getPartitionStart(getPartition(start[1:]) + 1)}, bytes.Compare)

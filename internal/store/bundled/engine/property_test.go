@@ -100,7 +100,8 @@ func (s *simulation) checkRandomRead(random *rand.Rand) error {
 		return nil
 	}
 	if result.Version < applied.Version {
-		if s.oldReadCount.Add(1); request.Version == nil {
+		s.oldReadCount.Add(1)
+		if request.Version == nil {
 			return fmt.Errorf("read returned version %d after version %d was applied", result.Version, applied.Version)
 		}
 	}
@@ -206,14 +207,16 @@ func (s *simulation) checkPages() {
 	for start := []byte{}; ; start = rowcache.GetSuccessor(all.Rows[len(all.Rows)-1].Key) {
 		page, err := s.engine.ReadRowPage(txn.Range{Start: start}, 20_000)
 		require.NoError(s.t, err)
-		if all.Rows = append(all.Rows, page.Rows...); page.Last {
+		all.Rows = append(all.Rows, page.Rows...)
+		if page.Last {
 			break
 		}
 	}
 	for after := (txn.ID{}); ; after = txn.ID(all.Outcomes[len(all.Outcomes)-1]) {
 		page, err := s.engine.ReadOutcomePage(after, 5000)
 		require.NoError(s.t, err)
-		if all.Outcomes = append(all.Outcomes, page.Outcomes...); page.Last {
+		all.Outcomes = append(all.Outcomes, page.Outcomes...)
+		if page.Last {
 			break
 		}
 	}

@@ -322,7 +322,8 @@ func (r *spanRewrite) findBlockEnd(path string, key []byte, blockCount int) (end
 			var index rowblk.IndexIter
 			err = index.InitHandle(reader.Comparer, buffer, tableblock.NoTransforms)
 			for isValid := err == nil && index.SeekGE(key); isValid && end == nil; isValid = index.Next() {
-				if blockCount--; blockCount == 0 {
+				blockCount--
+				if blockCount == 0 {
 					end = rowcache.GetSuccessor(index.Separator())
 				}
 			}

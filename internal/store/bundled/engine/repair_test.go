@@ -46,7 +46,8 @@ func newStoredContent(t *testing.T) *storedContent {
 		for index := range writeCount {
 			write := makePut(makeKey(random.IntN(keyCount)), make([]byte, 100))
 			_, _ = source.Read(write.Value)
-			if c.rows[string(write.Key)] = write.Value; index%5 == 0 {
+			c.rows[string(write.Key)] = write.Value
+			if index%5 == 0 {
 				write = store.Write{Kind: txn.MutationDelete, Key: write.Key}
 				delete(c.rows, string(write.Key))
 				id := txn.ID{1, 0, 0, 0, byte(round), byte(index >> 8), byte(index)}
@@ -78,7 +79,8 @@ func repairUntilIntact(t *testing.T, disk vfs.FS) (_ *Engine, total Loss, _ erro
 	for range maxRepairs {
 		e, damage := Open(options)
 		if damage == nil {
-			if damage = e.Scrub(t.Context(), unlimitedRate); damage == nil {
+			damage = e.Scrub(t.Context(), unlimitedRate)
+			if damage == nil {
 				t.Cleanup(func() { require.NoError(t, e.Close()) })
 				return e, total, nil
 			}
@@ -196,7 +198,8 @@ func TestRepairIsAtomicAtEveryFileOperation(t *testing.T) {
 	for len(clones) > 0 {
 		e := openEngine(t, Options{FS: <-clones})
 		metadata := string(e.GetApplied().Metadata)
-		if states[metadata] = true; metadata == "repaired" {
+		states[metadata] = true
+		if metadata == "repaired" {
 			require.Positive(t, c.checkRepaired(t, e, loss))
 		} else {
 			require.ErrorIs(t, e.Scrub(t.Context(), unlimitedRate), ErrCorrupt)

@@ -180,7 +180,8 @@ func measureColdReads(b *testing.B, e *Engine, playerCount, keyCount int) []time
 				}
 				start := time.Now()
 				result := e.Read(request)
-				if part[index] = time.Since(start); result.Error != nil {
+				part[index] = time.Since(start)
+				if result.Error != nil {
 					return wire.DecodeError(result.Error)
 				} else if len(result.Values) < 100*keyCount {
 					return fmt.Errorf("player %d has %d bytes in %d keys", player, len(result.Values), keyCount)

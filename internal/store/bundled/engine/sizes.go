@@ -68,7 +68,8 @@ func (e *Engine) FindKeyAtSize(keyRange txn.Range, minBytes, maxBytes uint64) (k
 		if middle == nil {
 			break
 		}
-		if key = getKey(iterator.SeekGE(rowKeyspace.appendKey(nil, middle))); key == nil {
+		key = getKey(iterator.SeekGE(rowKeyspace.appendKey(nil, middle)))
+		if key == nil {
 			break
 		}
 		switch byteCount, err := e.EstimateRowBytes(txn.Range{Start: keyRange.Start, End: key}); {

@@ -149,7 +149,8 @@ func (e *Engine) findEmptyRange(s *snapshot, key []byte) (start, end []byte, tom
 	if err = e.scanBounds(probe, key, rowcache.MaxKey); err != nil {
 		return nil, nil, 0, err
 	}
-	if tombstoneCount = probe.LeadingTombstoneCount; probe.Result.GetRowCount() > 0 {
+	tombstoneCount = probe.LeadingTombstoneCount
+	if probe.Result.GetRowCount() > 0 {
 		end = bytes.Clone(probe.Result.GetKey(0))
 	}
 	probe.Reverse = true

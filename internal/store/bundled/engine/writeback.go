@@ -107,7 +107,8 @@ func (w *changeWriter) addChange(key, value []byte, version uint64) error {
 		w.end = append(w.end[:0], value...)
 		return nil
 	case isAdjacent:
-		if w.end = append(w.end, 0); version == rowcache.VersionAbsent {
+		w.end = append(w.end, 0)
+		if version == rowcache.VersionAbsent {
 			return nil
 		}
 	case version == rowcache.VersionAbsent:
@@ -194,7 +195,8 @@ func (w *runWriter) deleteRange(space keyspace, start, end []byte) error {
 // finishFile syncs and closes the open file, if any.
 func (w *runWriter) finishFile() error {
 	writer := w.writer
-	if w.writer = nil; writer == nil {
+	w.writer = nil
+	if writer == nil {
 		return nil
 	}
 	return writer.Close()

@@ -60,7 +60,8 @@ func (f *Feed) FindSequence(ctx context.Context, head partition.Head, version ui
 				low = batch.Sequence
 				continue
 			}
-			if high = batch.Sequence; batch.FirstVersion <= version+1 {
+			high = batch.Sequence
+			if batch.FirstVersion <= version+1 {
 				low = high - 1
 			}
 			break

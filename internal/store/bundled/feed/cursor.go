@@ -94,7 +94,8 @@ func (c *entryCursor) hasBacklog(chunk *pb.Chunk) bool {
 }
 
 func (c *entryCursor) close() {
-	if c.cancel(); c.readAhead != nil {
+	c.cancel()
+	if c.readAhead != nil {
 		for range c.readAhead { //nolint:revive // This waits for readChunks.
 		}
 	}

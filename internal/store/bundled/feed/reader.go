@@ -104,7 +104,8 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 			r.Close()
 		case err != nil:
 			r.Close()
-			if r.failureCount++; r.failureCount > 1 {
+			r.failureCount++
+			if r.failureCount > 1 {
 				wakeup.Sleep(ctx, streamRetryDelay)
 			}
 		}

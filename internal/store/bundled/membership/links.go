@@ -84,7 +84,8 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	for silentTime := time.Duration(0); silentTime <= linkTimeout/4 && wakeup.Sleep(ctx, pingInterval); {
 		p.sendPing(links[LinkControl])
 		p.lossDelay.Store(int64(lossMeter.MeasureDelay(time.Now())))
-		if silentTime += pingInterval; links[LinkControl].GetIdleTime() < linkTimeout*3/4 {
+		silentTime += pingInterval
+		if links[LinkControl].GetIdleTime() < linkTimeout*3/4 {
 			silentTime = 0
 		}
 	}

@@ -29,7 +29,8 @@ type readDelays struct {
 // measureExcess is getLatencyExcess for the read delay in local, against the peers in view.
 func (d *readDelays) measureExcess(now time.Time, local *clusterpb.Report, view *View) float64 {
 	elapsed := min(now.Sub(d.lastUpdate), 2*TickInterval)
-	if d.lastUpdate = now; d.byName == nil {
+	d.lastUpdate = now
+	if d.byName == nil {
 		d.byName = make(map[string]int64)
 	}
 	maps.DeleteFunc(d.byName, func(name string, _ int64) bool { return !view.IsLive(name) })

@@ -37,7 +37,8 @@ func TestPenaltyFollowsReadDelay(t *testing.T) {
 			report.Lag = 50 * millisecond * random.Int64N(5)
 		}, 0, 0.05},
 		"follower on a slow network": {func(report *clusterpb.Report, _ time.Duration) {
-			if report.ReadLatency = 30 * millisecond; report.Name == "local" {
+			report.ReadLatency = 30 * millisecond
+			if report.Name == "local" {
 				report.ReadLatency = 60 * millisecond
 			}
 		}, 0, 0},
@@ -47,7 +48,8 @@ func TestPenaltyFollowsReadDelay(t *testing.T) {
 			}
 		}, 0, 0},
 		"peers of the first release": {func(report *clusterpb.Report, _ time.Duration) {
-			if report.ReadLatency = 50 * millisecond; report.Name != "local" {
+			report.ReadLatency = 50 * millisecond
+			if report.Name != "local" {
 				report.Latency, report.ReadLatency = 0, 0
 			}
 		}, 0, 0},

@@ -82,7 +82,8 @@ func (t *Tracker) BuildView(
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
 	}
-	if v.QueueLeader = v.selectQueueLeader(); v.QueueLeader.Name != "" || t.lastQueueLeaderTime.IsZero() {
+	v.QueueLeader = v.selectQueueLeader()
+	if v.QueueLeader.Name != "" || t.lastQueueLeaderTime.IsZero() {
 		t.lastQueueLeaderTime = time.Now()
 	} else if time.Since(t.lastQueueLeaderTime) > dedicatedLogDelay {
 		v.QueueLeader = v.Leaders[0]

@@ -29,7 +29,8 @@ func (r *Replica) checkAddResults(batch *pb.Batch) error {
 				continue
 			}
 			entry := entries[0]
-			if entries = entries[1:]; status != txn.StatusCommitted {
+			entries = entries[1:]
+			if status != txn.StatusCommitted {
 				continue
 			}
 			decoder.Reset()

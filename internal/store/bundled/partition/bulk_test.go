@@ -95,7 +95,8 @@ func TestWaitingBulkEntriesAreRefusedAfterTimeout(t *testing.T) {
 		var refusalCount, resultCount atomic.Int32
 		for range bulkCount {
 			e.Enqueue(newSizedEntry(lane.MaxSmallBytes-100), func(err error) {
-				if resultCount.Add(1); txn.ErrOverloaded.Is(err) {
+				resultCount.Add(1)
+				if txn.ErrOverloaded.Is(err) {
 					refusalCount.Add(1)
 				}
 			})

@@ -58,7 +58,8 @@ func (f *FeedRetention) updateHold(
 		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
 	}
 	hold.limit = limit.divide(replicaCount)
-	if markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration)); markIndex >= 0 {
+	markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration))
+	if markIndex >= 0 {
 		hold.released = marks[markIndex].state
 	}
 	return hold, max(markIndex, 0)

@@ -95,7 +95,8 @@ func (r *Replica) applySeries(logIndex, term uint64, data record) error {
 	if !data.isEffectiveIn(term) {
 		return errLeadershipLost
 	}
-	if r.openSeriesTerm = term; data.getKind() == recordAssembly {
+	r.openSeriesTerm = term
+	if data.getKind() == recordAssembly {
 		r.openSeriesTerm = 0
 		r.entries.add(logIndex, data, r.time, 0)
 	}

@@ -88,7 +88,8 @@ func TestMovesAreLimitedIfEveryLeaderBecomesSlow(t *testing.T) {
 	previous := c.leader
 	transferCount := c.runFor(intervalCount*slowMoveInterval, func() {
 		for _, name := range policyMembers {
-			if c.setLatency(name, time.Millisecond, 1); name == previous {
+			c.setLatency(name, time.Millisecond, 1)
+			if name == previous {
 				c.setLatency(name, 50*time.Millisecond, membership.MaxPenalty)
 			}
 		}

@@ -91,7 +91,8 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 	switch local := p.getReplica(p.leader.Partition); {
 	case p.leader.IsLocal && local != nil:
 		data := item.data
-		if item.sendCount++; item.sendCount > 1 {
+		item.sendCount++
+		if item.sendCount > 1 {
 			// The log owns the bytes of an earlier attempt.
 			data = slices.Clone(data)
 		}

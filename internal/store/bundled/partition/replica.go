@@ -266,7 +266,8 @@ func (r *Replica) propose(data record, done resultFunc) error {
 	if now == 0 {
 		return errClockNotRunning
 	}
-	if data.setTime(now); data.isLarge() {
+	data.setTime(now)
+	if data.isLarge() {
 		go func() {
 			if err := r.proposeLarge(data, done); err != nil {
 				done(nil, err)

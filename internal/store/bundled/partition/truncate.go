@@ -129,7 +129,8 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 		var totalRequired logSize
 		for _, local := range replicas {
 			required, err := local.truncate(allDurable, majorityDurable, limit.divide(len(replicas)), hold)
-			if totalRequired = totalRequired.add(required); err != nil {
+			totalRequired = totalRequired.add(required)
+			if err != nil {
 				slog.Warn("cannot truncate log", "partition", local.partition, "error", err)
 			}
 		}

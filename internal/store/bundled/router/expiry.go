@@ -28,7 +28,8 @@ func (r *shardedRead) mergeExpiryParts() {
 	var entries [][]byte
 	end := r.request.ExpiryScan.End
 	for _, part := range r.parts {
-		if entries = append(entries, part.result.ExpiryEntries...); bytes.Compare(part.result.ExpiryEnd, end) < 0 {
+		entries = append(entries, part.result.ExpiryEntries...)
+		if bytes.Compare(part.result.ExpiryEnd, end) < 0 {
 			end = part.result.ExpiryEnd
 		}
 	}

@@ -88,7 +88,8 @@ func (r *Router) awaitSequence(ctx context.Context, known partition.Head, sequen
 		if err != nil {
 			return known, err
 		}
-		if known = fresh; known.Sequence < sequence &&
+		known = fresh
+		if known.Sequence < sequence &&
 			(time.Since(start) > transport.ReadTimeout || !wakeup.Sleep(ctx, sequencePollInterval)) {
 			return known, txn.ErrUnavailable.Withf("batch %d is not committed, the last batch is %d",
 				sequence, known.Sequence)
@@ -205,7 +206,8 @@ func (r *shardedRead) advanceScan(table *routingTable) bool {
 func (r *shardedRead) mergeParts() {
 	failure, byteCount := r.result.Error, 0
 	for _, part := range r.parts {
-		if byteCount += len(part.result.Values); part.result.Error != nil {
+		byteCount += len(part.result.Values)
+		if part.result.Error != nil {
 			failure = part.result.Error
 		}
 	}
@@ -243,7 +245,8 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 	valueBytes := 0
 	for _, index := range r.keyParts {
 		version, value := store.ReadValue(&readers[index])
-		if valueBytes += len(value); valueBytes > txn.MaxReadBytes {
+		valueBytes += len(value)
+		if valueBytes > txn.MaxReadBytes {
 			return store.ErrReadTooLarge
 		} else if readers[index].Failed() {
 			return txn.ErrMalformed.Withf("shard returned too few values for %d keys", len(r.parts[index].request.Keys))
@@ -254,7 +257,8 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 		partResult := r.parts[index].result
 		outcome := txn.Record(partResult.Outcomes[0])
 		partResult.Outcomes = partResult.Outcomes[1:]
-		if valueBytes += len(outcome); valueBytes > txn.MaxReadBytes {
+		valueBytes += len(outcome)
+		if valueBytes > txn.MaxReadBytes {
 			return store.ErrReadTooLarge
 		}
 		// The copy may be ahead of the snapshot. A commit must not appear without its writes.

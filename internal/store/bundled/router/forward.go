@@ -37,7 +37,8 @@ func (call *partCall) canShareFrame() bool {
 	keyCount := 0
 	for _, part := range call.parts {
 		request := part.request
-		if keyCount += len(request.Keys); request.Scan != nil || (request.Version == nil && !part.isSpeculative) ||
+		keyCount += len(request.Keys)
+		if request.Scan != nil || (request.Version == nil && !part.isSpeculative) ||
 			request.MaxBytes > lane.MaxSmallBytes {
 			return false
 		}
@@ -112,7 +113,8 @@ func (f *forwarder) sendCalls(calls []*partCall) {
 // returnCalls gives each of calls err, or else its share of results.
 func returnCalls(calls []*partCall, results []*pb.ReadResult, err error) {
 	for _, call := range calls {
-		if call.err = err; err == nil {
+		call.err = err
+		if err == nil {
 			call.results, results = results[:len(call.requests)], results[len(call.requests):]
 		}
 		call.returned <- call

@@ -187,7 +187,8 @@ func (e *partExecution) finishPart(part *readPart) {
 func (e *partExecution) completeCall(call *partCall) {
 	call.isSettled = true
 	for index, part := range call.parts {
-		if part.pendingCount--; part.isDone || call.err != nil {
+		part.pendingCount--
+		if part.isDone || call.err != nil {
 			continue
 		}
 		result := call.results[index]

@@ -88,7 +88,8 @@ func (s *Speculation) Confirm(ctx context.Context, fresh partition.Head, results
 		return s.history.FindLastWrite(part.request.Keys, current, fresh.Sequence) != current
 	}
 	for offset, read := range s.reads {
-		if read.mergeParts(); read.result.Error == nil && !slices.ContainsFunc(read.parts, isStale) {
+		read.mergeParts()
+		if read.result.Error == nil && !slices.ContainsFunc(read.parts, isStale) {
 			read.result.Version, read.result.Sequence = fresh.Version, fresh.Sequence
 			results[s.indexes[offset]] = read.result
 		} else {

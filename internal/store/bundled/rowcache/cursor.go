@@ -173,7 +173,8 @@ func (c *cursor) makeRoom(size int) {
 
 // splitAt moves to key, and makes it the lower bound of a segment.
 func (c *cursor) splitAt(key []byte) {
-	if c.materialize(key); c.slot > 0 {
+	c.materialize(key)
+	if c.slot > 0 {
 		if c.segment.leafCount == maxSegmentLeaves {
 			c.splitSegment(maxSegmentLeaves / 2)
 		}

@@ -66,7 +66,8 @@ func (g *writerGroup) partition(batches []*store.Changes) int {
 		for index := range changes.Writes {
 			write, partIndex := &changes.Writes[index], 0
 			if partCount > 1 {
-				if partIndex = root.search(write.Key, false); len(root.items) < minPartitionBlocks {
+				partIndex = root.search(write.Key, false)
+				if len(root.items) < minPartitionBlocks {
 					partIndex += root.items[partIndex].search(write.Key, false)
 				}
 				partIndex %= partCount

@@ -109,7 +109,8 @@ func (p *pagePool) writeChain(value []byte) pageID {
 	first := p.allocate()
 	for id := first; id != 0; {
 		content := p.getPage(id)
-		if value, id = value[copy(content[chainHeaderBytes:], value):], 0; len(value) > 0 {
+		value, id = value[copy(content[chainHeaderBytes:], value):], 0
+		if len(value) > 0 {
 			id = p.allocate()
 		}
 		binary.LittleEndian.PutUint32(content[:], uint32(id))

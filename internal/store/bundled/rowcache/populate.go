@@ -80,7 +80,8 @@ func (t *Table) ForgetAbsence(start, end []byte) {
 	c := cursor{table: t, stamp: stampLatest}
 	defer c.release()
 	for ; IsBelow(start, end); start = c.segment.upper {
-		if c.seek(start); IsBelow(end, c.segment.upper) {
+		c.seek(start)
+		if IsBelow(end, c.segment.upper) {
 			c.materialize(end)
 		}
 		c.materialize(start)

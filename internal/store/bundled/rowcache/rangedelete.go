@@ -49,7 +49,8 @@ func (c *cursor) spansLeaves(start, end []byte, minCount int) bool {
 	c.seek(start)
 	count := -c.leafIndex
 	for IsBelow(c.segment.upper, end) {
-		if count += c.segment.leafCount; count >= minCount {
+		count += c.segment.leafCount
+		if count >= minCount {
 			return true
 		}
 		c.seek(c.segment.upper)
@@ -127,7 +128,8 @@ func (w *writer) replaceRange(c *cursor, start, end []byte) []byte {
 	s.predecessor.segments.Store(&run)
 	w.replacedRuns = append(w.replacedRuns, s.predecessor)
 	t.replaceSegments(run, s)
-	if c.segment = s; IsBelow(s.upper, end) {
+	c.segment = s
+	if IsBelow(s.upper, end) {
 		return start
 	}
 	return end

@@ -52,7 +52,8 @@ func (s *Scanner) ScanCached(start, end []byte) (boundary []byte, isComplete boo
 func (s *Scanner) MergeWindow(w *Window, isCurrent func() bool) bool {
 	rowCount, byteCount := s.Result.GetRowCount(), len(s.Result.data)
 	s.window, s.windowIndex = w, 0
-	if s.walk(w.Start, w.End, true); isCurrent() {
+	s.walk(w.Start, w.End, true)
+	if isCurrent() {
 		return true
 	}
 	s.Result.rows, s.Result.data, s.HasMore = s.Result.rows[:rowCount], s.Result.data[:byteCount], false
@@ -87,7 +88,8 @@ func (s *Scanner) walkForward(c *cursor, start, end []byte, hasWindow bool) bool
 			if hasWindow {
 				s.visitGap(r, c.getGapEnd())
 			} else if r.getGap() > s.Stamp && !s.HasMore {
-				if s.boundary = append(s.boundary[:0], key...); isInRange {
+				s.boundary = append(s.boundary[:0], key...)
+				if isInRange {
 					s.boundary = append(s.boundary, 0)
 				}
 				return false

@@ -78,7 +78,8 @@ func (w *Sweeper) SweepSegment(policy EvictionPolicy, minDelete Stamp) (freedPag
 			w.table.visitRows(s, func(_ *leaf, r *row) { r.flagsAndValueLength &^= flagAccessed })
 		}
 	}
-	if w.hand = s.upper; !IsBelow(w.hand, MaxKey) {
+	w.hand = s.upper
+	if !IsBelow(w.hand, MaxKey) {
 		w.hand = nil
 		w.wrapCount++
 	}

@@ -50,7 +50,8 @@ func (c *cursor) isInTombstoneRun() bool {
 func (c *Cache) ReplaceEmptyRange(start, end []byte, since Stamp) bool {
 	w := &c.writers.writers[0]
 	defer w.rows.release()
-	if end = w.rows.findRowWrittenAfter(start, end, since); !IsBelow(start, end) || w.rows.isDeletedGap(start, end) {
+	end = w.rows.findRowWrittenAfter(start, end, since)
+	if !IsBelow(start, end) || w.rows.isDeletedGap(start, end) {
 		return false
 	}
 	for IsBelow(start, end) {

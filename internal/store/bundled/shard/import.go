@@ -267,7 +267,8 @@ func (j *importer) importPass() error {
 			return err
 		}
 	}
-	if first.Start = part.End; bytes.Equal(part.End, first.End) {
+	first.Start = part.End
+	if bytes.Equal(part.End, first.End) {
 		*pending = (*pending)[1:]
 	}
 	return nil

@@ -107,7 +107,8 @@ func roundUpToID(bound []byte) []byte {
 		return id
 	}
 	for index := len(id) - 1; index >= 0; index-- {
-		if id[index]++; id[index] != 0 {
+		id[index]++
+		if id[index] != 0 {
 			return id
 		}
 	}
@@ -118,7 +119,8 @@ func roundUpToID(bound []byte) []byte {
 func getPreviousID(id []byte) []byte {
 	previous := bytes.Clone(id)
 	for index := len(previous) - 1; index >= 0; index-- {
-		if previous[index]--; previous[index] != 0xff {
+		previous[index]--
+		if previous[index] != 0xff {
 			return previous
 		}
 	}

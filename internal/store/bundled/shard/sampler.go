@@ -93,7 +93,8 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 		totalLoad, seconds = totalLoad+windowLoad, seconds+window.duration.Seconds()
 	}
 	s.current, s.windowStart = nil, now
-	if s.stride.Store(uint64(windowLoad)/samplesPerWindow + 1); !isEnabled {
+	s.stride.Store(uint64(windowLoad)/samplesPerWindow + 1)
+	if !isEnabled {
 		s.stride.Store(0)
 		s.windows = nil
 	}

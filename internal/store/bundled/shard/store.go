@@ -94,7 +94,8 @@ func (d *Store) initialize(mustSkipLog bool) error {
 		return err
 	}
 	d.copies.Store(newCopySet(served))
-	if d.partialCopy = partial; partial != nil {
+	d.partialCopy = partial
+	if partial != nil {
 		d.copies.Store(newCopySet(served, partial.Extent))
 	}
 	d.loss.Store(loss)

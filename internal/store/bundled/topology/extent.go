@@ -82,7 +82,8 @@ func (s ExtentSet) FindRange(keyRange txn.Range) *clusterpb.Extent {
 	}
 	union := s[index]
 	for !ContainsRange(GetRange(union), keyRange) {
-		if index++; index == len(s) || !bytes.Equal(s[index].Start, union.End) {
+		index++
+		if index == len(s) || !bytes.Equal(s[index].Start, union.End) {
 			return nil
 		}
 		next := s[index]

@@ -192,7 +192,8 @@ func (m *model) measureLoad(extent *clusterpb.Extent) (usage *clusterpb.ShardUsa
 			part.first = max(a.first, first)
 			part.count = min(a.first+a.count, end) - part.first
 			part.load *= float64(part.count) / float64(a.count) * (0.9 + 0.2*m.random.Float64())
-			if totalLoad += a.load; part.count > 0 {
+			totalLoad += a.load
+			if part.count > 0 {
 				parts, load = append(parts, part), load+part.load
 			}
 		}

@@ -116,7 +116,8 @@ func (p *Planner) newRound(
 		high, low := highest.share[dimension], lowest.share[dimension]
 		r.isUneven[dimension] = isDifferenceSignificant(high, low, splitTolerance)
 	}
-	if p.unevenLoadRounds++; !r.isUneven[dimensionLoad] {
+	p.unevenLoadRounds++
+	if !r.isUneven[dimensionLoad] {
 		p.unevenLoadRounds = 0
 	}
 	return r

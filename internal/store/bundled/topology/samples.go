@@ -80,7 +80,8 @@ func (s SampleSet) getShareFrom(key []byte) float64 {
 func (s SampleSet) getQuantile(quantile float64) []byte {
 	remaining := s.getLoad() * quantile
 	for _, sample := range s {
-		if remaining -= sample.Load; remaining < 0 {
+		remaining -= sample.Load
+		if remaining < 0 {
 			return sample.Key
 		}
 	}

@@ -184,7 +184,8 @@ func decodeRecord(data []byte, salt uint64) (record, error) {
 		decoded.snapshot = &logpb.Snapshot{}
 		isValid = decoded.snapshot.UnmarshalVT(payload) == nil && decoded.snapshot.Membership != nil
 	case recordState:
-		if isValid = len(payload) == stateBytes; isValid {
+		isValid = len(payload) == stateBytes
+		if isValid {
 			readUint64s(payload, &decoded.state.Term, &decoded.state.Vote, &decoded.state.Commit,
 				&decoded.state.LastIndex)
 		}

@@ -21,7 +21,8 @@ func (m *Image) Load() (*Contents, error) {
 	}
 	*m = (*m)[:scanned.length]
 	var replay logReplay
-	if replay.applySegment(scanned); !replay.isComplete() {
+	replay.applySegment(scanned)
+	if !replay.isComplete() {
 		return nil, nil
 	}
 	return replay.getContents()

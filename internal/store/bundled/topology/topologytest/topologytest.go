@@ -50,7 +50,8 @@ func NewReports(layout *clusterpb.Topology, durableSequences ...uint64) map[stri
 	reports := make(map[string]*clusterpb.Report)
 	for index, sequence := range durableSequences {
 		report := &clusterpb.Report{TopologyVersion: layout.Version, DurableSequence: sequence}
-		if reports[fmt.Sprint("s", index)] = report; sequence > 0 {
+		reports[fmt.Sprint("s", index)] = report
+		if sequence > 0 {
 			report.Extents = topology.ExtentSet{layout.Shards[0].Extent}
 		}
 	}
