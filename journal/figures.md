@@ -18,7 +18,7 @@ The comparisons with the baseline and with the peers were not repeated.
 
 Runs of 5 s had suggested that `dial` carries 60,000 tx/s. None of three runs of 60 s sustained it, and one of three
 at 40,000 tx/s refused 266,703 transactions. In that run a transaction cost 639 µs of CPU, against 505 and 522 µs in
-the other two, and the host withheld 2.5%. The cause was not investigated.
+the other two, and the host withheld 2.5%. The causes are in [the entry on the network API](network-api.md#the-collapse-of-dial).
 
 ## Event runs that did not finish
 

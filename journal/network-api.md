@@ -135,3 +135,86 @@ the 60 s that the targets ask for.
 Two mistakes: Connect does not call a codec for an empty message, so `NewTransactionID` panicked once
 `Dial` no longer covered it in the tests; and I expected more cores for gRPC's clients to help, but the
 nodes and stores were the scarcer side.
+
+## The collapse of Dial
+
+One of three 60 s runs at 40,000 tx/s, and one of three at 60,000, refused up to 11% of the transactions on a quiet
+machine. Those runs left no logs. Three mechanisms were then found by reading and reproduced one by one.
+
+### Clients piled up on a few nodes
+
+A call that took 500 ms moved its whole client to the next endpoint, for good. Nothing moved it back. After one stall,
+a node could have three times its share, which is more than its two threads can serve, so its clients timed out and
+joined those of the next node. A rolling restart of the nodes did the same. All four clients had this logic.
+
+200 clients at 16,000 tx/s on eight nodes. Each node's CPU in percent of a core, 5 s after the last fault; before the
+faults it was 25 to 42. One run each, on a machine that others were loading:
+
+| Fault | Before the fix | After |
+|---|---|---|
+| All stores paused for 0.8 s, three times | 16, 47, 62, 39, 39, 39, 23, 34 | 27 to 37 |
+| Four nodes paused for 0.7 s, one after the other | 0, 0, 0, 0, 74, 8, 95, 37; 2,010 failed | 32 to 34; none failed |
+
+| Option | Assessment |
+|---|---|
+| Spread each call over all endpoints | Not built. It defeats a sidecar, and 400 clients would hold 3,200 connections. |
+| Try the first endpoint again with a real call after some seconds | Not built. A paused node would cost every client 500 ms again and again. |
+| **Probe the first endpoint in the background every 2 s** | Kept. The probe is a read of no keys, so it needs the node's admission and a store, but no key of the token. |
+
+### Resends multiplied the load
+
+The 500 ms applied to each call, although the node was answering the client's other calls. A slow call was sent up to
+four times, to four nodes, just when CPU was scarce. Now the timeout counts from the endpoint's last successful answer.
+Errors do not count, because a node that is cut off from the stores still refuses calls. Python keeps the old rule: it
+has a connection per call, and its threads bound the resends.
+
+`grpc` at 40,000 tx/s, with other programs taking about a third of the machine, committed 9,300 and 3,900 tx/s before, and
+32,200 and 31,500 after this change and the next. The other programs' load differed, so that shows only the direction.
+
+### Stores starved the nodes
+
+A store takes nice -10 and `seqkv node` took none, so on a core that they shared, the node got a tenth, while 50 clients
+waited for it. Its admission window took that delay for congestion. `dial` at 45,000 tx/s for 8 s, alternated on a
+machine with a load average of 65 to 118:
+
+| Nice of the nodes | p50 ms | Failed |
+|---|---|---|
+| 0 | 28, 40, 128 | 10,112, 15,284, 20,578 |
+| -10, now the default | 13, 25, 44 | 0, 43, 205 |
+
+### The benchmark's clients collected garbage together
+
+They start together and allocate at one rate. In a trace, four of four `grpc` clients ran their first collection between
+9.8 and 10.3 s and their second between 21.4 and 21.8 s, with 25 such processes on each core. Game servers are not in
+phase, so each client now first allocates a random share of its heap goal. This was not timed by itself.
+
+## Refusals are delayed in the node
+
+Only `Dial` delayed a refusal, so a C#, C++ or stock client that retried at once could saturate a node. Now
+`frontend.Session` holds every `OVERLOADED` until 400 ms after the call began, in all protocols, for up to 16,384 calls per
+method. It cannot hold one for 2 s as `Open` does, because clients take 500 ms of silence for a failed node. `Dial` keeps its
+2 s: a wait in the client needs no memory in the node, so it also works beyond that limit.
+
+## Roofline per transport
+
+Per `trade` with 400 clients, counted from the code. Each client sleeps for 95% of the time, so nothing on its connection
+is batched.
+
+| | Client | Node | Stores |
+|---|---|---|---|
+| Wake-ups | 3 | Up to 2, and a share of those of its store connection | Paced by the poll loop |
+| Writes | 2 | 2 to the client, 2 shared ones to the store | Shared |
+| Reads | 2, and 2 that find nothing | The same, and shared ones | Shared |
+| Copies of the values in user space | 2 or 3 each way | 2 or 3 each way; 4 with gRPC | As with `Open` |
+
+Two raw round trips cost 150 µs on this VM when no process sleeps, and two unary grpc-go calls 510 µs. The stores take about
+100 µs, and the node's own work about 40. That makes 290 µs the floor of `dial` and `resp`, where `Open` costs 345. The floor of
+`grpc` is set by its client: grpc-go, with the benchmark's own work, takes 260 to 300 µs of the 800 that the machine has at 40,000 tx/s.
+
+| Change in the node | Result | Kept |
+|---|---|---|
+| Reads and commits are decoded and encoded without generated structs, and calls run on reused goroutines | Allocation fell from 16% of the profile to 7%, and stack growth from 5% to under 1%. System calls are now half of it, and the two writes to the client alone 31%. | Yes |
+| Reused buffers for gRPC bodies | They were 23% of its allocated bytes. Not timed. | Yes |
+| The stores' poll loop on the API port | 110 µs against 112, one run each at 6,000 tx/s per node. A busy node already batches by itself. | No |
+| One thread per node instead of two | 81 against 104 µs in one pair of runs, but no spare thread for a burst | As a flag only |
+| Serving the API inside the store process | Not built. It would save the node's store connection, about 15% of its profile, but not the writes to clients, and would put untrusted connections and their garbage into the process that holds the log and the sequencer. | No |
