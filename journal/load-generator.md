@@ -53,8 +53,12 @@ Ten single-thread nodes at 150 tx/s each for 20 s, on a loaded machine, one run 
 
 The first guess was that the heap decides the 40 MB target. It does not: a node had 7 MB of
 anonymous memory and 33 MB of pages of the 49 MB binary, which all processes share. The report gives
-both. Single-thread nodes use 100. Nodes with several threads and the sequencer use 200, which was not
+both. Single-thread nodes use 100 if there are 64 or more. The sequencer uses 200, which was not
 compared with other values.
+
+The rule was first "one thread", which also covered 16 busy nodes on 12 cores. At 7,000 tx/s per node, the
+collector then took a tenth of the node's CPU, so they now use 400 like the peers' clients
+([figures](commit-path.md#the-result-on-one-machine)).
 
 ## Does the check fail when it should?
 

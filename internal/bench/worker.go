@@ -26,11 +26,12 @@ const connectTimeout = 20 * time.Second
 
 // Runtime settings of a worker. See journal/load-generator.md.
 const (
-	// A node with one thread is one of many and allocates little, so it keeps Go's default, which
-	// saves 4 MB. A client of the network API allocates several times as much.
-	singleThreadGCPercent = 100
-	busyGCPercent         = 400
-	sequencerGCPercent    = 200
+	// A single-thread node among minIdleNodeCount or more allocates little, so it keeps Go's default, which
+	// saves 4 MB. One of fewer nodes, or a client of the network API, allocates several times as much.
+	minIdleNodeCount   = 64
+	idleGCPercent      = 100
+	busyGCPercent      = 400
+	sequencerGCPercent = 200
 	// maxSequencerProcs avoids the idle spinning of more threads than the pipeline can use.
 	maxSequencerProcs = 8
 )
@@ -103,8 +104,8 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	// The coordinator sets GOMAXPROCS in the environment, so that no extra thread is ever created.
 	nodeProcs, nodeGCPercent := runtime.GOMAXPROCS(0), busyGCPercent
-	if nodeProcs == 1 && !config.Connection.isRemote() {
-		nodeGCPercent = singleThreadGCPercent
+	if nodeProcs == 1 && config.Workload.NodeCount >= minIdleNodeCount && !config.Connection.isRemote() {
+		nodeGCPercent = idleGCPercent
 	}
 	busy := &busyWork{}
 	configureRuntime := func(isSequencing bool) {
