@@ -114,9 +114,47 @@ target of half the latency is missed: the median gained about a tenth, and the p
 
 A mean read still takes 23 to 29 ms and a mean commit 29 to 32 ms, while the stores use 2 of their 8 cores. By the
 kernel's TCP counter a store without a penalty receives about 60,000 segments per second, as it did at `6c00ec4`.
-That is not reconciled with the 22,000 packets above, and is the first thing to look at. Two to five of the
+That looked like waste beside the 22,000 packets above, but three quarters of them belong to the tunnel between these VMs. Two to five of the
 twelve stores had a slowness penalty at the end of a run, and nodes changed their store 350 to 750
 times per minute, against 20 to 43 at `6c00ec4`. Whether those moves help was not measured by itself.
+
+## The result on one machine
+
+[docs/performance.md](../docs/performance.md) has the runs of `630c42d`. The three runs at the highest rates were a
+bisection, so each rate ran once.
+
+| Target | Result |
+|---|---|
+| Unpinned: p99 under 50 ms and a third of `6c00ec4`'s | 60, 22 and 21 ms against 958, 55 and 62: ratios of 0.06, 0.40 and 0.33 |
+| 1,000 nodes: p99 under 50 ms | 70, 17 and 38 ms |
+| 400 nodes: 120,000 tx/s | 90,000; `6c00ec4` had 80,000 on another day |
+| At most 4.2 packets per transaction | 5.0 at 80,000 tx/s and 4.4 at 90,000; 5.4 unpinned at 60,000 |
+| 16 nodes: 180,000 tx/s | 135,000; `6c00ec4` had a p99 of 58 ms at that rate on another day |
+
+Both rates are near the roofline of these CPUs. 120,000 tx/s at the 269 µs measured at 100,000 needs 32.3 of the 32
+cores, and 180,000 at 169 µs needs 30.4, while a p99 of 50 ms has not held above 80% utilization. The targets need
+a fifth and a sixth less CPU, and the profiles have no part of that size that could go:
+
+| Process | Largest shares of its CPU |
+|---|---|
+| One of 400 nodes | System calls 23%, of which `epoll_wait` 11%; allocation 13%; the workload itself 7%; background collection 4% |
+| One of 6 busy nodes | System calls 17%; allocation 13%; the workload itself 10%; collection 10%, half of it within allocation |
+| A store | Applying writes to the row cache 24%, mostly cache misses; system calls 18%; reads 13%; the sequencer 8%; summaries 5% |
+
+Collection was the one avoidable share. 6 single-thread nodes at 42,000 tx/s, three runs of 5 s each in turn. Other
+programs kept the machine busy, so only the shares, from the profile of the last run, mean much:
+
+| Change | Collector's share | Node CPU per transaction, µs |
+|---|---|---|
+| None | 10.4% | 62, 73, 73 |
+| The node reuses the buffer of the encoded entry, a fifth of its allocated bytes | 9.3% | 86, 72, 68 |
+| Also GOGC 400 instead of 100, which is a [setting of the benchmark](load-generator.md#memory) | 1.4% | 69, 65, 59 |
+
+The sustained rates were not measured again after these two changes. Two thirds of what a node still allocates are
+the reply and the items of a read, which the caller owns.
+
+At 180,000 tx/s offered, 16 nodes committed 114,000, a quarter less than their peak, and their CPU per commit rose from
+68 to 102 µs. In a profile of an overloaded node the collector took 21%, and scanning stacks 9%.
 
 ## Not tried
 

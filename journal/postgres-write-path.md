@@ -67,6 +67,10 @@ behind the flush's WAL, 45 to 70 MB/s, written three times to one disk.
   to over 400 MB/s. This took five runs to find, because the swings looked like interference from other work.
 - **Full-page writes.** After a checkpoint starts, WAL rises to 170 MB/s for several seconds, with LZ4.
 - **Steal.** In the 60 s run the host took 0.4 to 2.9 cores from the VM.
+- **The load before the run.** Runs of 60 s at 7,000 to 10,000 tx/s with 1,000,000 players had 3 to 11 slow seconds, with stalls
+  of 0.7 to 1.2 s. In a run of 45 s at 8,000 tx/s on a busy machine, the flush wrote 6.7 million rows, where the run's
+  transactions explain 2.3 million, and the disk took 73 kB per transaction. The rest was the backlog of the load, which
+  the warm-up of 3 s does not outlast. Whether a longer warm-up removes the stalls was not measured.
 
 ## Not tried
 
