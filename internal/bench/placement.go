@@ -20,13 +20,17 @@ type placement struct {
 	hasManyNodes bool
 }
 
-func newPlacement(nodeCores, nodeCount int, cpus []int) placement {
+func newPlacement(nodeCores, nodeCount int, transport string, cpus []int) placement {
 	hasManyNodes := nodeCount >= 2*len(cpus)
 	if nodeCores == AutomaticNodeCores && len(cpus) >= minPartitionedCPUs {
 		// A few busy nodes coalesce their messages, and need less CPU than many that sleep.
 		nodeCores = min(nodeCount, len(cpus)*3/8)
 		if hasManyNodes {
 			nodeCores = len(cpus) / 2
+		}
+		// These clients need no more CPU than nodes do, and the API nodes join the stores.
+		if hasManyNodes && (transport == transportDial || transport == transportRESP) {
+			nodeCores = len(cpus) * 15 / 32
 		}
 		if nodeCount >= denseNodesPerCPU*len(cpus) {
 			nodeCores = len(cpus) * 9 / 16

@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 	}()
 	if !options.isExternal() {
 		cpus := devcluster.ListCPUs()
-		r.placement = newPlacement(options.NodeCores, options.NodeCount, cpus)
+		r.placement = newPlacement(options.NodeCores, options.NodeCount, options.Connection.Transport, cpus)
 		devcluster.SetAffinity(r.placement.serviceCPUs)
 		defer devcluster.SetAffinity(cpus)
 	}

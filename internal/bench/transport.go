@@ -19,6 +19,7 @@ import (
 const TransportEmbedded = "embedded"
 
 const (
+	transportDial = "dial"
 	// By default there is one "seqkv node" per clientsPerAPINode clients, and at least minAPINodeCount.
 	clientsPerAPINode = 50
 	minAPINodeCount   = 4
@@ -38,7 +39,7 @@ type transport struct {
 }
 
 var transports = map[string]transport{
-	"dial": {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
+	transportDial: {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
 		return client.Dial(ctx, config)
 	}},
 	"grpc": {getAPIAddress, func(ctx context.Context, config client.Config) (client.Backend, error) {
