@@ -32,6 +32,17 @@ packages that must not import each other, and `admin` keeps the controller out o
   so it still runs the production encoder, decoder and replay.
 - The protobuf messages `Holdings` and `Vote` keep their names, because `buf breaking` refuses a rename.
 
+## What still exists more than once
+
+| Mechanism | Why it stays |
+|---|---|
+| The barrier's three paths, behind one interface | A replica's own read index is the fastest with three stores. The probe saves the other stores a round trip. The read index of a peer serves a store that reaches only followers, and stores of protocol 3 ask for it. |
+| Liveness in `consensus`, in `membership` and in a node's link | Raft's must work before there is a topology, and runs on the ticks of a state machine without I/O. A node sees only its own store. Reads, streams, placement and leadership share that of `membership`. |
+| Fault rounds in `test/harness` and in the simulation | `test/faultplan` has their common types and the choice of a round. Injecting and healing differ: real heals block and fail, and simulated ones must not wait. |
+
+`deadcode ./...` lists `bench.DialNodes`, `wire.ReadFrame`, `wal.Image` and the faults of `pgcluster`. Tests of other
+packages call them, and they need unexported parts of their own. With `-test` it lists nothing.
+
 ## Method and checks
 
 The parts were first decoupled inside the one package, where the compiler checks every edit. A program on

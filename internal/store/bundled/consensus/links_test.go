@@ -16,7 +16,7 @@ func TestLinkBacksOffFromPeerThatClosesAtOnce(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	var acceptCount atomic.Int32
 	closed := c.replicas[1]
-	require.NoError(t, closed.Log.Close())
+	require.NoError(t, closed.Close())
 	start := time.Now()
 	closed.Log.config.Endpoint.Handle(getServiceName(closed.config.Group), func(*wire.Conn) { acceptCount.Add(1) })
 	require.Eventually(t, func() bool {
