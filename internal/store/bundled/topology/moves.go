@@ -115,10 +115,11 @@ func (p *Planner) newRound(
 		highest, lowest := slices.MaxFunc(r.processes, getShare), slices.MinFunc(r.processes, getShare)
 		high, low := highest.share[dimension], lowest.share[dimension]
 		r.isUneven[dimension] = isDifferenceSignificant(high, low, splitTolerance)
-	}
-	p.unevenLoadRounds++
-	if !r.isUneven[dimensionLoad] {
-		p.unevenLoadRounds = 0
+		if dimension == dimensionLoad && !isDifferenceSignificant(high, low, tolerance) {
+			p.unevenLoadRounds = 0
+		} else if dimension == dimensionLoad {
+			p.unevenLoadRounds++
+		}
 	}
 	return r
 }
