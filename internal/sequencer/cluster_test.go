@@ -51,6 +51,7 @@ type node struct {
 	isSequencing bool
 	// isPaused holds every message from and to the node, and areCommitsHeld only its commits.
 	isPaused, areCommitsHeld bool
+	updateLatency            time.Duration
 }
 
 func startCluster(t *testing.T, partitionCount int) *cluster {
@@ -147,6 +148,12 @@ func (c *cluster) enqueue(partition int, t txn.Transaction) {
 
 // startNode returns once the new node is the holder or a ready standby.
 func (c *cluster) startNode(priority uint32) *node {
+	n := c.addNode(priority)
+	c.waitUntil(time.Second, func() bool { return n.isHolder() || n.isReadyStandby() })
+	return n
+}
+
+func (c *cluster) addNode(priority uint32) *node {
 	n := &node{cluster: c}
 	c.change(func() {
 		n.candidate = &pb.Candidate{
@@ -159,7 +166,6 @@ func (c *cluster) startNode(priority uint32) *node {
 		c.nodes = append(c.nodes, n)
 		c.arbiter.AddCandidate(n.candidate)
 	})
-	c.waitUntil(time.Second, func() bool { return n.isHolder() || n.isReadyStandby() })
 	return n
 }
 
@@ -199,6 +205,10 @@ func (c *connection) isRunning() bool { return !c.isPaused }
 func (c *connection) Close() { c.cancel() }
 
 func (c *connection) Update(ctx context.Context, update *pb.Update) (state *pb.State, err error) {
+	var latency time.Duration
+	if c.change(func() { latency = c.updateLatency }); latency > 0 {
+		time.Sleep(latency)
+	}
 	if waitErr := c.waitFor(ctx, c.isRunning, func() { state, err = c.store.Update(update) }); waitErr != nil {
 		return nil, waitErr
 	}

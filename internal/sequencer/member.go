@@ -22,6 +22,9 @@ type Log interface {
 	Close()
 }
 
+// repeatedOfferInterval exceeds the time after which a store repeats an offer that no candidate has accepted.
+const repeatedOfferInterval = time.Second
+
 // Config configures a Member. The functions are called by one goroutine at a time.
 type Config struct {
 	Candidate *pb.Candidate
@@ -49,8 +52,10 @@ type Member struct {
 	// hasOffer says that an offer arrived before the first view or during an attempt.
 	hasOffer   bool
 	isShutDown bool
-	// penalty belongs to the goroutine of driver.
+	// penalty belongs to the goroutine of driver, if there is one.
 	penalty machine.Penalty
+	// lastOfferTime is when an offer was last accepted or ignored.
+	lastOfferTime time.Time
 }
 
 // New returns a Member without a lease slot.
@@ -94,8 +99,14 @@ func (m *Member) startIfOffered() {
 	if !m.hasOffer || m.driver != nil || m.view == nil || m.isShutDown {
 		return
 	}
+	isRepeated := time.Since(m.lastOfferTime) < repeatedOfferInterval
+	m.hasOffer, m.lastOfferTime = false, time.Now()
+	if m.penalty.IsActive() && !isRepeated {
+		// No holder would hand over to this node, so the other candidates get their offers first.
+		return
+	}
 	d, view := newDriver(m.config), m.view
-	m.driver, m.hasOffer = d, false
+	m.driver = d
 	go func() {
 		d.run(view, &m.penalty)
 		m.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 var (
@@ -158,6 +159,25 @@ func TestHigherPriorityTakesOverOnceReady(t *testing.T) {
 		c.waitUntil(2*time.Second, func() bool { return high.isHolder() && low.isReadyStandby() })
 		time.Sleep(3 * leaseDuration)
 		require.EqualValues(t, 2, c.getState().Epoch)
+	})
+}
+
+// A standby with a penalty would keep the next slow holder from handing over.
+func TestNodeThatWasSlowIsTheLastChoiceOfStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.change(func() { c.store.State.ClusterVersion = wire.ClusterVersion4 })
+		slow, standby, spare := c.startNode(1), c.startNode(1), c.addNode(1)
+		c.change(func() {
+			// The latest registration gets the first offer.
+			c.arbiter.RemoveCandidate(slow.candidate)
+			c.arbiter.AddCandidate(slow.candidate)
+			standby.updateLatency, slow.updateLatency = time.Millisecond, 50*time.Millisecond
+		})
+		c.waitUntil(5*time.Second, func() bool { return standby.isHolder() && spare.isReadyStandby() })
+		c.change(func() { c.arbiter.RemoveCandidate(spare.candidate) })
+		spare.member.Shutdown(t.Context())
+		c.waitUntil(2*time.Second, slow.isReadyStandby)
 	})
 }
 

@@ -32,6 +32,9 @@ const (
 // Penalty is what a node remembers between its Machines of having been slow. The zero value is no penalty.
 type Penalty struct{ renewalCount, remainingCount int }
 
+// IsActive reports whether the node would report itself as slow in the standby slot.
+func (p *Penalty) IsActive() bool { return p.remainingCount > 0 }
+
 // slowness is the part of a Machine that compares its latency with that of the other slot.
 type slowness struct {
 	// renewalStart is when the renewal in flight was sent.
@@ -56,7 +59,7 @@ func (m *Machine) getReportedLatency() int64 {
 	switch {
 	case m.state.ClusterVersion < wire.ClusterVersion4:
 		return 0
-	case m.phase == PhaseStandby && m.config.Penalty.remainingCount > 0:
+	case m.phase == PhaseStandby && m.config.Penalty.IsActive():
 		return maxLatencySample.Microseconds()
 	default:
 		return (m.roundTrip + m.lossDelay).Microseconds()
