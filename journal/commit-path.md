@@ -158,6 +158,8 @@ At 180,000 tx/s offered, 16 nodes committed 114,000, a quarter less than their p
 
 ## Not tried
 
+- Timing a node's late requests without Go timers. By `perf`, the runtime's monitor thread takes 4% of the CPU of one of
+  400 nodes, probably because it wakes for each 20 ms timer. A game server has timers of its own, so only the benchmark would gain.
 - One connection per pair of stores. A store has about 30 busy ones to its peers, and a quarter of the
   packets on them are bare acknowledgements. It would save perhaps a fifth of all its packets.
 - Resolving the entries of other partitions before they are durable. A batch would then be committed only
