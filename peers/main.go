@@ -73,7 +73,8 @@ func runCommand(ctx context.Context, arguments []string) error {
 func parseOptions(arguments []string) (*options, error) {
 	o := &options{}
 	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
-	systems := flags.String("systems", "seqkv,postgres,valkey", "systems to measure; the others keep their rows in the output directory")
+	systems := flags.String("systems", "seqkv,postgres,valkey",
+		"systems to measure; the others keep their rows in the output directory")
 	flags.IntVar(&o.playerCount, "players", workload.GetDefaultPlayerCount(0), "number of players")
 	flags.IntVar(&o.processCount, "nodes", 16, "number of client processes")
 	flags.Float64Var(&o.initialRate, "rate", 2000, "first offered rate of each search")
@@ -98,10 +99,12 @@ func parseOptions(arguments []string) (*options, error) {
 	switch {
 	case flags.NArg() > 0:
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
-	case o.processCount < 1 || o.processCount > min(o.postgresConnectionCount, o.valkeyConnectionCount, o.respConnectionCount):
+	case o.processCount < 1 ||
+		o.processCount > min(o.postgresConnectionCount, o.valkeyConnectionCount, o.respConnectionCount):
 		return nil, fmt.Errorf("--nodes is %d, expected from 1 to the connection counts", o.processCount)
 	case !(o.initialRate >= 1) || o.duration < time.Second || o.warmup < 0:
-		return nil, fmt.Errorf("--rate is %g, --duration %s and --warmup %s, expected at least 1, 1s and 0s", o.initialRate, o.duration, o.warmup)
+		return nil, fmt.Errorf("--rate is %g, --duration %s and --warmup %s, expected at least 1, 1s and 0s",
+			o.initialRate, o.duration, o.warmup)
 	}
 	return o, (&workload.Spec{Name: workload.Trade, PlayerCount: o.playerCount}).Validate()
 }
@@ -158,7 +161,8 @@ func compareSystems(ctx context.Context, options *options) error {
 			return err
 		}
 	}
-	return errors.Join(printSummary(os.Stdout, rows), writePlot(filepath.Join(options.outputDirectory, plotFileName), rows))
+	return errors.Join(printSummary(os.Stdout, rows),
+		writePlot(filepath.Join(options.outputDirectory, plotFileName), rows))
 }
 
 // measureSystem returns the steps of one search, whose answer check has passed.

@@ -88,13 +88,19 @@ func loadPeer(ctx context.Context, deployment *deployment, pool pool, playerCoun
 	return deployment.finishLoad(ctx)
 }
 
-func searchPeerRate(ctx context.Context, directory string, options *options, config workerConfig) (results []loadgen.Result, err error) {
+func searchPeerRate(
+	ctx context.Context,
+	directory string,
+	options *options,
+	config workerConfig,
+) (results []loadgen.Result, err error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	workerPool, err := loadgen.StartWorkerPool(ctx, loadgen.WorkerPoolOptions{
-		Command: []string{binary, workerArgument}, Environment: []string{fmt.Sprint("GOMAXPROCS=", bench.GetDefaultProcs(options.processCount)), "GOGC=400"},
+		Command:     []string{binary, workerArgument},
+		Environment: []string{fmt.Sprint("GOMAXPROCS=", bench.GetDefaultProcs(options.processCount)), "GOGC=400"},
 		WorkerCount: options.processCount, FirstNumber: 1, LogDirectory: directory, Seed: config.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) { worker.Config = config },
 	})
@@ -130,11 +136,22 @@ func searchPeerRate(ctx context.Context, directory string, options *options, con
 }
 
 // forEachChunk calls process with a connection and the initial rows of each chunk of players.
-func forEachChunk(ctx context.Context, description string, pool pool, playerCount int, process func(connection, [][]byte, [][]byte) error) error {
-	chunks := bench.ChunkOptions{Description: description, Progress: os.Stderr, End: playerCount, ChunkSize: chunkPlayerCount, Concurrency: cap(pool)}
+func forEachChunk(
+	ctx context.Context,
+	description string,
+	pool pool,
+	playerCount int,
+	process func(connection, [][]byte, [][]byte) error,
+) error {
+	chunks := bench.ChunkOptions{
+		Description: description, Progress: os.Stderr, End: playerCount, ChunkSize: chunkPlayerCount,
+		Concurrency: cap(pool),
+	}
 	return bench.ForEachChunk(ctx, chunks, func(_ context.Context, first, end int) error {
 		var keys, values [][]byte
-		workload.GenerateRows(first, end, func(key, value []byte) { keys, values = append(keys, key), append(values, value) })
+		workload.GenerateRows(first, end, func(key, value []byte) {
+			keys, values = append(keys, key), append(values, value)
+		})
 		connection := <-pool
 		defer func() { pool <- connection }()
 		return process(connection, keys, values)

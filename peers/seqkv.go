@@ -32,7 +32,8 @@ func measureSeqkv(ctx context.Context, directory string, options *options) ([]lo
 	if err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--json", "--dir="+filepath.Join(directory, "cluster"),
+	command := exec.CommandContext(ctx, binary, "bench", "--workload=trade", "--json",
+		"--dir="+filepath.Join(directory, "cluster"),
 		fmt.Sprint("--nodes=", options.processCount), fmt.Sprint("--players=", options.playerCount),
 		fmt.Sprint("--warmup=", options.warmup), fmt.Sprint("--duration=", options.duration))
 	if len(options.rates) == 0 {

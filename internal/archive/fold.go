@@ -86,7 +86,8 @@ func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
 			routed := f[source].routed[partIndex]
 			for index := range routed {
 				if change := &routed[index]; change.Kind == txn.MutationDeleteRange {
-					part.ranges = append(part.ranges, &pb.Deletion{Key: bytes.Clone(change.Key), End: bytes.Clone(change.End)})
+					part.ranges = append(part.ranges,
+						&pb.Deletion{Key: bytes.Clone(change.Key), End: bytes.Clone(change.End)})
 					part.rangeBytes += len(change.Key) + len(change.End) + 2*foldedWriteBytes
 				} else {
 					part.addChange(change.hash, &change.Change, change.version)
@@ -183,7 +184,8 @@ func (f *fold) mergeRows(rows []*pb.Row) []*pb.Row {
 			return isFound
 		}
 		write := &p.writes[index]
-		row.Value, row.Version, row.ExpireTime, write.isMerged = p.getValue(write), write.version, write.expireTime, true
+		row.Value, row.Version, row.ExpireTime, write.isMerged = p.getValue(write), write.version,
+			write.expireTime, true
 		return write.version == 0
 	})
 }
@@ -240,7 +242,9 @@ func (p *foldPart) applyRanges() {
 		return index
 	}
 	search := func(key []byte) int {
-		return sort.Search(len(p.writes), func(index int) bool { return bytes.Compare(p.getKey(&p.writes[index]), key) >= 0 })
+		return sort.Search(len(p.writes), func(index int) bool {
+			return bytes.Compare(p.getKey(&p.writes[index]), key) >= 0
+		})
 	}
 	for rangeIndex, deletion := range slices.Backward(p.ranges) {
 		end := search(deletion.End)

@@ -36,14 +36,16 @@ func TestMergeIntoBaseWritesEachKeyOnce(t *testing.T) {
 				actual = append(actual, fmt.Sprintf("delete %s %s", deletion.Key, deletion.End))
 			}
 			for _, row := range dump.Rows {
-				actual = append(actual, fmt.Sprintf("%s %d bytes v%d %d", row.Key, len(row.Value), row.Version, row.ExpireTime))
+				actual = append(actual,
+					fmt.Sprintf("%s %d bytes v%d %d", row.Key, len(row.Value), row.Version, row.ExpireTime))
 			}
 			return nil
 		}
 		writes := &fold{}
 		writes.addEvents([][]byte{txn.AppendEvent(nil, &txn.Event{Version: 2, Changes: test.changes})}, 2)
 		require.NoError(t, emit(&pb.Dump{Rows: writes.mergeRows([]*pb.Row{
-			{Key: []byte("changed"), Version: 1}, {Key: []byte("deleted"), Version: 1}, {Key: []byte("kept"), Version: 1},
+			{Key: []byte("changed"), Version: 1}, {Key: []byte("deleted"), Version: 1},
+			{Key: []byte("kept"), Version: 1},
 		})}))
 		require.Equal(t, test.expectedBase, actual, name)
 		actual = nil

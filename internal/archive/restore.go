@@ -171,8 +171,9 @@ func (r *restorer) sendBatch() error {
 	now := time.UnixMicro(r.log.Now()).Truncate(time.Millisecond).UnixMicro()
 	r.next.RestoreTime = now
 	batch := &pb.Batch{
-		Epoch: r.state.Epoch, Sequence: r.state.Sequence + 1, FirstVersion: r.state.Version + 1, LastVersion: r.baseVersion,
-		Time: now, Horizon: r.horizon, MaxIdTime: max(r.state.MaxIdTime, now), Restore: r.next,
+		Epoch: r.state.Epoch, Sequence: r.state.Sequence + 1, FirstVersion: r.state.Version + 1,
+		LastVersion: r.baseVersion,
+		Time:        now, Horizon: r.horizon, MaxIdTime: max(r.state.MaxIdTime, now), Restore: r.next,
 	}
 	for _, record := range r.next.Outcomes {
 		batch.MaxIdTime = max(batch.MaxIdTime, txn.Record(record).ID().Time())

@@ -134,7 +134,8 @@ func verifyArchive(command *cobra.Command, from *locationFlags, point archive.Re
 	return &restoreSource{
 		clusterID: plan.ClusterID, minClusterVersion: wire.ClusterVersion4,
 		result: jsonObject{
-			"cluster_id": plan.ClusterID, "version": plan.Target.Version, "time": time.UnixMicro(plan.Target.Time).UTC(),
+			"cluster_id": plan.ClusterID, "version": plan.Target.Version,
+			"time": time.UnixMicro(plan.Target.Time).UTC(),
 		},
 		description: fmt.Sprintf("archive of cluster %s at %s", formatBytes([]byte(plan.ClusterID)), plan.Target),
 		restore: func(log store.Log) (uint64, error) {
@@ -158,7 +159,8 @@ func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
 func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerifyOnly bool) (*restoreSource, error) {
 	ctx, progressOutput, source := command.Context(), command.ErrOrStderr(), &restoreSource{}
 	describe := func(summary archive.Summary) {
-		source.clusterID, source.result, source.description = summary.ClusterID, newBackupJSON(summary), formatBackup(summary)
+		source.clusterID, source.result, source.description = summary.ClusterID, newBackupJSON(summary),
+			formatBackup(summary)
 	}
 	var byteCount int64
 	file, isFile := input.(*os.File)

@@ -70,8 +70,9 @@ type connection struct {
 func newConnection(server *Server, conn net.Conn, input io.Reader, handler http.Handler) *connection {
 	limits := server.Limits
 	c := &connection{
-		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits, workers: &server.workers,
-		closed: make(chan struct{}), input: input, streams: map[uint32]*stream{},
+		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits,
+		workers: &server.workers,
+		closed:  make(chan struct{}), input: input, streams: map[uint32]*stream{},
 		receiveWindow: limits.ReceiveWindowBytes, sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
 	c.changed.L = &c.mutex

@@ -20,7 +20,8 @@ func GetCursor(state *pb.State, partition uint32) uint64 {
 // applied in the current epoch. On error state is unchanged.
 func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	if batch.Epoch != state.Epoch {
-		return false, txn.ErrFenced.Withf("batch %d has epoch %d, current epoch is %d", batch.Sequence, batch.Epoch, state.Epoch)
+		return false, txn.ErrFenced.Withf("batch %d has epoch %d, current epoch is %d", batch.Sequence,
+			batch.Epoch, state.Epoch)
 	}
 	// One sequencer writes each epoch and starts after the state that its acquisition returned,
 	// so an earlier sequence number in this epoch can only be the same batch.
@@ -60,7 +61,8 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 }
 
 func checkContinuity(state *pb.State, batch *pb.Batch) error {
-	if batch.Sequence != state.Sequence+1 || batch.FirstVersion != state.Version+1 || batch.LastVersion < state.Version {
+	if batch.Sequence != state.Sequence+1 || batch.FirstVersion != state.Version+1 ||
+		batch.LastVersion < state.Version {
 		return txn.ErrBatchGap.Withf("batch %d with versions %d to %d does not follow batch %d at version %d",
 			batch.Sequence, batch.FirstVersion, batch.LastVersion, state.Sequence, state.Version)
 	}
@@ -69,7 +71,8 @@ func checkContinuity(state *pb.State, batch *pb.Batch) error {
 	}
 	var seenPartitions uint64
 	for _, span := range batch.Spans {
-		if span.Partition >= MaxPartitions || seenPartitions&(1<<span.Partition) != 0 || span.Start != GetCursor(state, span.Partition) {
+		if span.Partition >= MaxPartitions || seenPartitions&(1<<span.Partition) != 0 ||
+			span.Start != GetCursor(state, span.Partition) {
 			return txn.ErrBatchGap.Withf("batch %d starts partition %d at position %d, cursor is %d",
 				batch.Sequence, span.Partition, span.Start, GetCursor(state, span.Partition))
 		}
@@ -119,7 +122,8 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		state.Standby = renewed
 	case pb.Update_KIND_ACQUIRE:
 		if update.Epoch != state.Epoch || state.Restoring {
-			return txn.ErrFenced.Withf("expected epoch %d, found epoch %d with restoring=%t", update.Epoch, state.Epoch, state.Restoring)
+			return txn.ErrFenced.Withf("expected epoch %d, found epoch %d with restoring=%t", update.Epoch,
+				state.Epoch, state.Restoring)
 		}
 		if occupied != nil {
 			*occupied = nil
@@ -127,7 +131,8 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		state.Epoch, state.Holder = state.Epoch+1, renewed
 	case pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
 		if occupied == nil || (update.Renewal != 0 && update.Renewal != (*occupied).Renewal) {
-			return txn.ErrFenced.Withf("node %q has no lease slot with renewal %d", update.GetCandidate().GetName(), update.Renewal)
+			return txn.ErrFenced.Withf("node %q has no lease slot with renewal %d",
+				update.GetCandidate().GetName(), update.Renewal)
 		}
 		if *occupied = renewed; update.Kind == pb.Update_KIND_VACATE {
 			*occupied = nil
@@ -136,7 +141,8 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		state.ClusterVersion = max(state.ClusterVersion, update.ClusterVersion)
 	case pb.Update_KIND_BEGIN_RESTORE:
 		if state.Version != 0 || state.MaxIdTime != 0 {
-			return txn.ErrFenced.Withf("restore requires a new cluster, but this one has outcomes and is at version %d", state.Version)
+			return txn.ErrFenced.Withf(
+				"restore requires a new cluster, but this one has outcomes and is at version %d", state.Version)
 		}
 		state.Epoch, state.Holder, state.Restoring = state.Epoch+1, nil, true
 	case pb.Update_KIND_ADVANCE_CLOCK:

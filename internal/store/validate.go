@@ -58,7 +58,8 @@ func validateResults(batch *pb.Batch) error {
 		}
 		record = txn.AppendRecord(record[:0], txn.ID{}, txn.Hash{}, status, 0, 0, detail)
 		if _, err := record.Decode(); err != nil || status == txn.StatusDeferred {
-			return fmt.Errorf("result %d has status %d and a malformed detail of %d bytes", resultCount, status, len(detail))
+			return fmt.Errorf("result %d has status %d and a malformed detail of %d bytes", resultCount,
+				status, len(detail))
 		}
 	}
 	if resultCount != entryCount {

@@ -58,7 +58,8 @@ func TestWinnerWithMismatchedAddResultsIsNotApplied(t *testing.T) {
 	put := txn.Mutation{Kind: txn.MutationPut, Key: []byte("a"), Value: []byte("1")}
 	add := txn.Mutation{Kind: txn.MutationAdd, Key: []byte("b"), Delta: 2}
 	for _, mutations := range [][]txn.Mutation{{put}, {put, add, add}} {
-		entries[1] = txn.EncodeEntry(&txn.Transaction{ID: txn.ID{1}, IdempotencyKey: []byte("k"), Mutations: mutations}, 1)
+		entries[1] = txn.EncodeEntry(
+			&txn.Transaction{ID: txn.ID{1}, IdempotencyKey: []byte("k"), Mutations: mutations}, 1)
 		var changes Changes
 		require.ErrorIs(t, changes.Expand(batch, entries), txn.ErrMalformed)
 	}

@@ -46,7 +46,8 @@ func (g *Gateway) Enqueue(entry txn.Entry, done func(error)) {
 	g.entries.add(pendingEntry{entry, done}, func(pendingBytes int64) error {
 		switch depth, retained := int64(g.getQueueDepth()), g.replica.Load().getRetainedBytes(); {
 		case exceeds(pendingBytes, maxPendingBytes):
-			return txn.ErrOverloaded.Withf("%d bytes are waiting for PostgreSQL, limit is %d", pendingBytes, maxPendingBytes)
+			return txn.ErrOverloaded.Withf("%d bytes are waiting for PostgreSQL, limit is %d",
+				pendingBytes, maxPendingBytes)
 		case exceeds(depth, maxQueueDepth):
 			return txn.ErrOverloaded.Withf("queue has %d entries, limit is %d", depth, maxQueueDepth)
 		case exceeds(retained, g.getRetentionLimit()):
@@ -77,7 +78,8 @@ func (g *Gateway) Commit(batch *pb.Batch, done func(error)) {
 	}
 	g.batches.add(pendingBatch{batch, marshal(batch), done}, func(pendingBytes int64) error {
 		if pendingBytes > maxPendingBytes {
-			return txn.ErrUnavailable.Withf("%d bytes of batches are waiting for PostgreSQL, limit is %d", pendingBytes, maxPendingBytes)
+			return txn.ErrUnavailable.Withf("%d bytes of batches are waiting for PostgreSQL, limit is %d",
+				pendingBytes, maxPendingBytes)
 		}
 		return nil
 	})
@@ -85,7 +87,12 @@ func (g *Gateway) Commit(batch *pb.Batch, done func(error)) {
 
 // appendRecord calls a procedure whose leading parameters are the time and the token. finish is
 // called when the record is confirmed or its fate is unknown, unless the fence refused it.
-func (g *Gateway) appendRecord(s *session, finish func(error), call string, arguments ...any) (isRefused bool, err error) {
+func (g *Gateway) appendRecord(
+	s *session,
+	finish func(error),
+	call string,
+	arguments ...any,
+) (isRefused bool, err error) {
 	report := func(err error) {
 		if previous := g.appendError.get(); (previous == nil) != (err == nil) {
 			// The other gateways and the nodes learn of the change without delay.
@@ -157,7 +164,8 @@ func (g *Gateway) runEntryAppender() {
 			list = buffer
 		}
 		finish := func(err error) { finishAll(entries, err) }
-		if _, err := g.appendRecord(s, finish, `CALL append_entries($1, $2, $3, $4, NULL)`, list, len(entries)); err != nil {
+		if _, err := g.appendRecord(s, finish, `CALL append_entries($1, $2, $3, $4, NULL)`, list,
+			len(entries)); err != nil {
 			g.entries.failAll(err)
 		}
 		probeTimer.Reset(heartbeatInterval)
@@ -201,7 +209,8 @@ func (g *Gateway) runBatchAppender() {
 func applyBatch(state *pb.State, batch *pb.Batch, entryCount uint64) (bool, error) {
 	for _, span := range batch.Spans {
 		if batch.Epoch == state.Epoch && (span.Partition != 0 || span.Start+uint64(span.Count) > entryCount) {
-			return false, txn.ErrBatchGap.Withf("batch %d ends partition %d at position %d, but the only partition has %d entries",
+			return false, txn.ErrBatchGap.Withf(
+				"batch %d ends partition %d at position %d, but the only partition has %d entries",
 				batch.Sequence, span.Partition, span.Start+uint64(span.Count), entryCount)
 		}
 	}
@@ -238,7 +247,8 @@ func (a *batchAppender) appendLeading(batches []pendingBatch) (int, error) {
 		count = len(batches)
 	}
 	isRefused, err := g.appendRecord(a.session, func(err error) { finishAll(batches[:count], err) },
-		`CALL append_batches($1, $2, $3, $4, $5, $6, $7, $8, NULL)`, list, state.Epoch, base.Sequence, state.Sequence, state.Restoring, encodeProgress(state))
+		`CALL append_batches($1, $2, $3, $4, $5, $6, $7, $8, NULL)`, list, state.Epoch, base.Sequence, state.Sequence,
+		state.Restoring, encodeProgress(state))
 	if isRefused {
 		return 0, nil
 	}

@@ -88,14 +88,16 @@ func TestOpen(t *testing.T) {
 	t.Run("UnknownSchemaVersion", func(t *testing.T) {
 		config := newConfig(servers)
 		require.NoError(t, openGateway(t, config, "first").Close())
-		require.NoError(t, primary.Query(t.Context(), fmt.Sprintf("UPDATE %s.control SET schema_version = 2", config.Schema)))
+		require.NoError(t,
+			primary.Query(t.Context(), fmt.Sprintf("UPDATE %s.control SET schema_version = 2", config.Schema)))
 		_, err := Open(t.Context(), config)
 		require.ErrorContains(t, err, "has version 2, this release supports version 1")
 	})
 
 	t.Run("UnprivilegedRole", func(t *testing.T) {
 		config := newConfig(servers)
-		require.NoError(t, primary.Query(t.Context(), "CREATE ROLE game LOGIN PASSWORD 'secret'; CREATE SCHEMA "+config.Schema+" AUTHORIZATION game"))
+		require.NoError(t, primary.Query(t.Context(),
+			"CREATE ROLE game LOGIN PASSWORD 'secret'; CREATE SCHEMA "+config.Schema+" AUTHORIZATION game"))
 		config.URL, config.timing = fmt.Sprintf("postgres://game:secret@%s/postgres", primary.Address), fastTiming
 		_, err := Open(t.Context(), config)
 		require.ErrorContains(t, err, `GRANT pg_read_all_stats TO "game"`)
@@ -103,7 +105,8 @@ func TestOpen(t *testing.T) {
 		d := storetest.NewDriver(t, openGateways(t, config, 1))
 		d.Apply(d.NewWinner(storetest.Put("key", "value")))
 		waitForFlush(t, d)
-		waitForCondition(t, primary, fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM %s.log_0 WHERE batches IS NOT NULL)", config.Schema))
+		waitForCondition(t, primary,
+			fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM %s.log_0 WHERE batches IS NOT NULL)", config.Schema))
 		d.CheckContent()
 	})
 
@@ -115,14 +118,16 @@ func TestOpen(t *testing.T) {
 		for _, jump := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
 			config.WallClock = func() time.Time { return time.Now().Add(jump) }
 			joined := openGateway(t, config, "joined")
-			require.InDelta(t, time.Now().UnixMicro(), joined.Now(), float64(time.Minute.Microseconds()), "jump %s", jump)
+			require.InDelta(t, time.Now().UnixMicro(), joined.Now(),
+				float64(time.Minute.Microseconds()), "jump %s", jump)
 			warnings := joined.GetStatus(t.Context()).Warnings
 			require.Contains(t, fmt.Sprint(warnings), `the wall clock of store "joined"`)
 			require.NoError(t, joined.Close())
 		}
 		require.NoError(t, running.Close())
 		// With no gateway running, the wall clock still cannot move time before the log.
-		require.InDelta(t, time.Now().UnixMicro(), openGateway(t, config, "alone").Now(), float64(5*time.Minute.Microseconds()))
+		require.InDelta(t, time.Now().UnixMicro(), openGateway(t, config, "alone").Now(),
+			float64(5*time.Minute.Microseconds()))
 	})
 
 	t.Run("ConcurrentStartWithDifferentWallClocks", func(t *testing.T) {
@@ -148,7 +153,8 @@ func TestOpen(t *testing.T) {
 
 	t.Run("UnsafeSettings", func(t *testing.T) {
 		for _, setting := range [][2]string{
-			{"fsync", "off"}, {"full_page_writes", "off"}, {"synchronous_commit", "off"}, {"synchronous_commit", "local"},
+			{"fsync", "off"}, {"full_page_writes", "off"}, {"synchronous_commit", "off"},
+			{"synchronous_commit", "local"},
 			{"synchronous_commit", "remote_write"}, {standbySetting, ""},
 		} {
 			name, value := setting[0], setting[1]
