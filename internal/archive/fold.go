@@ -104,7 +104,8 @@ func (p *foldPart) routeEvents(events [][]byte, maxVersion uint64) {
 	}
 	var event txn.Event
 	for _, encoded := range events {
-		if _ = event.Decode(encoded); event.Version > maxVersion {
+		_ = event.Decode(encoded)
+		if event.Version > maxVersion {
 			return
 		}
 		for _, change := range event.Changes {
@@ -161,7 +162,8 @@ func (p *foldPart) addChange(hash uint64, change *txn.Change, version uint64) {
 		p.indexes[hash] = index
 	}
 	write := &p.writes[index]
-	if write.valueLength = int32(len(change.Value)); write.valueLength > write.valueCapacity {
+	write.valueLength = int32(len(change.Value))
+	if write.valueLength > write.valueCapacity {
 		p.storeChange(write, change)
 	} else {
 		copy(p.getValue(write), change.Value)
@@ -249,7 +251,8 @@ func (p *foldPart) applyRanges() {
 	for rangeIndex, deletion := range slices.Backward(p.ranges) {
 		end := search(deletion.End)
 		for index := findUnvisited(search(deletion.Key)); index < end; index = findUnvisited(index) {
-			if next[index] = index + 1; int(p.writes[index].rangeCount) <= rangeIndex {
+			next[index] = index + 1
+			if int(p.writes[index].rangeCount) <= rangeIndex {
 				p.writes[index].version = 0
 			}
 		}

@@ -108,7 +108,8 @@ func (p *Plan) foldLog(
 		var folding sync.WaitGroup
 		folding.Go(func() { writes.addEvents(events, p.Target.Version) })
 		err := emit(&pb.Dump{Outcomes: outcomes})
-		if folding.Wait(); err != nil || writes.getByteCount() < foldBytes {
+		folding.Wait()
+		if err != nil || writes.getByteCount() < foldBytes {
 			return err
 		}
 		return sendFold()

@@ -145,7 +145,8 @@ func (r *restorer) addRow(row *pb.Row) int {
 }
 
 func (r *restorer) addBytes(count int) error {
-	if r.nextBytes += count; r.nextBytes < maxBatchBytes {
+	r.nextBytes += count
+	if r.nextBytes < maxBatchBytes {
 		return nil
 	}
 	return r.sendBatch()

@@ -27,7 +27,8 @@ func ListRows(dump *pb.Dump) iter.Seq[*pb.Row] {
 		row := &pb.Row{}
 		for reader := txn.NewReader(dump.PackedRows); reader.Len() > 0; {
 			row.Version, row.ExpireTime = reader.ReadUvarint(), int64(reader.ReadUvarint())
-			if row.Key, row.Value = reader.ReadBytes(), reader.ReadBytes(); reader.Failed() {
+			row.Key, row.Value = reader.ReadBytes(), reader.ReadBytes()
+			if reader.Failed() {
 				yield(&pb.Row{})
 				return
 			} else if !yield(row) {

@@ -53,7 +53,8 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 			state.MaxExpireTime = max(state.MaxExpireTime, row.ExpireTime)
 		}
 	}
-	if state.CommitClock = nil; state.MaxExpireTime > state.ExpiredThrough {
+	state.CommitClock = nil
+	if state.MaxExpireTime > state.ExpiredThrough {
 		state.CommitClock = cmp.Or(batch.CommitClock.CloneVT(), &pb.CommitClock{})
 		state.CommitClock.Time = batch.Time
 	}
@@ -134,7 +135,8 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 			return txn.ErrFenced.Withf("node %q has no lease slot with renewal %d",
 				update.GetCandidate().GetName(), update.Renewal)
 		}
-		if *occupied = renewed; update.Kind == pb.Update_KIND_VACATE {
+		*occupied = renewed
+		if update.Kind == pb.Update_KIND_VACATE {
 			*occupied = nil
 		}
 	case pb.Update_KIND_FINALIZE:
