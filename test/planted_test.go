@@ -153,8 +153,8 @@ func (b plantedBug) getSource(t *testing.T) (path, content string) {
 func (b plantedBug) buildBinary(t *testing.T) string {
 	path, content := b.getSource(t)
 	directory := t.TempDir()
-	patchedPath, overlayPath, binary := filepath.Join(directory, "patched.go"), filepath.Join(directory,
-		"overlay.json"), filepath.Join(directory, "seqkv")
+	patchedPath, overlayPath, binary :=
+		filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(content, b.original, b.replacement, 1)), 0o600))

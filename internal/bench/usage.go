@@ -206,8 +206,8 @@ func (u *Usage) setDifference(before, after *snapshot, transactionCount float64)
 		}
 		return result
 	}
-	u.CPUMicroseconds, u.PerTransaction = divide(before.cpuSeconds, after.cpuSeconds,
-		1e6), divide(before.counts, after.counts, 1)
+	u.CPUMicroseconds, u.PerTransaction =
+		divide(before.cpuSeconds, after.cpuSeconds, 1e6), divide(before.counts, after.counts, 1)
 	coreSeconds := after.time.Sub(before.time).Seconds() * float64(u.CoreCount)
 	u.BusyPercent = roundToTenths(100 * (after.cpuSeconds[roleMachine] - before.cpuSeconds[roleMachine]) / coreSeconds)
 	u.StealPercent = roundToTenths(100 * (after.machine.Steal - before.machine.Steal) / coreSeconds)

@@ -101,8 +101,8 @@ func TestSeededTestsDetectPlantedBugs(t *testing.T) {
 				t.Skip("run with -planted-bugs")
 			}
 			t.Parallel()
-			modifiedPath, overlayPath := filepath.Join(t.TempDir(),
-				"modified.go"), filepath.Join(t.TempDir(), "overlay.json")
+			modifiedPath, overlayPath :=
+				filepath.Join(t.TempDir(), "modified.go"), filepath.Join(t.TempDir(), "overlay.json")
 			require.NoError(t, os.WriteFile(modifiedPath,
 				[]byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
 			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: modifiedPath}})

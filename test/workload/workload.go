@@ -218,8 +218,8 @@ func (w *worker) submitTransaction(transaction *history.Transaction) {
 
 	var race sync.WaitGroup
 	if w.hasChance(15) {
-		call, client, delay := w.pickRepetition(request), pickOne(w.generator,
-			w.clients...), time.Duration(w.IntN(3000))*time.Microsecond
+		call, client, delay :=
+			w.pickRepetition(request), pickOne(w.generator, w.clients...), time.Duration(w.IntN(3000))*time.Microsecond
 		race.Go(func() {
 			time.Sleep(delay)
 			callWithTimeout(client, call)

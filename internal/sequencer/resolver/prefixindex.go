@@ -133,8 +133,8 @@ func (x *prefixIndex) observeRange(keyRange txn.Range, windowEnd uint64) (*prefi
 	}
 	if x.candidateCount == ruleActivationCount && len(x.logs) < maxPrefixRules {
 		log := newRecordLog(max(x.limits.BucketBits-prefixLogShift, 0), x.limits.PageBits)
-		x.logs, x.candidateCount = append(x.logs,
-			&prefixLog{recordLog: log, rule: x.candidate, coveredFrom: windowEnd, lastUse: windowEnd}), 0
+		x.logs, x.candidateCount =
+			append(x.logs, &prefixLog{recordLog: log, rule: x.candidate, coveredFrom: windowEnd, lastUse: windowEnd}), 0
 	}
 	return nil, nil
 }

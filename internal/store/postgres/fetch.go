@@ -191,8 +191,8 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 	if count == 0 {
 		return
 	}
-	keys, waiters, lastWaiters := make(pgtype.FlatArray[[]byte], 0, count), make([]waiter, 0,
-		count), make(map[string]int, count)
+	keys, waiters, lastWaiters :=
+		make(pgtype.FlatArray[[]byte], 0, count), make([]waiter, 0, count), make(map[string]int, count)
 	for _, current := range lookups {
 		for _, item := range current.keys {
 			previous := lastWaiters[viewString(item.key)]

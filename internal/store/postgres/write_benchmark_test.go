@@ -35,8 +35,8 @@ func BenchmarkWrite(b *testing.B) {
 		}
 		slices.SortFunc(write.keys, bytes.Compare)
 		write.keys = slices.CompactFunc(write.keys, bytes.Equal)
-		write.values, write.versions = slices.Repeat([][]byte{make([]byte, 100)},
-			len(write.keys)), slices.Repeat([]int64{2}, len(write.keys))
+		write.values, write.versions =
+			slices.Repeat([][]byte{make([]byte, 100)}, len(write.keys)), slices.Repeat([]int64{2}, len(write.keys))
 		return write
 	}
 	writeMerged := func(s *session, write *mergedWrite) error {

@@ -92,8 +92,8 @@ func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest)
 	}
 	s.sharedCost.Add(cost)
 	group := l.open
-	group.requests, group.sessions, group.requestIDs = append(group.requests, request), append(group.sessions,
-		s), append(group.requestIDs, requestID)
+	group.requests, group.sessions, group.requestIDs =
+		append(group.requests, request), append(group.sessions, s), append(group.requestIDs, requestID)
 	if len(group.requests) == maxSharedReads {
 		l.dispatch()
 	}

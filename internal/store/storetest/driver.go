@@ -289,8 +289,8 @@ func (d *Driver) decideEntry(batch *pb.Batch, model Model, entry txn.Entry, deci
 		outcome.AddResults = model.apply(&decision.Transaction, batch.LastVersion)
 	}
 	detail := txn.AppendDetail(nil, &outcome)
-	batch.Results, batch.MaxIdTime = store.AppendResult(batch.Results, outcome.Status,
-		detail), max(batch.MaxIdTime, id.Time())
+	batch.Results, batch.MaxIdTime =
+		store.AppendResult(batch.Results, outcome.Status, detail), max(batch.MaxIdTime, id.Time())
 	d.Records[id] = txn.AppendRecord(nil, id, entry.Hash(), outcome.Status, batch.LastVersion, batch.Time, detail)
 }
 

@@ -109,8 +109,8 @@ func (p *pageReader) emitOutcomes(ctx context.Context, ids txn.Range) error {
 				if err != nil {
 					return err
 				}
-				position.Sequence, position.Version = max(position.Sequence,
-					page.Sequence), max(position.Version, page.Version)
+				position.Sequence, position.Version =
+					max(position.Sequence, page.Sequence), max(position.Version, page.Version)
 				source.buffered, source.isDone = page.Outcomes, page.Last
 			}
 			if !source.isDone {
