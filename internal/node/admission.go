@@ -29,6 +29,9 @@ const (
 	minOverloadDuration = 2 * time.Second
 	minOverloadCount    = 64
 	maxQueueDelay       = 250 * time.Millisecond
+	// In an overload, a waiter above maxWaiterAge only waits for its refusal. The backlog keeps the cluster
+	// saturated after an overload until its last waiter is admitted or that old.
+	maxWaiterAge = 1500 * time.Millisecond
 	// maxWaiterCount limits the queue of a window. Further requests only wait for their refusal.
 	maxWaiterCount = 1 << 16
 )
@@ -59,6 +62,7 @@ type window struct {
 
 type admissionWaiter struct {
 	chargedBytes int
+	arrival      time.Time
 	// isAdmitted is set before admitted is closed.
 	isAdmitted bool
 	admitted   chan struct{}
@@ -121,7 +125,8 @@ func (c *admissionController) admit(ctx context.Context, size int, isContinuatio
 
 // waitForWindow releases c.mutex while it waits.
 func (c *admissionController) waitForWindow(ctx context.Context, t ticket) error {
-	w, waiter := t.window, &admissionWaiter{chargedBytes: t.chargedBytes, admitted: make(chan struct{})}
+	w := t.window
+	waiter := &admissionWaiter{chargedBytes: t.chargedBytes, arrival: t.start, admitted: make(chan struct{})}
 	if w.waiters.Len() == 0 {
 		w.backlogStart, w.admittedCount = t.start, 0
 	}
@@ -198,7 +203,11 @@ func (w *window) narrow(t ticket) {
 func (w *window) removeCharge(chargedBytes int) {
 	for w.usedBytes -= chargedBytes; w.usedBytes < w.limitBytes && w.waiters.Len() > 0; {
 		next := w.waiters.Front()
-		if w.isOverloaded() {
+		if now := time.Now(); w.isOverloaded(now) {
+			if now.Sub(next.Value.(*admissionWaiter).arrival) > maxWaiterAge {
+				w.waiters.Remove(next)
+				continue
+			}
 			next = w.waiters.Back()
 		}
 		waiter := w.waiters.Remove(next).(*admissionWaiter)
@@ -209,8 +218,8 @@ func (w *window) removeCharge(chargedBytes int) {
 	}
 }
 
-func (w *window) isOverloaded() bool {
-	age := time.Since(w.backlogStart)
+func (w *window) isOverloaded(now time.Time) bool {
+	age := now.Sub(w.backlogStart)
 	return age > minOverloadDuration && w.waiters.Len() > max(minOverloadCount, w.admittedCount/int(age/maxQueueDelay))
 }
 
