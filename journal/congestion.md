@@ -151,5 +151,9 @@ committed 23,600. A refused arrival still costs a goroutine, its keys and its bu
 node made garbage collection a quarter of the CPU. A shorter wait does not help callers that retry, because they stay.
 The buffers of a refused attempt, 18% of the allocated bytes, are now reused; that gain was not measured.
 
+Served newest first, the backlog kept the cluster saturated for the whole 2 s of its wait after an overload.
+`TestAdmissionRefusesOnlyTheExcessAndRecovers` saw 32 ms instead of 4 at that instant, once in ten runs. In an overload,
+a request that has waited 1.5 s now only waits for its refusal.
+
 The search for a loser's blocker compared it with up to 256 active reservations, and was a third of the sequencer's
 serial stage in an overloaded `trade-all`. An index by written key took `BenchmarkLoss` from 21 to 9 µs.

@@ -86,6 +86,10 @@ the second row: the fragment that measures the idle delay shared its block with 
 window's own queue, and a barrier took 38 ms. The changes of the third row were not measured apart. The 20 ms spare
 `documents` the probes, each of which holds entries for two round trips.
 
+An overload of `documents`, in which a block took 50 ms for lack of CPU, then starved these entries: the stores refused
+23,700 in 10 s. The window had shrunk faster than its probes could raise the idle delay. It now probes in every round
+trip at its lowest limit and while that delay rises, and these entries may always be three quarters of the bytes in flight.
+
 Lowering the threshold of the large lane instead would have put a reservation and a record of its own in front of
 every larger document. It was not built.
 
@@ -97,4 +101,4 @@ Same command and machine.
 |---|---|---|
 | Commits, `--stores 6` | p50 175 ms, p99 846 ms, no failure, 14 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, the wait for storage to 24%, and later changes, among them the node's target, to none. The fix is to stream the fragments as they commit. |
 | Commits, `--flood-bytes 3500 --flood-clients 1000` | p50 108 ms, 6% refused, 5 epoch changes, before the node's target followed the rate | Nothing tells these from `trade`. By pings and by bytes in flight, a full link looks like a slow one. Only a pause of all entries would tell them apart, and that costs about as much as the handover. |
-| Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 160 to 200 ms in the first 2 s; then 68% refused, because the flood had filled the gateway's memory | The last quarter of that memory is now for small entries. The gateway's queue and its flushes are still in order. |
+| Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 160 to 200 ms in the first 2 s; then 68% refused, because the flood had filled the gateway's memory | The last quarter of that memory is now for small entries: p50 33 ms, p99 328 ms, no failure, 36 MB/s. The gateway's queue and its flushes are still in order. |

@@ -44,7 +44,7 @@ type Window struct {
 	// acknowledged, if not nil, is closed by the next acknowledgement.
 	acknowledged chan struct{}
 	// These serve TryReserve. isNearTarget says that the last delay was above half of the tolerated one.
-	isProbing, isNearTarget bool
+	isProbing, isNearTarget, isIdleDelayRising bool
 }
 
 // Fragment is bytes in flight.
@@ -92,22 +92,27 @@ func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity)
 }
 
 // TryReserve is Reserve for a caller that cannot block, and that may send several fragments as one message.
-// It does not pace, and a delay of up to toleratedDelay does not shrink w. After a failure, the caller tries
-// again when it has acknowledged a fragment. A Window serves either Reserve or TryReserve.
-func (w *Window) TryReserve(byteCount int, toleratedDelay time.Duration) (fragment Fragment, isReserved bool) {
+// It does not pace, it always admits minBytes in flight, and a delay of up to toleratedDelay does not shrink w.
+// After a failure, the caller tries again when it has acknowledged a fragment. A Window serves either Reserve
+// or TryReserve.
+func (w *Window) TryReserve(byteCount, minBytes int, toleratedDelay time.Duration) (_ Fragment, isReserved bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now := time.Now()
-	isProbeDue := w.isProbeDue(now) && w.isNearTarget
-	if w.inFlightBytes > 0 && (w.isProbing || isProbeDue || w.inFlightBytes+byteCount > w.getLimit()) {
+	now, totalBytes := time.Now(), w.inFlightBytes+byteCount
+	// At the lowest limit, the idle delay has most likely risen.
+	isProbeDue := w.isNearTarget && (w.isProbeDue(now) || w.isIdleDelayRising || w.getLimit() == minFragmentBytes)
+	if w.inFlightBytes == 0 {
+		// Fragments that follow a probe could share its message, so they wait for its acknowledgement.
+		w.isProbing = isProbeDue
+	} else if totalBytes <= minBytes {
+		w.isProbing = false
+	} else if w.isProbing || isProbeDue || totalBytes > w.getLimit() {
 		return Fragment{}, false
 	}
-	// Fragments that follow a probe could share its message, so they wait for its acknowledgement.
-	w.isProbing = isProbeDue
-	if isProbeDue || !w.isNearTarget {
+	if w.isProbing || !w.isNearTarget {
 		w.lastIdle = now
 	}
-	fragment = w.addFragment(byteCount, now, isProbeDue)
+	fragment := w.addFragment(byteCount, now, w.isProbing)
 	fragment.queueShare, fragment.toleratedDelay = targetQueueDelay, toleratedDelay
 	return fragment, true
 }
@@ -166,6 +171,7 @@ func (w *Window) Acknowledge(fragment Fragment) {
 	if fragment.isAlone {
 		// One stall must not raise the target for long.
 		w.idleDelay += (min(delay, 2*w.idleDelay+margin) - w.idleDelay) / idleSampleCount
+		w.isIdleDelayRising = delay > w.idleDelay+margin/4
 	}
 	w.isNearTarget = 2*delay > fragment.toleratedDelay
 	adjustment := adjustmentGain * (1 - float64(delay)/float64(max(w.idleDelay+margin, fragment.toleratedDelay)))

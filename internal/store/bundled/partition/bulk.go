@@ -14,6 +14,10 @@ import (
 const (
 	// toleratedLogDelay is the time to commit a block up to which the window does not shrink.
 	toleratedLogDelay = 20 * time.Millisecond
+	// Bulk entries may always be minBulkPercent of the bytes in blocks. An overload of mixed entries, which the
+	// nodes limit, would otherwise starve them.
+	minBulkPercent = 75
+	minBulkBytes   = 2 * lane.MaxSmallBytes
 	// maxBulkWait leaves proposalTimeout of a call's 5 s.
 	maxBulkWait = time.Second
 )
@@ -51,7 +55,9 @@ func (q *bulkQueue) takeOldest() bulkEntry {
 // releaseBulkEntries moves the entries for which the window has capacity into blocks. It requires e.mutex.
 func (e *Enqueuer) releaseBulkEntries() {
 	for q := &e.bulk; len(q.waiting) > 0; {
-		fragment, isReserved := q.window.TryReserve(len(q.waiting[0].entry), toleratedLogDelay)
+		byteCount := len(q.waiting[0].entry)
+		minBytes := max((e.pendingBytes+byteCount)*minBulkPercent/100, minBulkBytes)
+		fragment, isReserved := q.window.TryReserve(byteCount, minBytes, toleratedLogDelay)
 		if !isReserved {
 			if time.Since(q.waiting[0].arrival) > toleratedLogDelay {
 				e.endpoint.LaneActivity.MarkFull()

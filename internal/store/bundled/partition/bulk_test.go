@@ -115,3 +115,14 @@ func TestWaitingBulkEntriesAreRefusedAfterTimeout(t *testing.T) {
 		require.EqualValues(t, waitingCount, refusalCount.Load())
 	})
 }
+
+func TestBulkEntriesKeepTheirShareOfASlowLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newLeaderlessEnqueuer(t)
+		for range 200 {
+			e.Enqueue(newSizedEntry(2000), func(error) {})
+			e.Enqueue(newSizedEntry(5000), func(error) {})
+		}
+		require.Empty(t, e.bulk.waiting)
+	})
+}
