@@ -8,16 +8,15 @@ shift $(($# < 2 ? $# : 2))
 flood="--nodes 6 --node-cores 0 --players 100000 --rate 2000 --duration 10s"
 busy="--nodes 400 --players 1000000 --duration ${seconds}s"
 declare -A flags_by_case=(
-  [trade]="$busy --rate 60000"
-  [trade-40k]="$busy --rate 40000"
+  [trade]="$busy --rate 40000,60000,115000"
   [blobs]="$busy --rate 40000 --workload blobs"
   [market]="$busy --rate 60000 --workload market"
   [documents]="$busy --rate 60000 --workload documents"
   [trade-all]="$busy --rate 60000 --workload trade-all"
   [ranking]="$busy --rate 60000 --workload ranking"
   [popular]="$busy --rate 20000 --players 50000"
-  [peak]="$busy --rate 100000,120000 --duration 4s --warmup 2s"
-  [overload]="$busy --rate 55000 --duration 1s --event overload --overload-factor 4 --event-duration 30s --retry-refusals 2s"
+  [overload]="$busy --rate 55000 --duration 1s --retry-refusals 2s
+    --event overload --overload-factor 4 --event-duration 30s"
   [commits]="$flood --flood commits"
   [commits-5-cores]="$flood --flood commits"
   [commits-link]="$flood --flood commits --link-mbit 300"
@@ -32,9 +31,11 @@ summary='def ms: if . >= 60000 then "failed" elif . < 10 then (. * 10 | round / 
   .check as $check | (.steps // [.])[] | [
     $name, (select($check != "ok") | $check),
     if .events then .events[0].trials[0] | "\(.phases[0].committed_per_second | round)/s recovery \(.recovery_s)s"
-    else "\(.committed_per_second | round)/s p50 \(.p50_ms | ms) p99 \(.p99_ms | ms) max \(.longest_stall_ms | ms)" end,
+    else "\(.committed_per_second | round)/s p50 \(.p50_ms | ms) p99 \(.p99_ms | ms) max \(.longest_stall_ms | ms)"
+    end,
     (.results | del(.committed) | to_entries[] | "\(.key) \(.value)"),
-    (.large // empty | "large p99 \(.p99_ms | ms) tries \(.max_attempts)"), (.small // empty | "small p99 \(.p99_ms | ms)"),
+    (.large // empty | "large p99 \(.p99_ms | ms) attempts \(.max_attempts)"),
+    (.small // empty | "small p99 \(.p99_ms | ms)"),
     if .flood then .flood | "\(.goodput_mb_per_second | ms)MB/s epochs \(.epoch_changes)"
     else "cpu \(.usage.cpu_us_per_transaction.machine | round) steal \(.usage.steal_percent)" end
   ] | join(" ")'
