@@ -6,10 +6,15 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - misspell
     - unconvert
     - usetesting
   settings:
+    forbidigo:
+      forbid:
+        - pattern: \.EstimateDiskUsage
+          msg: it has a data race; use Engine.estimateSpanBytes
     # The packages of the bundled store, from the lowest to the highest, as in docs/architecture.md. Each rule
     # denies one package to those below it. An import of bundled itself is a cycle, which the compiler refuses.
     depguard:

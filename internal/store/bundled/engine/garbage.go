@@ -66,7 +66,7 @@ func (g *garbageCompactor) findSpan() (keySpan, error) {
 		span := getTableSpan(table)
 		totalBytes, isCached := g.spanBytes[table.FileNum]
 		if !isCached {
-			if totalBytes, err = e.db.EstimateDiskUsage(span.start, span.end); err != nil {
+			if totalBytes, err = e.estimateSpanBytes(span.start, span.end); err != nil {
 				return keySpan{}, err
 			}
 		}

@@ -42,7 +42,7 @@ func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 func (e *Engine) warmCache() {
 	defer warmingGauge.Dec()
 	defer e.isWarming.Store(false)
-	storedBytes, err := e.db.EstimateDiskUsage(rowKeyspace.getBounds())
+	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
 	if err != nil || e.isAbove(int64(storedBytes), 100) {
 		return
 	}

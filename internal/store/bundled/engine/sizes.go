@@ -29,11 +29,26 @@ func (e *Engine) estimateBytes(space keyspace, keyRange txn.Range) (uint64, erro
 	}
 	defer e.unpinSnapshot(s)
 	start, end := space.appendKey(nil, keyRange.Start), space.appendEnd(nil, rowcache.NormalizeEnd(keyRange.End))
-	byteCount, err := e.db.EstimateDiskUsage(start, end)
+	byteCount, err := e.estimateSpanBytes(start, end)
 	if err != nil {
 		return 0, e.reportError(err)
 	}
 	return byteCount, nil
+}
+
+// estimateSpanBytes replaces pebble.DB.EstimateDiskUsage. In Pebble 2.1.7 that updates the cached sums of a level
+// without the database's mutex, which is a data race with Metrics and with the choice of compactions.
+func (e *Engine) estimateSpanBytes(start, end []byte) (byteCount uint64, err error) {
+	if bytes.Compare(start, end) >= 0 {
+		return 0, nil
+	}
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
+	for _, tables := range levels {
+		for index := range tables {
+			byteCount += tables[index].ApproximateSpanBytes
+		}
+	}
+	return byteCount, err
 }
 
 // FindKeyAtSize returns a stored key before which keyRange has from minBytes to maxBytes, or one that is close to
