@@ -54,6 +54,9 @@ func (e *Engine) Checkpoint(ctx context.Context) (Position, error) {
 	return e.GetDurable(), err
 }
 
+// IsDiskFull reports whether the last checkpoint failed for lack of space.
+func (e *Engine) IsDiskFull() bool { return e.isDiskFull.Load() }
+
 // requestCheckpoint queues a checkpoint after the batch with sequence, or of the latest snapshot.
 func (e *Engine) requestCheckpoint(sequence *uint64, isExport bool) (*checkpointRequest, error) {
 	h := &e.history
@@ -155,6 +158,7 @@ func (e *Engine) serveCheckpointRequest(request *checkpointRequest) {
 	s, h := request.snapshot, &e.history
 	if s.stamp > e.durableStamp {
 		request.err = e.makeCheckpoint(s)
+		e.isDiskFull.Store(errors.Is(request.err, txn.ErrDiskFull))
 	}
 	if request.err == nil && request.isExport {
 		request.data = e.db.NewSnapshot()

@@ -67,7 +67,7 @@ type table struct {
 
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
-	isWarming atomic.Bool
+	isWarming, isDiskFull atomic.Bool
 
 	options Options
 	// lifetime ends when Close is called.

@@ -49,19 +49,7 @@ func (d *Store) reconcileCopies() error {
 			// The newer topology may assign what this one does not.
 			continue
 		}
-		var kept, dropped, missing topology.ExtentSet
-		for _, shard := range layout.Shards {
-			switch held := topology.FindExtent(served, shard.Extent); {
-			case held != nil && topology.IsHolder(shard.Placement, d.config.Name):
-				part := shard.Extent.CloneVT()
-				part.FromSequence, part.FromVersion = held.FromSequence, held.FromVersion
-				kept = append(kept, part)
-			case topology.IsMember(shard.Placement, d.config.Name):
-				missing = append(missing, shard.Extent)
-			case len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 || mayHaveOrphanedRows:
-				dropped = append(dropped, shard.Extent)
-			}
-		}
+		kept, dropped, missing := d.classifyShards(layout, served, mayHaveOrphanedRows)
 		dropped = append(dropped, d.prunePrefetch(layout.Shards, kept, missing)...)
 		if err := d.dropCopies(kept, dropped); err != nil {
 			return err
@@ -82,6 +70,25 @@ func (d *Store) reconcileCopies() error {
 		}
 	}
 	return context.Cause(d.ctx)
+}
+
+// classifyShards compares served with layout. With mayHaveOrphanedRows, every shard of other processes is dropped.
+func (d *Store) classifyShards(
+	layout *clusterpb.Topology, served topology.ExtentSet, mayHaveOrphanedRows bool,
+) (kept, dropped, missing topology.ExtentSet) {
+	for _, shard := range layout.Shards {
+		switch held := topology.FindExtent(served, shard.Extent); {
+		case held != nil && topology.IsHolder(shard.Placement, d.config.Name):
+			part := shard.Extent.CloneVT()
+			part.FromSequence, part.FromVersion = held.FromSequence, held.FromVersion
+			kept = append(kept, part)
+		case topology.IsMember(shard.Placement, d.config.Name):
+			missing = append(missing, shard.Extent)
+		case len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 || mayHaveOrphanedRows:
+			dropped = append(dropped, shard.Extent)
+		}
+	}
+	return kept, dropped, missing
 }
 
 // selectNextCopy returns the element of missing that has the fewest sources, but at least one, or nil.
@@ -175,19 +182,26 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 // missing one has. What every source has lost becomes the loss of the new copy. The outcomes of
 // prefetchable may be imported too.
 func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
-	d, extent := j.Store, j.extent
+	d := j.Store
 	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
-	slog.Info("copying shard", "start", string(extent.Start), "end", string(extent.End), "copied_bytes", j.copiedBytes)
+	slog.Info("copying shard", "start", string(j.extent.Start), "end", string(j.extent.End),
+		"copied_bytes", j.copiedBytes)
 	defer d.importProgress.Store(nil)
-	j.target = d.engine.NewImporter(topology.GetRange(extent))
+	j.target = d.engine.NewImporter(topology.GetRange(j.extent))
 	for lastSourceTime, hasStartedOutcomes := start, false; !j.isDone(); {
+		if err := j.narrowExtent(); err != nil {
+			return err
+		}
+		if j.isDone() {
+			break
+		}
 		if len(j.pending.Rows) == 0 && !hasStartedOutcomes {
 			hasStartedOutcomes = true
 			j.startPrefetch(prefetchable)
 		}
 		isAssigned := slices.ContainsFunc(cluster.GetTopology().Shards, func(shard *clusterpb.Shard) bool {
 			return topology.IsMember(shard.Placement, d.config.Name) &&
-				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(extent))
+				topology.GetRange(shard.Extent).Overlaps(topology.GetRange(j.extent))
 		})
 		err := j.importPass()
 		if err := j.saveProgress(); err != nil {
@@ -199,12 +213,12 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		// After a split, the sources may each have only a part of extent.
 		isSplit := !slices.ContainsFunc(
 			cluster.GetTopology().Shards,
-			func(shard *clusterpb.Shard) bool { return shard.Extent.EqualVT(extent) },
+			func(shard *clusterpb.Shard) bool { return shard.Extent.EqualVT(j.extent) },
 		)
 		if !errors.Is(err, ErrNoSource) {
 			lastSourceTime = time.Now()
 		}
-		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && d.isCopyBlocking(extent)
+		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && d.isCopyBlocking(j.extent)
 		if !isAssigned || ((isSplit || isBlocking) && errors.Is(err, ErrNoSource)) {
 			// The record of the progress must not outlast the writes to the extent.
 			if err := d.engine.SetMetadata(encodeMetadata(served, d.loss.Load(), nil)); err != nil {
@@ -214,10 +228,10 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 			if err := j.target.Close(d.ctx); err != nil {
 				return err
 			}
-			return d.engine.DropRange(d.ctx, topology.GetRange(extent))
+			return d.engine.DropRange(d.ctx, topology.GetRange(j.extent))
 		}
 		if err != nil {
-			slog.Info("copy of shard was interrupted and will resume", "start", string(extent.Start), "error", err)
+			slog.Info("copy of shard was interrupted and will resume", "start", string(j.extent.Start), "error", err)
 			wakeup.Sleep(d.ctx, importRetryDelay)
 		}
 	}
@@ -225,7 +239,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		return err
 	}
 	d.prefetch.complete = d.prefetch.complete.Merge(j.prefetched...)
-	served, loss := served.Merge(d.markComplete(extent)), addLoss(d.loss.Load(), j.skipped)
+	served, loss := served.Merge(d.markComplete(j.extent)), addLoss(d.loss.Load(), j.skipped)
 	if err := d.storeCopySet(served, loss); err != nil {
 		return err
 	}
@@ -233,7 +247,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		return err
 	}
 	d.publishCopies(served, loss)
-	slog.Info("copied shard", "start", string(extent.Start), "bytes", j.copiedBytes, "duration", time.Since(start))
+	slog.Info("copied shard", "start", string(j.extent.Start), "bytes", j.copiedBytes, "duration", time.Since(start))
 	return nil
 }
 

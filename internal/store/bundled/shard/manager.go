@@ -70,6 +70,8 @@ type Manager struct {
 	peerReadCount atomic.Int32
 	// lagSamples has the times at which batches that storage has not applied were first known.
 	lagSamples []lagSample
+	// lastReopenTime is when the engine was last closed for errDropsNeedSpace. It belongs to Run.
+	lastReopenTime time.Time
 	// usageMutex is held while the shards are measured.
 	usageMutex sync.Mutex
 
@@ -155,11 +157,17 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	if err := d.initialize(mustSkipLog); err != nil {
 		return err
 	}
+	if time.Since(m.lastReopenTime) < minReopenInterval || m.config.Directory.IsFull() {
+		if err := d.dropMovedShards(); err != nil {
+			return err
+		}
+	}
 	m.data.Store(d)
 	m.config.OnChange()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
+	tasks.Go(func() { d.cancel(m.waitForBlockedDrops(d)) })
 	tasks.Go(d.runScrubs)
 	tasks.Go(d.runPinExpiry)
 	tasks.Go(d.runSampling)

@@ -69,7 +69,8 @@ func (j *importer) startPrefetch(missing topology.ExtentSet) {
 	}
 	for _, source := range j.config.findSources(j.extent) {
 		held := slices.DeleteFunc(slices.Clone(missing), func(extent *clusterpb.Extent) bool {
-			return extent == j.extent || topology.FindExtent(j.prefetch.applied, extent) != nil ||
+			return topology.GetRange(extent).Overlaps(topology.GetRange(j.extent)) ||
+				topology.FindExtent(j.prefetch.applied, extent) != nil ||
 				topology.FindExtent(source.extents, extent) == nil
 		})
 		if len(held) > len(j.prefetched) {

@@ -17,8 +17,12 @@ type measuredShard struct {
 	growthBytes, overwrittenBytes float64
 	isAppending                   bool
 	sizeSplitKey, loadSplitKey    []byte
-	// incoming are the members that have no copy yet.
-	incoming []string
+	// incoming are the members that have measured no copy, and importers those of them that are busy importing.
+	incoming, importers []string
+	// formerMembers are the leaving processes that have a copy.
+	formerMembers []string
+	// isDegraded reports that fewer copies than replicas were measured.
+	isDegraded bool
 
 	// share is weight as a part of the mean process's, at most 1. isBusy excludes the shard from further changes in
 	// this round.
@@ -26,7 +30,7 @@ type measuredShard struct {
 	isBusy bool
 }
 
-// measureShards also reports whether all members are live and all shards have enough measured copies.
+// measureShards also reports whether all members are live and all shards were measured.
 func measureShards(
 	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage,
 ) (shards []*measuredShard, isHealthy bool) {
@@ -43,14 +47,21 @@ func measureShards(
 			if usage != nil {
 				copies = append(copies, usage)
 			}
-			if IsMember(shard.Placement, name) {
-				isHealthy = isHealthy && report != nil && !report.IsStopping && report.Loss == nil
-				if usage == nil {
-					m.incoming = append(m.incoming, name)
+			if !IsMember(shard.Placement, name) {
+				if usage != nil {
+					m.formerMembers = append(m.formerMembers, name)
 				}
+				continue
+			}
+			isHealthy = isHealthy && report != nil && !report.IsStopping && report.Loss == nil
+			if usage == nil {
+				m.incoming = append(m.incoming, name)
+			}
+			if usage == nil && report.GetImport() != nil && FindExtent(report.Extents, shard.Extent) == nil {
+				m.importers = append(m.importers, name)
 			}
 		}
-		isHealthy = isHealthy && len(copies) >= int(topology.ReplicaCount)
+		isHealthy, m.isDegraded = isHealthy && len(copies) > 0, len(copies) < int(topology.ReplicaCount)
 		m.weight[dimensionSlots] = float64(shard.Extent.SlotEnd-shard.Extent.SlotStart) / slotCount
 		m.outcomeBytes = m.weight[dimensionSlots] * float64(outcomeBytes) / float64(topology.ReplicaCount)
 		m.combineCopies(copies, float64(topology.ReplicaCount))

@@ -59,6 +59,9 @@ type model struct {
 	// garbageRounds, if set, is the period in which each process compacts the rows that were overwritten.
 	garbageRounds, round int
 
+	// copyRates has the processes that do not import at modelCopyRate.
+	copyRates map[string]float64
+
 	movedBytes  float64
 	changeCount int
 }
@@ -145,7 +148,7 @@ func (m *model) runRound(accesses ...access) {
 func (m *model) importShards() {
 	for _, process := range m.layout.Processes {
 		var kept topology.ExtentSet
-		name, budget := process.Name, modelCopyRate
+		name, budget := process.Name, cmp.Or(m.copyRates[process.Name], modelCopyRate)
 		for _, shard := range m.layout.Shards {
 			if !topology.IsHolder(shard.Placement, name) {
 				continue
@@ -219,6 +222,9 @@ func (m *model) measure() (map[string]*clusterpb.Report, map[string]*clusterpb.U
 		if name := process.Name; !m.lost[name] {
 			reports[name] = &clusterpb.Report{TopologyVersion: m.layout.Version, Extents: m.copies[name]}
 			usages[name] = &clusterpb.Usage{}
+			if m.remainingBytes[name] > 0 {
+				reports[name].Import = &clusterpb.ImportReport{}
+			}
 			for index := range m.layout.Partitions {
 				replica := &clusterpb.ReplicaReport{Partition: uint32(index), IsSettled: true}
 				reports[name].Replicas = append(reports[name].Replicas, replica)
@@ -414,6 +420,49 @@ func TestOverwrittenRowsCauseNoMoves(t *testing.T) {
 	m.checkStable(func() { m.runTrades(m.garbageRounds, 0) })
 	m.garbageRounds = 0
 	m.checkBalance()
+}
+
+func (m *model) getLargestShardBytes() (byteCount float64) {
+	for _, shard := range m.layout.Shards {
+		byteCount = max(byteCount, m.getBytes(shard.Extent))
+	}
+	return byteCount
+}
+
+func TestAppendedShardIsSplitWhileItsImporterIsStuck(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 9, 0)
+	m.copyRates = map[string]float64{"s4": 1}
+	m.loadSequentially(9e9, 3, 200)
+	require.Less(t, m.getLargestShardBytes(), 9e9/3/6)
+	m.copyRates = nil
+	m.runTrades(100, 0)
+	m.checkBalance()
+}
+
+func TestPlacementContinuesDuringRebuild(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 9, 0)
+	// This member of the first shard never completes a copy.
+	m.copyRates, m.outcomeBytes = map[string]float64{"s0": 1}, 1e6
+	delete(m.copies, "s0")
+	m.loadSequentially(9e9, 3, 200)
+	require.Less(t, m.getLargestShardBytes(), 9e9/3/6)
+	require.NotEmpty(t, m.copies["s8"])
+}
+
+func TestProcessThatLostItsStorageIsRebuiltByMany(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 12, 0)
+	m.loadSequentially(24e9, 12, 150)
+	m.runTrades(30, 0)
+	delete(m.copies, "s7")
+	roundCount := 0
+	for ; !m.isRedundant(); roundCount++ {
+		m.runTrades(1, 0)
+	}
+	t.Logf("rebuilt in %d rounds", roundCount)
+	require.Less(t, float64(roundCount), 24e9*3/12/modelCopyRate/3)
 }
 
 func TestFastWriterIsNotMoved(t *testing.T) {

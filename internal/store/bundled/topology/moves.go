@@ -33,6 +33,8 @@ const (
 	// Above maxGrowthBytes per second, only the parts that a shard leaves behind are moved. The limit is lower for a
 	// shard with most of the growth, whose move would not spread the load.
 	maxGrowthBytes, maxSoleGrowthBytes = 64 << 20, 20 << 20
+	// rebuildRounds is the time for which moves leave the copy rate to a rebuild.
+	rebuildRounds = 300
 	// maxIncomingShards limits the copies that wait for one process to import them.
 	maxIncomingShards = 4
 )
@@ -179,8 +181,10 @@ func (r *round) planMoves() (hasMoved bool) {
 	// The members of one shard may move together, but not while an earlier move is in progress.
 	movable := make(map[*measuredShard]bool)
 	for _, shard := range r.shards {
-		movable[shard] = !shard.isBusy && !r.growsTooFast(shard) &&
-			len(shard.Placement.Leaving)+len(shard.incoming) == 0
+		// A writer does not wait for a rebuild, during which it would fill its processes.
+		isSettled := len(shard.Placement.Leaving) == 0 && (len(shard.incoming) == 0 || shard.isAppending)
+		isPostponed := r.degradedRounds > 0 && r.degradedRounds < rebuildRounds && !shard.isAppending
+		movable[shard] = !shard.isBusy && !r.growsTooFast(shard) && isSettled && !isPostponed
 	}
 	for isPassProductive := slices.Contains(r.isUneven[:], true); isPassProductive; {
 		isPassProductive = false

@@ -57,6 +57,13 @@ type Planner struct {
 	smallSince map[string]int
 	// unevenLoadRounds is the number of rounds for which the load has been uneven.
 	unevenLoadRounds int
+	// degradedRounds is the number of rounds for which some shard has lacked a copy.
+	degradedRounds int
+}
+
+type plannedSplit struct {
+	shard *measuredShard
+	key   []byte
 }
 
 // copyID is a shard, by its start key, on a process.
@@ -83,8 +90,8 @@ func IsSharded(topology *clusterpb.Topology) bool {
 	return len(getShardProcesses(topology.Processes)) > int(topology.ReplicaCount)
 }
 
-// PlanRound modifies topology. reports and usages are of the live processes. While a shard lacks a copy, as during
-// a restart or a rebuild, it changes nothing. It requires cluster version 4.
+// PlanRound modifies topology. reports and usages are of the live processes. While a member is down or
+// stopping, it changes nothing. It requires cluster version 4.
 func (p *Planner) PlanRound(
 	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage,
 ) {
@@ -101,16 +108,26 @@ func (p *Planner) PlanRound(
 	isAvailable := func(name string) bool {
 		return usages[name] != nil && reports[name] != nil && !reports[name].IsStopping && !reports[name].IsDiskFull
 	}
-	planPartitions(topology, isAvailable)
+	p.degradedRounds++
+	if !slices.ContainsFunc(shards, func(shard *measuredShard) bool { return shard.isDegraded }) {
+		p.degradedRounds = 0
+		planPartitions(topology, isAvailable)
+	}
 	r := p.newRound(topology, shards, isAvailable)
 	if r == nil {
 		return
 	}
-	splitKeys := r.selectSplitKeys()
-	r.planMerges(!r.planMoves() && len(splitKeys) == 0)
-	for _, key := range splitKeys {
-		if len(topology.Shards) < maxAutomaticShards {
-			splitShard(topology, key).IsAutomatic = true
+	r.spreadRebuilds()
+	splits := r.selectSplits()
+	hasMoved := r.planMoves()
+	if p.degradedRounds == 0 {
+		r.planMerges(!hasMoved && len(splits) == 0)
+	}
+	for _, planned := range splits {
+		upper := splitShard(topology, planned.key)
+		upper.IsAutomatic = true
+		if planned.shard.isAppending {
+			r.cancelMoves(upper.Placement, planned.shard)
 		}
 	}
 }
@@ -159,9 +176,9 @@ func spreadLeaders(placements []*clusterpb.Placement) {
 	}
 }
 
-// selectSplitKeys returns a key for each shard that is too heavy, and marks those shards. Bytes always count, because
+// selectSplits returns a key for each shard that is too heavy, and marks those shards. Bytes always count, because
 // small shards are rebuilt sooner. Load and slots count only while they are uneven.
-func (r *round) selectSplitKeys() (keys [][]byte) {
+func (r *round) selectSplits() (splits []plannedSplit) {
 	for _, shard := range r.shards {
 		isHeavy := func(dimension int) bool {
 			return shard.weight[dimension] > r.splitWeight[dimension] &&
@@ -181,8 +198,10 @@ func (r *round) selectSplitKeys() (keys [][]byte) {
 		index := slices.IndexFunc(candidates, func(key []byte) bool {
 			return bytes.Compare(key, shard.Extent.Start) > 0 && GetRange(shard.Extent).Contains(key)
 		})
-		if index >= 0 && len(shard.incoming) == 0 && len(r.shards)+len(keys) < maxAutomaticShards {
-			keys, shard.isBusy = append(keys, candidates[index]), true
+		// A shard may grow faster than it is imported.
+		canSplit := len(shard.incoming) == 0 || isHeavy(dimensionBytes)
+		if index >= 0 && canSplit && len(r.shards)+len(splits) < maxAutomaticShards {
+			splits, shard.isBusy = append(splits, plannedSplit{shard, candidates[index]}), true
 			for _, name := range shard.Placement.Members {
 				// The lower part is about to lose its load.
 				if shard.isAppending {
@@ -191,7 +210,7 @@ func (r *round) selectSplitKeys() (keys [][]byte) {
 			}
 		}
 	}
-	return keys
+	return splits
 }
 
 // planMerges merges the neighbors that have long been small and have the same members. With mayMove, it moves the
