@@ -36,7 +36,7 @@ all outcomes for ever.
 | Load splits at a sixteenth of a store instead of a sixth | A prefix with 30% of the load costs 29 GB of moves instead of more than 145 GB, and they end within 200 rounds. With coarse pieces, the planner moved the cold gigabytes around them. |
 | A rebuild goes to the stores with the fewest new bytes, not the fewest bytes | With 8 empty stores added, 30 GB take 141 to 164 rounds. Before, the three empty stores of the zone got nearly all of it. |
 
-The busiest store ends at 1.00 to 1.20 times the mean in all three quantities, with 4 to 32 stores.
+The busiest store ends at 1.03 to 1.21 times the mean in all three quantities, with 4 to 32 stores.
 
 ## What failed
 
@@ -57,8 +57,44 @@ Six stores on one 32-core machine, 1 GB in one shard, 15,000 tx/s of `trade`, th
 
 A repetition showed level 0 growing from 1 to 14 sublevels while the shard was split to 74. Every split made each holder
 take a checkpoint and reopen its streams of entries, and so did every dropped copy. Splits and merges now do neither,
-and a drop takes no checkpoint. **The latency was not measured again after that**, and other causes may remain: the
-cold caches of new copies, a checkpoint per imported shard, and the compactions after a drop.
+and a drop takes no checkpoint.
 
-The slowdown of imports (`shard/pacer.go`) reached its floor within 7 s in that repetition. Its effect by itself was
-not measured, and its thresholds are guesses.
+`scripts/bench-moves.sh` then gave the figures in [scaling.md](../docs/scaling.md#moves), with no failure. For `replace`,
+alternated with 630c42d, which lacks the changes in [shard-copies.md](shard-copies.md#what-32-stores-showed) and copies at
+half the rate:
+
+| | Median p99 of a second before, ms | After | Copied in 20 s, MB |
+|---|---|---|---|
+| 630c42d | 23, 13, 11 | 34, 19, 15 | 533, 694, 668 |
+| 85efe63 | 16, 15, 13 | 37, 17, 18 | 900, 1,110, 1,143 |
+
+So the later code moves 1.6 times the bytes, and no gain in latency is shown on one machine, where a dial is nearly free
+and the 40 MB shards stay in the cache. The first pair ran on a busy host.
+
+The slowdown of imports (`shard/pacer.go`) was not measured by itself, and its thresholds are guesses.
+
+## Moves that never ended
+
+On 32 VMs with 10 GB, shards kept moving through 150 s of steady `trade`. The first guess was that load shifts with the
+routing of reads, but a shard's load is the sum over its copies. A store there writes its own size every few minutes,
+so its size follows its compactions. `TestOverwrittenRowsCauseNoMoves` gives each store such a sawtooth:
+
+| Planner | Moved in 200 rounds, of 15 GB |
+|---|---|
+| Before | 1.67 GB |
+| The smallest copy is the shard's size, a tolerance of 15%, and 45 s of writes are noise (measured together) | 0.28 GB |
+| 90 s of writes are noise | 0 |
+
+Raising the tolerance for splits too made `TestShardsAreSplitSpreadAndMergedAutomatically` time out, so that stays at
+10%. Counting the rounds of uneven load by that lower tolerance then let noise move 26 GB of large shards.
+
+## Imports that held up the planner
+
+During a load of 300 GB, a shard grew to 5.8 GB because it could not be split while it moved, and one store's rebuild of
+4 minutes stopped all placement, so that bytes reached 1.77 times the mean.
+
+- A heavy shard is now split at any time. The importer gives up what lies beyond its current shard, and the planner
+  returns the writer's part to the former members. Otherwise each new part would join the importer's backlog.
+- A rebuild postpones only the moves of shards that are not appended to, for at most 300 rounds.
+- Idle stores take the waiting shards of a store that has lost its storage. In the model, 6 GB of one of 12 stores are
+  redundant again after 40 rounds, where one importer needs 260. Those bytes are copied twice, since the store is refilled.

@@ -88,6 +88,43 @@ cluster version 4: the first release would keep the record without applying the 
 The source also leaves out the rows whose version is above the one at which the destination began to apply the extent,
 and compresses its pages. Neither was measured by itself.
 
-Copying table files was not built. A shard's rows are spread over all levels, in files that other shards share, and the
-row cache's record of empty gaps and the older base snapshots would have to learn of rows that no write made. Dividing
-a lost store among ten importers meets the target without it: 30 GB at 23 MB/s each is 130 s.
+## Importing into tables
+
+The row cache admits 15% of storage's memory per 5 s, and forces a checkpoint of every dirty row per 10%.
+
+| Option | Verdict |
+|---|---|
+| The source sends its files | Not built. A shard's rows are spread over all levels, in files that other shards share, and the copy would need a pinned snapshot and the log since. |
+| The receiver writes tables and excises their range | Not built. They would land in the last level, but excision splits tables, which Pebble 2.1 can truncate on a read error ([storage-repair.md](storage-repair.md)), and removes rows from snapshots. |
+| **The receiver writes tables and ingests them on top** | Chosen. The protocol and the format stay as they are. |
+
+An ingested table is newer than everything in Pebble, and the base snapshot does not see it. `engine/importtables.go`
+has the three rules that follow. The cache may forget that the range is empty only once the base has the drop, so each
+import begins in the cache, and one that ends within a few seconds never leaves it. That also spares small shards the
+5 s for which `Close` waits.
+
+`BenchmarkImport`, 1.4 GB into an engine with 2 GiB, three runs, both paths side by side:
+
+| Path | MB/s | CPU s/GB | Written |
+|---|---|---|---|
+| Cache | 54.8, 56.7, 54.9 | 9.1, 9.9, 9.0 | 748 MB |
+| Tables | 98.6, 95.8, 97.9 | 4.9, 5.6, 4.9 | 736 MB |
+
+The table figure includes the start in the cache and the final wait, about 10 of its 15 s. The cache's rate falls with
+the engine's memory, and the tables' does not.
+
+`TestEngineMatchesModel` imports ranges between batches, reads, checkpoints and crashes. It fails if a checkpoint does not
+ingest first, if the cache does not forget, or if reads populate the range. It missed the fourth planted bug, a merge of
+tombstones across rows that the base lacks, which has a test of its own. The simulation's shards are too small to reach
+the tables; `TestStoreWithMoreDataThanMemoryIsRebuilt` does so under the history checker.
+
+## What 32 stores showed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 34% of a store's CPU in range tombstones | An import begins with a drop. Each row then divided the deleted gap, and the checkpoint wrote a tombstone per part. The first guess, the many steps of `DropRange`, was wrong. | One tombstone per table. It does not delete the rows beside it. |
+| Storage over 1 s behind around an import | By reading: each change of the applied extents closed all entry streams, and dialed the partitions in turn. | `feed.Handover` opens the new ones first. Not measured by itself. |
+| A full disk kept 24 GB that had moved away | By reading: the drop needs a checkpoint, which had no space. | The engine restarts and makes a checkpoint of the drop alone. Excising the range in the running engine would need the metadata to be durable first, and the locks that a blocked batch holds. |
+
+The default copy rate went from 32 to 64 MiB/s by calculation. 25 GB on disk are about 45 GB of rows, the busiest of ten
+receivers gets about 6 GB, and a rebuild may be slowed to half: 360 s at the old rate, after the 60 s of `--rebuild-delay`.

@@ -40,7 +40,16 @@ understates the old cost, because its filters are scaled too.
 Index blocks are about 0.5% of the data and do not fit either, but they are partitioned, so a miss is one more
 8 KiB read per level. A larger block cache was not tried: it would come out of the row cache.
 
+## At a tenth of the size
+
+With `-divisor 10` on an idle machine, 5, 14 and 49 GB gave the figures in [storage.md](../docs/storage.md#size). The write
+amplification was that of the hundredfold model: 11.2, 15.7 and 18.2. The p99 of a cold player rose from 2.0 to 3.0 ms.
+At 15,480 tables a few are opened again, because 20,000 descriptors keep only 15,000 open.
+
 ## What stays linear
 
-Start-up takes 13 µs per table, since Pebble checks each file's size, and an open table takes 2.7 KiB. At 500 GB
-that is 0.2 s and 40 MiB. The manifest is now rotated at 4 MiB instead of 128, which bounds its replay.
+Start-up takes 9 µs per table, since Pebble lists the directory, replays the manifest and checks each file's size, and an
+open table takes 2.8 KiB. At 500 GB that is 0.17 s and 42 MiB. The manifest is rotated at 4 MiB instead of 128, which
+bounds its replay. Skipping the check of sizes would leave a truncated table to the first read that meets it, and
+larger tables would make each compaction and repair larger. Neither is worth a tenth of a second in a restart that
+replays up to 30 s of log.
