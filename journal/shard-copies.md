@@ -103,7 +103,7 @@ has the three rules that follow. The cache may forget that the range is empty on
 import begins in the cache, and one that ends within a few seconds never leaves it. That also spares small shards the
 5 s for which `Close` waits.
 
-`BenchmarkImport`, 1.4 GB into an engine with 2 GiB, three runs, both paths side by side:
+`BenchmarkImport`, 1.5 GB into an engine with 2 GiB, three runs, both paths side by side:
 
 | Path | MB/s | CPU s/GB | Written |
 |---|---|---|---|
