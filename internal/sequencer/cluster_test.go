@@ -51,7 +51,7 @@ type node struct {
 	isSequencing bool
 	// isPaused holds every message from and to the node, and areCommitsHeld only its commits.
 	isPaused, areCommitsHeld bool
-	updateLatency            time.Duration
+	renewalLatency           time.Duration
 }
 
 func startCluster(t *testing.T, partitionCount int) *cluster {
@@ -206,7 +206,7 @@ func (c *connection) Close() { c.cancel() }
 
 func (c *connection) Update(ctx context.Context, update *pb.Update) (state *pb.State, err error) {
 	var latency time.Duration
-	if c.change(func() { latency = c.updateLatency }); latency > 0 {
+	if c.change(func() { latency = c.renewalLatency }); latency > 0 && update.Kind == pb.Update_KIND_RENEW {
 		time.Sleep(latency)
 	}
 	if waitErr := c.waitFor(ctx, c.isRunning, func() { state, err = c.store.Update(update) }); waitErr != nil {

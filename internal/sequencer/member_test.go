@@ -172,7 +172,7 @@ func TestNodeThatWasSlowIsTheLastChoiceOfStandby(t *testing.T) {
 			// The latest registration gets the first offer.
 			c.arbiter.RemoveCandidate(slow.candidate)
 			c.arbiter.AddCandidate(slow.candidate)
-			standby.updateLatency, slow.updateLatency = time.Millisecond, 50*time.Millisecond
+			standby.renewalLatency, slow.renewalLatency = time.Millisecond, 50*time.Millisecond
 		})
 		c.waitUntil(5*time.Second, func() bool { return standby.isHolder() && spare.isReadyStandby() })
 		c.change(func() { c.arbiter.RemoveCandidate(spare.candidate) })
