@@ -193,5 +193,9 @@ The first run showed a pause of the leader at 812 ms; 1.2 s. The new leader's ca
 after the election, before that one acted. The new standby had never seen the holder lead, and timed it for another
 400 ms. It now compares the rank in the holder's slot with its first view.
 
+With a sequencer in its own process, 4 of 16 pauses and partitions of the store leader stalled for 280 to 710 ms instead of
+about 150 ms (20 nodes, 3,000 tx/s). That node sends no requests of its own, so when its connection was to the leader it
+learned of the election only after its next heartbeat, every 500 ms. A node with a lease slot now sends one every 50 ms.
+
 On SIGTERM the lease went to the standby and the leadership to the most current follower. When those differed, the lease
 moved again 280 ms later. The leadership now follows the lease. Neither change was measured alone.

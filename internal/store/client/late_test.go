@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,18 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// dialLateStore returns a link to a store process that answers every request after latency.
-func dialLateStore(latency time.Duration, address, service string) *wire.Conn {
+// dialLateStore returns a link to a store process that answers every request after getLatency().
+func dialLateStore(getLatency func() time.Duration, address, service string) *wire.Conn {
 	nodeEnd, storeEnd := net.Pipe()
 	go func() {
 		conn := wire.Adopt(storeEnd, service, "node")
 		defer conn.Close()
 		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
-			if frame.RequestID != 0 {
-				time.AfterFunc(latency, func() { conn.Reply(frame, &pb.View{State: &pb.State{}}, nil) })
+			if frame.Type == store.TypeUpdate {
+				conn.Reply(frame, &pb.UpdateResult{}, nil)
+			} else if frame.RequestID != 0 {
+				time.AfterFunc(getLatency(), func() { conn.Reply(frame, &pb.View{State: &pb.State{}}, nil) })
 			}
 		}
 	}()
@@ -39,7 +43,7 @@ func TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate(t *testing.T) {
 		client, err := Open(ctx, Config{
 			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b", "c"},
 			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
-				return dialLateStore(probeDuration+probeTimeout, address, service), nil
+				return dialLateStore(func() time.Duration { return probeDuration + probeTimeout }, address, service), nil
 			},
 		})
 		require.NoError(t, err)
@@ -50,5 +54,30 @@ func TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate(t *testing.T) {
 			require.NoError(t, client.CheckConnected())
 		}
 		require.Same(t, primary, client.primary.Load())
+	})
+}
+
+func TestIdleSequencerSoonLeavesPausedStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var paused atomic.Value
+		client, err := Open(t.Context(), Config{
+			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b"},
+			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+				return dialLateStore(func() time.Duration {
+					if paused.Load() == address {
+						return CallTimeout
+					}
+					return 0
+				}, address, service), nil
+			},
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		_, err = client.OpenLog().Update(t.Context(), &pb.Update{Kind: pb.Update_KIND_CLAIM_STANDBY})
+		require.NoError(t, err)
+		paused.Store(client.primary.Load().address)
+		time.Sleep(leaseCheckInterval + 2*CheckInterval)
+		require.NotEqual(t, paused.Load(), client.primary.Load().address)
 	})
 }

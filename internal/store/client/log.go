@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -19,6 +20,9 @@ const (
 	updateAttemptTimeout = 600 * time.Millisecond
 	// maxLeaseLinks limits the connections that a Log keeps for updates.
 	maxLeaseLinks = 8
+	// leaseCheckInterval is the period at which a node with a lease slot verifies its primary link. That link brings
+	// the news of an election, and has no late requests to reveal its failure if the node only sequences.
+	leaseCheckInterval = 50 * time.Millisecond
 )
 
 // Log is the store.Log of one standby or holder. Updates, batches and each stream have their own
@@ -34,8 +38,8 @@ type Log struct {
 	// leaseLinks stay open until Close, because closing one vacates the slot that it renewed.
 	leaseLinks map[string]*link
 
-	commitOnce sync.Once
-	commits    commitQueue
+	checkOnce, commitOnce sync.Once
+	commits               commitQueue
 }
 
 var _ store.Log = (*Log)(nil)
@@ -83,6 +87,7 @@ func (l *Log) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadRe
 // Update implements store.Log. It retries until ctx ends, so an update may be refused because an
 // earlier attempt applied it.
 func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) {
+	l.checkOnce.Do(func() { go l.requestChecks() })
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()
 	select {
@@ -118,6 +123,12 @@ func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) 
 	}
 	l.updateRoute.recordSuccess()
 	return answer.State, wire.DecodeError(answer.Error)
+}
+
+func (l *Log) requestChecks() {
+	for wakeup.Sleep(l.ctx, leaseCheckInterval) {
+		l.client.requestCheck()
+	}
 }
 
 // startUpdate sends update. It passes a definite result to answers, and calls fail after any other.
