@@ -88,7 +88,10 @@ window's own queue, and a barrier took 38 ms. The changes of the third row were 
 
 An overload of `documents`, in which a block took 50 ms for lack of CPU, then starved these entries: the stores refused
 23,700 in 10 s. The window had shrunk faster than its probes could raise the idle delay. It now probes in every round
-trip at its lowest limit and while that delay rises, and these entries may always be three quarters of the bytes in flight.
+trip after a sudden rise or at its lowest limit, until the idle delay has followed, and these entries may always be 60% of the bytes in flight. A first version had 75% and a floor of 64 KiB, under which no probe was
+alone, and averaged the probes: the flood of 30 kB then had p50 119 ms. A lower probe now replaces the average.
+Each store also took the queues of the others for the idle delay, which kept a delay of 79 ms in
+`TestBulkWindowsOfThreeStoresLimitTheDelayOfAFlood`. They now probe together, at multiples of 500 ms of the wall clock.
 
 Lowering the threshold of the large lane instead would have put a reservation and a record of its own in front of
 every larger document. It was not built.

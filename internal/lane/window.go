@@ -25,8 +25,9 @@ const (
 	maxAdjustment  = 0.5
 	// A busy window empties after probeRoundTrips to measure the idle delay, which it averages over
 	// idleSampleCount samples.
-	probeRoundTrips = 16
-	idleSampleCount = 4
+	probeRoundTrips     = 16
+	idleSampleCount     = 4
+	minJointProbePeriod = 500 * time.Millisecond
 )
 
 // Window limits the unacknowledged fragments on one path, such as a connection or a replicated log, to
@@ -99,8 +100,7 @@ func (w *Window) TryReserve(byteCount, minBytes int, toleratedDelay time.Duratio
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, totalBytes := time.Now(), w.inFlightBytes+byteCount
-	// At the lowest limit, the idle delay has most likely risen.
-	isProbeDue := w.isNearTarget && (w.isProbeDue(now) || w.isIdleDelayRising || w.getLimit() == minFragmentBytes)
+	isProbeDue := w.isNearTarget && (w.isJointProbeDue(now) || w.isIdleDelayRising)
 	if w.inFlightBytes == 0 {
 		// Fragments that follow a probe could share its message, so they wait for its acknowledgement.
 		w.isProbing = isProbeDue
@@ -119,6 +119,16 @@ func (w *Window) TryReserve(byteCount, minBytes int, toleratedDelay time.Duratio
 
 func (w *Window) isProbeDue(now time.Time) bool {
 	return now.Sub(w.lastIdle) > probeRoundTrips*(w.idleDelay+targetQueueDelay)
+}
+
+// isJointProbeDue follows the wall clock, so that the senders on one path empty their windows together. Each
+// would otherwise take the queues of the others for the idle delay.
+func (w *Window) isJointProbeDue(now time.Time) bool {
+	period := minJointProbePeriod
+	for period < probeRoundTrips/2*w.idleDelay {
+		period *= 2
+	}
+	return w.lastIdle.Before(now.Truncate(period))
 }
 
 func (w *Window) addFragment(byteCount int, now time.Time, isAlone bool) Fragment {
@@ -171,12 +181,27 @@ func (w *Window) Acknowledge(fragment Fragment) {
 	if fragment.isAlone {
 		// One stall must not raise the target for long.
 		w.idleDelay += (min(delay, 2*w.idleDelay+margin) - w.idleDelay) / idleSampleCount
-		w.isIdleDelayRising = delay > w.idleDelay+margin/4
 	}
-	w.isNearTarget = 2*delay > fragment.toleratedDelay
-	adjustment := adjustmentGain * (1 - float64(delay)/float64(max(w.idleDelay+margin, fragment.toleratedDelay)))
+	target := w.idleDelay + margin
+	if fragment.toleratedDelay > 0 {
+		w.scheduleProbe(fragment, delay, margin)
+		target = max(w.idleDelay+margin, fragment.toleratedDelay)
+	}
+	adjustment := adjustmentGain * (1 - float64(delay)/float64(target))
 	if adjustment < 0 || fragment.isLimited {
 		change := int(min(max(adjustment, -maxAdjustment), maxAdjustment) * float64(fragment.byteCount))
 		w.limitBytes = min(max(w.limitBytes+change, minFragmentBytes), maxWindowBytes)
+	}
+}
+
+// scheduleProbe takes the delay of a fragment of TryReserve. A sudden rise of the delay, or one that the lowest
+// limit does not end, is probed in every round trip until the idle delay has followed it.
+func (w *Window) scheduleProbe(fragment Fragment, delay, margin time.Duration) {
+	w.isNearTarget = 2*delay > fragment.toleratedDelay
+	if fragment.isAlone {
+		w.idleDelay = min(w.idleDelay, delay)
+		w.isIdleDelayRising = w.isIdleDelayRising && delay > w.idleDelay+margin/4
+	} else if 2*delay > 3*max(w.idleDelay+margin, fragment.toleratedDelay) || w.limitBytes == minFragmentBytes {
+		w.isIdleDelayRising = true
 	}
 }

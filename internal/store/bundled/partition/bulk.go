@@ -16,8 +16,7 @@ const (
 	toleratedLogDelay = 20 * time.Millisecond
 	// Bulk entries may always be minBulkPercent of the bytes in blocks. An overload of mixed entries, which the
 	// nodes limit, would otherwise starve them.
-	minBulkPercent = 75
-	minBulkBytes   = 2 * lane.MaxSmallBytes
+	minBulkPercent = 60
 	// maxBulkWait leaves proposalTimeout of a call's 5 s.
 	maxBulkWait = time.Second
 )
@@ -56,7 +55,7 @@ func (q *bulkQueue) takeOldest() bulkEntry {
 func (e *Enqueuer) releaseBulkEntries() {
 	for q := &e.bulk; len(q.waiting) > 0; {
 		byteCount := len(q.waiting[0].entry)
-		minBytes := max((e.pendingBytes+byteCount)*minBulkPercent/100, minBulkBytes)
+		minBytes := (e.pendingBytes + byteCount) * minBulkPercent / 100
 		fragment, isReserved := q.window.TryReserve(byteCount, minBytes, toleratedLogDelay)
 		if !isReserved {
 			if time.Since(q.waiting[0].arrival) > toleratedLogDelay {

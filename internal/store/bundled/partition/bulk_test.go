@@ -31,13 +31,33 @@ func newSizedEntry(valueBytes int) txn.Entry {
 	return txn.EncodeEntry(&txn.Transaction{ID: txn.NewID(1e15), Mutations: []txn.Mutation{put}}, 1)
 }
 
-// commitOldestRecord completes the first outstanding record after the time that a link of 20 MB/s needs for it.
-func commitOldestRecord(e *Enqueuer) {
-	e.proposer.mutex.Lock()
-	oldest := e.proposer.outstanding[0]
-	e.proposer.mutex.Unlock()
+// sharedLog commits the records of several enqueuers in order, over one link of 20 MB/s.
+type sharedLog struct {
+	enqueuers []*Enqueuer
+	queue     []*proposal
+	// sources has the enqueuer of each record in queue.
+	sources map[*proposal]*Enqueuer
+}
+
+func newSharedLog(enqueuers ...*Enqueuer) *sharedLog {
+	return &sharedLog{enqueuers: enqueuers, sources: map[*proposal]*Enqueuer{}}
+}
+
+func (l *sharedLog) commitOldestRecord() {
+	for _, e := range l.enqueuers {
+		e.proposer.mutex.Lock()
+		for _, item := range e.proposer.outstanding {
+			if l.sources[item] == nil {
+				l.queue, l.sources[item] = append(l.queue, item), e
+			}
+		}
+		e.proposer.mutex.Unlock()
+	}
+	oldest := l.queue[0]
 	time.Sleep(time.Duration(len(oldest.data)) * time.Second / 20e6)
-	e.proposer.complete(oldest, 0, nil, nil)
+	l.sources[oldest].proposer.complete(oldest, 0, nil, nil)
+	delete(l.sources, oldest)
+	l.queue = l.queue[1:]
 }
 
 func TestSmallEntryPassesFloodOfBulkEntries(t *testing.T) {
@@ -53,8 +73,8 @@ func TestSmallEntryPassesFloodOfBulkEntries(t *testing.T) {
 		}
 		var smallLatency time.Duration
 		e.Enqueue(newSizedEntry(100), func(error) { smallLatency = time.Since(start) })
-		for committedCount < bulkCount {
-			commitOldestRecord(e)
+		for log := newSharedLog(e); committedCount < bulkCount; {
+			log.commitOldestRecord()
 		}
 		require.Positive(t, smallLatency)
 		require.Less(t, smallLatency, 10*time.Millisecond)
@@ -62,29 +82,40 @@ func TestSmallEntryPassesFloodOfBulkEntries(t *testing.T) {
 	})
 }
 
-func TestBulkWindowHoldsTheToleratedDelayOfAFlood(t *testing.T) {
+// repeatEntry enqueues an entry again whenever it has committed.
+func repeatEntry(e *Enqueuer, entry txn.Entry, observeLatency func(time.Duration)) {
+	sent := time.Now()
+	e.Enqueue(entry, func(err error) {
+		if err == nil {
+			observeLatency(time.Since(sent))
+			repeatEntry(e, entry, observeLatency)
+		}
+	})
+}
+
+func TestBulkWindowsOfThreeStoresLimitTheDelayOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e, start := newLeaderlessEnqueuer(t), time.Now()
-		// repeatEntry enqueues an entry again whenever it has committed.
-		var repeatEntry func(valueBytes int, observeLatency func(time.Duration))
-		repeatEntry = func(valueBytes int, observeLatency func(time.Duration)) {
-			sent := time.Now()
-			e.Enqueue(newSizedEntry(valueBytes), func(err error) {
-				if err == nil {
-					observeLatency(time.Since(sent))
-					repeatEntry(valueBytes, observeLatency)
-				}
-			})
-		}
-		for range 100 {
-			repeatEntry(lane.MaxSmallBytes-100, func(time.Duration) {})
-		}
+		log := newSharedLog(newLeaderlessEnqueuer(t), newLeaderlessEnqueuer(t), newLeaderlessEnqueuer(t))
 		var longest time.Duration
-		repeatEntry(100, func(latency time.Duration) { longest = max(longest, latency) })
-		for time.Since(start) < 5*time.Second {
-			commitOldestRecord(e)
+		for _, e := range log.enqueuers {
+			for range 30 {
+				repeatEntry(e, newSizedEntry(30_000), func(time.Duration) {})
+			}
+			for range 20 {
+				repeatEntry(e, newSizedEntry(800), func(latency time.Duration) { longest = max(longest, latency) })
+			}
 		}
-		require.Less(t, longest, 2*toleratedLogDelay)
+		commitFor := func(duration, syncDelay time.Duration) {
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(syncDelay) {
+				log.commitOldestRecord()
+			}
+		}
+		// A slow disk raises the idle delay, which must fall again.
+		commitFor(2*time.Second, 10*time.Millisecond)
+		commitFor(2*time.Second, 0)
+		longest = 0
+		commitFor(3*time.Second, 0)
+		require.Less(t, longest, 5*toleratedLogDelay/2)
 	})
 }
 
@@ -120,7 +151,7 @@ func TestBulkEntriesKeepTheirShareOfASlowLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newLeaderlessEnqueuer(t)
 		for range 200 {
-			e.Enqueue(newSizedEntry(2000), func(error) {})
+			e.Enqueue(newSizedEntry(4000), func(error) {})
 			e.Enqueue(newSizedEntry(5000), func(error) {})
 		}
 		require.Empty(t, e.bulk.waiting)
