@@ -196,6 +196,9 @@ after the election, before that one acted. The new standby had never seen the ho
 With a sequencer in its own process, 4 of 16 pauses and partitions of the store leader stalled for 280 to 710 ms instead of
 about 150 ms (20 nodes, 3,000 tx/s). That node sends no requests of its own, so when its connection was to the leader it
 learned of the election only after its next heartbeat, every 500 ms. A node with a lease slot now sends one every 50 ms.
+In the next 16 trials one still took 650 ms. The new leader had a penalty from an earlier partition, and at once began a
+transfer to its predecessor, which still looked healthy. That blocked proposals for 300 ms. Such a member is now no
+successor. Two others took 310 and 330 ms, because a replica that had just returned still had the longer timeout.
 
 On SIGTERM the lease went to the standby and the leadership to the most current follower. When those differed, the lease
 moved again 280 ms later. The leadership now follows the lease. Neither change was measured alone.

@@ -147,7 +147,7 @@ func (r *replica) scheduleCampaign() {
 		})
 		r.campaignTick += int64(rank) * staggerTicks
 	}
-	if r.refusalTick != 0 && r.now-r.refusalTick < staggerTicks {
+	if r.refusalTick != 0 && r.now-r.refusalTick < 2*preVoteRetryTicks {
 		r.campaignTick -= staggerTicks
 	}
 	if r.getLocalHealth()&^healthCatchingUp != 0 {
@@ -242,8 +242,13 @@ func (r *replica) tickLeader() {
 
 // canSucceed reports whether member is a healthy voter other than this leader.
 func (r *replica) canSucceed(member *logpb.Member) bool {
-	return member.Id != r.id && !member.IsLearner && r.isActive(member) && r.getHealth(member) == 0 &&
-		r.hasResponded(member, transferTimeoutTicks)
+	if member.Id == r.id || member.IsLearner || !r.isActive(member) || r.getHealth(member) != 0 {
+		return false
+	}
+	// An election counts as a response of every member, even of the one whose silence caused it.
+	known := r.peers[member.Address]
+	isRunning := known.progressTick >= r.leaderTick || r.now-known.messageTick < streamingTimeoutTicks
+	return isRunning && r.hasResponded(member, transferTimeoutTicks)
 }
 
 func (r *replica) getMatchIndex(id uint64) (index uint64) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // startGroup returns a ready group with its leader and followers.
@@ -142,6 +144,19 @@ func TestRefusedPreVoteCostsNoStagger(t *testing.T) {
 		require.Less(t, s.now-start, 2*tickInterval, "seed %d", seed)
 		s.healAndVerify()
 	}
+}
+
+// Proposals would wait for the timeout of the transfer.
+func TestNewLeaderDoesNotHandOverToItsSilentPredecessor(t *testing.T) {
+	s, former, followers := startGroup(1, 3, "")
+	s.isolateNode(former)
+	s.requireProgress("election", func() bool { return followers[0].isLeader() || followers[1].isLeader() })
+	leader, other := followers[0], followers[1]
+	if other.isLeader() {
+		leader, other = other, leader
+	}
+	require.ErrorIs(t, leader.transferLeadership(former.name), txn.ErrUnavailable)
+	require.NoError(t, leader.transferLeadership(other.name))
 }
 
 // The limits are in simulated time, with up to 1 ms for each message and each sync.
