@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -134,4 +135,32 @@ func TestMergeOfTombstonesKeepsImportedTables(t *testing.T) {
 	page, err := e.ReadRowPage(txn.Range{}, 1<<20)
 	require.NoError(t, err)
 	require.Equal(t, rowCount, len(page.Rows))
+}
+
+// The source of an import can be ahead of the engine, which stops applying the range when the import is abandoned.
+func TestAbandonedImportLeavesNoRowOfDeletedKey(t *testing.T) {
+	for name, deletion := range map[string]store.Write{
+		"key":   {Kind: txn.MutationDelete, Key: makeKey(0)},
+		"range": {Kind: txn.MutationDeleteRange, Key: makeKey(0), Value: makeKey(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := openEngine(t, Options{})
+			applyWrites(t, e)
+			importer := newTableImporter(t, e, txn.Range{})
+			require.NoError(t, importer.Add(t.Context(), &pb.Dump{}, isNeverWritten))
+			applyWrites(t, e, deletion)
+			advanceToCheckpoint(t, e)
+			// A batch that the engine never applies has written the key again.
+			require.NoError(t, importer.Add(t.Context(), makeDump(0, 1), isNeverWritten))
+			closeImporter(t, importer)
+			require.NoError(t, e.DropRange(t.Context(), txn.Range{}))
+
+			// The key has been deleted once more before the next import.
+			importer = newTableImporter(t, e, txn.Range{})
+			require.NoError(t, importer.Add(t.Context(), makeDump(1, 1), isNeverWritten))
+			closeImporter(t, importer)
+			version, _ := readKey(t, e, makeKey(0), nil)
+			require.Zero(t, version)
+		})
+	}
 }

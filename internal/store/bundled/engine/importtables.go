@@ -18,7 +18,8 @@ import (
 //   - The cache does not know any key in the range to be absent unless a batch deleted it. It would otherwise hide
 //     the row, and ignore its delete. So it forgets what it knew, and until Close nothing in the range is cached
 //     from the base or merged with tombstones.
-//   - Close waits for a base that has all tables.
+//   - Close waits for a base that has all tables, and the cache then forgets the batches' deletes too. A table can
+//     have a later row of a deleted key, whose batch an abandoned import never applies. DropRange would skip that row.
 
 // importedTables is the rows and outcomes that an Importer has added and Pebble does not have yet.
 type importedTables struct {
@@ -136,6 +137,9 @@ func (i *Importer) Close(ctx context.Context) error {
 		return e.base.Load().stamp >= i.tables.completeStamp
 	}); err != nil {
 		return err
+	}
+	if i.usesTables {
+		e.rows.ForgetAbsence(i.start, i.end)
 	}
 	e.mergeMutex.Lock()
 	defer e.mergeMutex.Unlock()
