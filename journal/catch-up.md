@@ -37,6 +37,12 @@ fits the timeline, and `TestCopyDoesNotQueueAfterSlowSyncs` shows the effect, bu
 against 12 ms now. The window now counts only the time in flight, and shrinks in one step. The same command
 then gave 70 ms against 38 ms (one run each). So the copy still raises p99 on a slow link with a deep buffer.
 
+After 60 s at 13 MB/s of writes (14,500 tx/s) on links of 1 Gbit/s, three copies of about 520 MB ran at 81, 80 and
+92 MB/s, by the counters of the returning store's interface. That is 64 to 73% of the link. The source is the leader,
+because its log is the longest, and its link also carries the appends and the reads of half of the nodes. In one more
+run, at 10,000 tx/s, its pings became so slow that the leadership moved. Copying from a follower until the last records would spare
+it, and was not built.
+
 ## Loss of the source
 
 The answers of the peers prove one thing: the log must reach a certain position. The replica now keeps

@@ -21,7 +21,8 @@ node may be the only candidate. It reports a high latency instead, for 30 s and 
 
 With the lease on a game server whose own goroutines take all its CPU (`--event busy-sequencer`), three of nine moves
 took 11 to 22 s instead of 2.4 s. Each time the standby was an earlier victim that still reported its penalty. Such a node
-now ignores an offer unless it is repeated within a second, which happens only if nobody else took it.
+now ignores an offer unless it is repeated within a second, which happens only if nobody else took it. Ten moves then took
+2.3 to 2.5 s.
 
 With 25 ms added in each direction on loopback, the roles left a store after 2.0 s and a node with
 priority 2 after 2.3 s (`TestRolesLeaveSlowStore`, `TestLeaseLeavesSlowPreferredNode`, one run each).
