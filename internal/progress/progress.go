@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,20 +20,29 @@ const lineInterval = 5 * time.Second
 // Bytes is the unit that a bar scales to kB, MB and GB.
 const Bytes = "bytes"
 
+// lineMutex lets concurrent operations share an output.
+var lineMutex sync.Mutex
+
+func printLine(output io.Writer, format string, arguments ...any) {
+	lineMutex.Lock()
+	defer lineMutex.Unlock()
+	fmt.Fprintf(output, format, arguments...)
+}
+
 // Start shows a bar on a terminal, and otherwise writes a line now and then. total may be an
 // estimate. advance is safe for concurrent use, and finish writes the final line.
 func Start(output io.Writer, description string, total int64, unit string) (advance func(count int), finish func()) {
 	start := time.Now()
 	var done atomic.Int64
 	finish = func() {
-		fmt.Fprintf(output, "%s: %d %s in %.1f s\n", description, done.Load(), unit, time.Since(start).Seconds())
+		printLine(output, "%s: %d %s in %.1f s\n", description, done.Load(), unit, time.Since(start).Seconds())
 	}
 	if file, ok := output.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) {
 		lines := rate.NewLimiter(rate.Every(lineInterval), 1)
 		lines.Allow()
 		return func(count int) {
 			if current := done.Add(int64(count)); lines.Allow() {
-				fmt.Fprintf(output, "%s: %d of %d %s in %.1f s\n", description, current, max(total, current), unit,
+				printLine(output, "%s: %d of %d %s in %.1f s\n", description, current, max(total, current), unit,
 					time.Since(start).Seconds())
 			}
 		}, finish
