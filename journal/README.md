@@ -89,6 +89,7 @@ are in [docs/performance.md](../docs/performance.md).
 
 - [The history checker and the fault tests](history-checker.md)
 - [Simulation of the whole cluster](simulation.md)
+- [Tests that failed now and then, and the order of CI](test-reliability.md)
 - [The load generator](load-generator.md)
 - [Published figures, and those of 6c00ec4](figures.md)
 - [Comparison with PostgreSQL and Valkey](peers.md)

@@ -1,0 +1,47 @@
+# Tests that failed now and then, and the order of CI
+
+## Problem
+
+Two full runs of `.ci/run` in a row failed on different tests, and a run took over 20 minutes.
+
+## Method
+
+Each step ran in a loop on 12 cores that other work shared, at load averages of 60 to 380, and `go test ./...` on 2 such
+cores. Every failure was traced to its cause. The property tests also ran 30,000 cases each, and each fuzz test 300,000
+inputs. Neither found anything.
+
+## Causes
+
+| Failure | Cause | Fault of |
+|---|---|---|
+| `TestPostgresRollingUpgrade` | The log is kept for change feeds, for 10 minutes or 64 MiB. The test passed only if its workload wrote that much in 45 s. | Test |
+| `TestLargeReplyOnSlowLinkIsNotTakenForFailure` | A late heartbeat made the client start the reply again, without end. See [lanes](lanes.md). | Product |
+| Both tests of automatic placement | A merge needs neighbors with under 1/24 of the outcomes. Whether any existed depended on where the splits had fallen. | Test |
+| `TestBacklogOutlastsLease` on 2 cores | The proxies shared a scheduler with 20,000 goroutines, which delayed Raft heartbeats: 8 epoch changes. Without proxies, the loaded leader still handed over as a slow machine in 3 of 7 runs, as designed. | Test |
+| The contract's `Pages` | A dial timeout read as the caller's own deadline, and the test made one attempt. | Both |
+| Data race in Pebble 2.1.7 | `EstimateDiskUsage` grows a B-tree node's cached sums without the database's mutex. It needs a level of more than one node, so it was rare. A mutex of ours cannot help, because the compaction picker writes them too. `SSTables` gives the same estimate without the cache, in time linear in the number of tables. | Dependency |
+| Data race in a restore | Two goroutines wrote progress lines to one output. | Product |
+
+A profile of a slow test also showed 1,800 connections per second in a cluster of 7 stores. A process whose replica was
+closed accepted Raft links and ended them at once, and each accepted link reset the peer's backoff.
+
+## Wrong guesses
+
+- The window of the large lane was suspected of collapsing under jitter. It does not.
+- The PostgreSQL failure looked like a stuck rotation of the log tables.
+
+## Limits
+
+- Tests in real time have a load at which they fail. With 12 in-process clusters at once in one process under the race
+  detector, and two such processes on 12 shared cores, about a fifth of the tests of package `bundled` timed out. CI runs 3 per
+  process.
+- `TestFloodOnLimitedLinksKeepsTheEpochAndProgress` saw one epoch change in 36 cases, run two at a time on 6 shared cores
+  while the load average rose to 270. Its logs were not kept, and 27 further runs, three at a time, had none.
+
+## Order of CI
+
+The simulation, the fuzz tests, the linters and the builds for other systems do not depend on real time, so they share
+the cores before any cluster starts. The race step leaves out the single-threaded simulations, 6 minutes each in two
+packages on 12 shared cores, and starts its slowest package first, in two processes. On those cores it went from 1,037
+to 423 s, under less outside load the second time. The simulation always runs the seeds from 1, so a commit that passed
+once passes again.
