@@ -45,9 +45,35 @@ of CPU, where five times 60,000 tx/s leaves 2 s for everything, and garbage coll
 run, with three stores of 256 MiB in the same process on a host at load 110, restored at 0.5 times the speed of the
 log. The fold now has no pointers and runs on 8 goroutines; its gain alone was not measured.
 
-The fold only helps once the log is long compared with the keys that it changes. Below that, the limit is the rate at
-which stores take rows and outcomes. `scripts/bench-archive.sh` measures the whole restore.
+Five times `trade` at 60,000 tx/s is 2,000,000 writes and 300,000 outcomes per second. Three stores on one machine took
+about 1,200,000 rows per second, so the target needs fewer rows, cheaper rows, or both. These are single runs on a machine
+with a load average of 50 to 150, of 3,181,600 versions (53 s of log) after a base of 10,000,000 rows:
 
-With the second fold, `scripts/bench-archive.sh seqkv 30000 20 100000 1536` on 32 cores at load 110 checked 602,118
-versions in 0.9 s and replayed them in 4.7 s. That is 1.8 times a log of 60,000 tx/s, against a target of 5. The
-command used 10.3 s of CPU in all. It has not been run on an idle machine or with a longer log.
+| Step | Log | Base | What the profile showed |
+|---|---|---|---|
+| 8 goroutines without pointers, 1 GiB | 23.9 s | 7.7 s | Folding and flushing took turns, and three flushes wrote most keys again. |
+| Merge the first fold into the base; up to 4 GiB; flush while the next fold fills | 7.7 s | 10.5 s | The leader decoded each batch three times on one goroutine, with an allocation per row. |
+| Packed rows in a batch | 9.2 s | 8.0 s | Going to 16 goroutines had been a wrong guess: each decoded every event, which was 25 of the fold's 44 s of CPU. |
+| Decode each event once, and route its changes | | | Timed only on the idle machine: 85 s of log in 4.5 and 5.2 s, and the base in 4.7 and 5.1 s. |
+
+The gain depends on the fold. Where the log changes more distinct keys than fit, the limit is the stores' rate, about
+2,000,000 rows per second on the idle machine, which is just the target. That case was not measured.
+
+## Writing the log
+
+One goroutine received, compressed and synced each segment in turn, with 256 batches of slack. On an overloaded machine a
+segment of 0.3 s took up to 1.5 s, and the archive fell 43 s behind. The three are now stages of a pipeline, with several
+segments being compressed. Writes stay in order: concurrent ones could leave a gap after a crash. On an idle machine the lag is
+then at most 1.6 s, and it was 3.7 s in a run in which the host withheld 11% of the CPU. The stages were not timed one by one.
+
+A segment is 8 MB, and in the benchmark it goes to the disk of the stores' logs. A probe synced 48 kB every millisecond while
+it wrote such files, changing the method every 0.3 s for 30 s on a shared disk:
+
+| Write of the file | p90 and p99 of the probe's sync, ms |
+|---|---|
+| None | 1.0, 5.1 |
+| At once, and then a sync | 1.2, 11.0 |
+| 512 KiB every 4 ms, each synced | 1.0, 16.7 |
+| **512 KiB every 4 ms, each with `sync_file_range`** | 0.8, 2.7 |
+
+That the last row beats the first shows the noise. The commit p99 in docs/performance.md predates this change.

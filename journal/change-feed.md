@@ -19,8 +19,7 @@ tx/s, with a stalled consumer delaying nobody.
 The figures of the options that were not built are estimates. In a profile of one store at 10,000 tx/s with 3,753 watches on
 a loaded machine (`seqkv bench --nodes 8 --rate 10000 --players 100000 --watches 10000`), the feed was 6.7% of its CPU:
 2.9% the join and 3.4% the search. That run had a delay after the verdict of 14 ms at p99 for the players and 2 ms for all
-keys. The machine had a load average of 60 on 32 cores, so these only show that nothing waits for a timer. The targets at
-60,000 tx/s were not measured with this change.
+keys. The machine had a load average of 60 on 32 cores, so these only show that nothing waits for a timer.
 
 The first index was only a treap with the highest end in each node, because a range delete needs overlap queries and watches
 come and go. The guess that this would be fast enough was wrong: with 43,757 watches on a loaded machine, the search took
@@ -39,6 +38,37 @@ at p99 and refused commits, while a run without watches had a commit p99 of 164 
 had 396 ms and a commit p99 of 744 ms, at a load average of 110. The load hides how much of that is the watches, so the gain
 is not established. The nodes used 200 to 225 µs per transaction with the watches and 132 µs without, at 10,000 tx/s; the
 100,000 marks per second are the likely cause, and do not grow with the rate.
+
+## At 60,000 tx/s
+
+The roofline for 100,000 player watches on 400 nodes, one watch of all keys and the archiver:
+
+| Work | Per second | Least CPU |
+|---|---|---|
+| A join and a search on each of 3 stores, and a join for the archiver | 240,000 transactions at 2 to 4 µs | 0.8 cores |
+| Events of watched players, each a packet to a sleeping process | 12,000 at about 100 µs | 1.2 cores |
+| All changes, twice, with decoding and compression | 110 MB | 0.7 cores |
+| Progress marks, each waking a goroutine with a cold cache | 100,000 at about 10 µs | 1 core |
+| Keepalives of the watch connections | 4,000 at about 100 µs | 0.4 cores |
+
+The costs per item are from profiles on a loaded machine and from the hardware table, so the sum of 4 cores is an estimate.
+The benchmark alone uses about 21 of 32. The last two rows carry no change, so they were cut: a connection with many watches gets its
+marks up to 4 s apart, and a keepalive is skipped after events. A longer interval would save little more, and a watch
+resumes from its last mark, so it would lengthen the replay after a failover. Neither change was timed by itself, because the
+shared machine committed only 50,000 tx/s with the watches.
+
+With both, `scripts/bench-history.sh` had a commit p99 of 18.9 and 20.9 ms, against 13.7 and 15.0 without consumers: 38% more,
+where the target is 20%. The median rose by 15 to 23%. No profile was taken on the idle machine, so the cause is inferred: about
+3 more busy cores on a machine that is two thirds busy, and the [archiver's writes](archive.md#writing-the-log) to the disk of the logs.
+In one of the two runs the watch of all keys had a p99 of 223 ms, with a median of 0.6 ms. That was not traced.
+With only stalled consumers the p99 was 15.1 and 18.5 ms. Those runs had 10 s of warm-up instead of 25, so they do not show
+whether that is a cost. One candidate in both cases is the log, which grows for a feed instead of recycling its files.
+
+Not tried: sending events on a node's home connection, where most could share a packet with a read reply or a verdict, and
+letting a cursor collect batches for a few milliseconds, for which the delay of 4 ms leaves room.
+
+The test of the longer interval found that a watch lost its last mark on an idle cluster. A merge of cursors advanced the
+version that the store also took for the one that the node knew.
 
 ## Slow consumers
 

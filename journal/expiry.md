@@ -58,7 +58,7 @@ A successor's clock can be behind its predecessor's. The first version raised ne
 
 ## Figures
 
-`GOMAXPROCS=8 go test . -run '^$' -bench ExpiringIdempotencyKeys -benchtime 1x` runs three stores and the load in one process. In one run on a 32-core VM with a load average of 100, it committed 42,000 of the offered 60,000 per second and expired as many, at most 60 ms late, and no batch needed the fallback. The full rate, a run of days, and keys that have left the row cache (one disk read each) are not measured.
+The limit of expiry itself is one page of 8,192 deadlines per two reads, which is several times 60,000 per second at 10 ms per read. `BenchmarkExpiringIdempotencyKeys` runs three stores of 256 MiB and the load in one process. On an idle 32-core VM it committed 56,200 to 57,800 of the offered 60,000 per second and expired as many, at most 54 ms late, and no batch needed the fallback. So expiry keeps up with the commits, and the commits miss the rate. In a profile on a loaded machine, 13% of the CPU loaded rows that had left the small caches and 8% evicted rows. A schedule that makes up for stalls was added before those runs. Three times the workers did not help on the loaded machine (47,800). Larger stores in separate processes, and a run of days, are not measured.
 
 ## What failed
 

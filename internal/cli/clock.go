@@ -18,7 +18,7 @@ func newClockCommand(app *application) *cobra.Command {
 	advance := &cobra.Command{
 		Use:   "advance",
 		Short: "Set the commit clock to cluster time",
-		Long: `Set the clock of commit times and deadlines to cluster time, after 'seqkv status' has reported that it is behind.
+		Long: `Set the clock of commit times and deadlines to cluster time, if 'seqkv status' reports a lag.
 The remaining TTL of every key shrinks by that lag, so first check that the wall clocks of the stores are right.`,
 		Args: cobra.NoArgs,
 	}

@@ -12,12 +12,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
 	temporaryPrefix = ".partial-"
 	// maxTemporaryAge is the age at which a temporary file is taken to be from a process that crashed.
 	maxTemporaryAge = time.Hour
+	// A store may share the disk, and the syncs of its log wait behind a large write. So an object is
+	// written back in chunks of chunkBytes, one per chunkInterval at most. See journal/archive.md.
+	chunkBytes    = 512 << 10
+	chunkInterval = 4 * time.Millisecond
 )
 
 type directory struct{ root string }
@@ -26,7 +31,7 @@ func (d *directory) getPath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(name))
 }
 
-func (d *directory) Put(_ context.Context, name string, data []byte) error {
+func (d *directory) Put(ctx context.Context, name string, data []byte) error {
 	path := d.getPath(name)
 	if err := dirsync.Create(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
@@ -35,8 +40,7 @@ func (d *directory) Put(_ context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(file.Close(), writePaced(ctx, file.Name(), data)); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -44,6 +48,28 @@ func (d *directory) Put(_ context.Context, name string, data []byte) error {
 		return err
 	}
 	return dirsync.Sync(vfs.Default, filepath.Dir(path))
+}
+
+// writePaced writes data to the empty file at path, and syncs it.
+func writePaced(ctx context.Context, path string, data []byte) (err error) {
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for offset := 0; offset < len(data); offset += chunkBytes {
+		start, end := time.Now(), min(offset+chunkBytes, len(data))
+		if _, err := file.Write(data[offset:end]); err != nil {
+			return err
+		} else if end == len(data) {
+			break
+		} else if _, err := file.SyncTo(int64(end)); err != nil {
+			return err
+		} else if !wakeup.Sleep(ctx, chunkInterval-time.Since(start)) {
+			return ctx.Err()
+		}
+	}
+	return file.Sync()
 }
 
 func (d *directory) Get(_ context.Context, name string) ([]byte, error) {
