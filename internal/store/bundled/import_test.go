@@ -52,10 +52,10 @@ func (c *testCluster) replaceThirdProcess() (spare *testProcess, version uint64)
 
 func TestImportGivesUpThePartThatIsSplitOff(t *testing.T) {
 	t.Parallel()
-	// The import of the upper part takes longer than the test may, until the restart lifts its limit.
+	// After the burst of the rate limit, the lower part takes 13 s and the upper part 9 s.
 	c := startCluster(t, withConfig(defaultLayout, func(config *Config) { config.CopyRate = 128 << 10 }))
 	w := c.startWorkload()
-	w.putLargeRows(3000, 4<<10)
+	w.putLargeRows(1200, 4<<10)
 	w.applyBatches(3)
 	spare, _ := c.replaceThirdProcess()
 	w.applyUntil(func() error {
@@ -64,10 +64,10 @@ func TestImportGivesUpThePartThatIsSplitOff(t *testing.T) {
 		}
 		return nil
 	})
-	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte("i")}})
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte("u")}})
 	require.NoError(t, err)
 	c.waitUntil(func() error {
-		if extents := spare.shards.GetStore().GetExtents(); len(extents) != 1 || string(extents[0].End) != "i" {
+		if extents := spare.shards.GetStore().GetExtents(); len(extents) != 1 || string(extents[0].End) != "u" {
 			return fmt.Errorf("the new process has %v, expected the lower part", extents)
 		}
 		return nil

@@ -24,7 +24,7 @@ const (
 	maxImportPercent        = 15
 	// maxImportRows limits the rows that are added to the cache between two batches.
 	maxImportRows = 1024
-	// cachedImportTables is the size, in tables, from which an import requests the checkpoint that lets it write tables.
+	// From cachedImportTables times the size of a table, an import requests the checkpoint that lets it write tables.
 	cachedImportTables = 2
 )
 
