@@ -115,8 +115,15 @@ the engine's memory, and the tables' does not.
 
 `TestEngineMatchesModel` imports ranges between batches, reads, checkpoints and crashes. It fails if a checkpoint does not
 ingest first, if the cache does not forget, or if reads populate the range. It missed the fourth planted bug, a merge of
-tombstones across rows that the base lacks, which has a test of its own. The simulation's shards are too small to reach
-the tables; `TestStoreWithMoreDataThanMemoryIsRebuilt` does so under the history checker.
+tombstones across rows that the base lacks, which has a test of its own. All of these missed a real bug, which review found:
+a table can have a later row of a key whose delete the cache knows, and `DropRange` then skipped it after an abandoned
+import. `Close` now forgets those deletes.
+
+`TestStoreWithMoreDataThanMemoryIsRebuilt` is large enough to write tables under the history checker. The simulation's
+shards are not, so it was run once with a patch that makes every import wait until it can write tables: 6 seeds each of
+`short-log`, `sharded` and `ttl-sharded`. 13 passed, and 4 missed a limit of 30 s for progress, because the patch costs
+10 s per shard. One was stopped after four minutes, with 880 streams whose readers had closed: the simulated network
+does not fail a write to a closed peer. None reported a wrong answer.
 
 ## What 32 stores showed
 
