@@ -167,6 +167,25 @@ var plantedBugs = []plantedBug{
 			"time.Sleep(time.Since(c.start) / 200)",
 		layout: "three", faults: "clock-jump", expected: `^progress: expected that the former latency returns`,
 	},
+	{
+		name: "long-snapshot-sees-later-commits", directory: "internal/store/bundled/shard",
+		original: "result := p.export.Read(ctx, request)",
+		replacement: "latest, err := d.engine.OpenExport(nil)\nif err != nil {\n" +
+			"return store.NewFailedResult(err)\n}\n" +
+			"defer latest.Close()\nresult := latest.Read(ctx, request)\nresult.Version = *request.Version",
+		layout: "archive", faults: "crash", expected: `(?m)^snapshot: .*"Node":"node-`,
+	},
+	{
+		name: "restore-keeps-deleted-keys", directory: "internal/archive",
+		original: "if change.Kind == txn.MutationDelete {", replacement: "if false {",
+		layout: "archive", faults: "crash-archiver", expected: `(?m)^snapshot: .*"Node":"restore"`,
+	},
+	{
+		name: "restore-without-last-segment", directory: "internal/archive",
+		original:    "visitInOrder(ctx, p.segments,",
+		replacement: "visitInOrder(ctx, p.segments[:max(len(p.segments)-1, 0)],",
+		layout:      "archive-sharded", faults: "crash", expected: `(?m)^snapshot: .*"Node":"restore"`,
+	},
 }
 
 // findFailure returns the first run whose failure matches b.expected.
