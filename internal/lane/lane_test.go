@@ -55,7 +55,7 @@ func TestWindowFillsThePathWithAShortQueue(t *testing.T) {
 				utilization, longestQueue := path.run(t)
 				t.Logf("utilization %.2f, longest queue %s", utilization, longestQueue)
 				require.Greater(t, utilization, 0.85)
-				require.Less(t, longestQueue, 20*time.Millisecond)
+				require.Less(t, longestQueue, 15*time.Millisecond)
 			})
 		})
 	}

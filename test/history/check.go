@@ -41,6 +41,8 @@ const (
 	RuleEarlyExpiry Rule = "early-expiry"
 	// RuleExpiredKey: no transaction commits on a key whose deadline is at or before its commit time.
 	RuleExpiredKey Rule = "expired-key"
+	// RuleCommitTime: without faults, commit times advance like the clients' clock.
+	RuleCommitTime Rule = "commit-time"
 	// RuleValidRequest: a valid request gets only the errors that the API allows for it.
 	RuleValidRequest Rule = "valid-request"
 	// RuleFeed: a watch delivers each commit in its range exactly once, whole and in version order.
@@ -65,7 +67,7 @@ type Options struct {
 	// MaxCallDuration, if not zero, limits every call other than RunTransaction.
 	MaxCallDuration time.Duration
 	// IsFaultFree requires snapshots and the conflict window to last their documented time. A
-	// restarted store or a cold sequencer may have less.
+	// restarted store or a cold sequencer may have less. It also enables RuleCommitTime.
 	IsFaultFree bool
 	// HasOtherWriters means that unrecorded clients commit to other keys, such as those of a
 	// benchmark. Versions may then be missing from the history, but still must not repeat.
@@ -157,6 +159,7 @@ func Check(operations []Operation, options Options) *Report {
 	c.replayCommits()
 	c.collectObservations(sorted)
 	c.checkExpiries()
+	c.checkCommitTimes()
 	for _, operation := range sorted {
 		c.checkOperation(operation)
 	}
