@@ -307,7 +307,9 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		request.OutcomeExtents = j.prefetched
 	}
 	request.Sequence = j.applied.GetValue()
-	stream, err := j.config.Exports.OpenExport(j.ctx, address, request)
+	sourceContext, stopWatching := j.config.watchSource(j.ctx, j.extent, address)
+	defer stopWatching()
+	stream, err := j.config.Exports.OpenExport(sourceContext, address, request)
 	if err != nil {
 		return false, err
 	}

@@ -2,12 +2,15 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // importSource is a peer with a current copy, which may lack loss.
@@ -29,6 +32,23 @@ func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) 
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return sources
+}
+
+// watchSource returns a child of ctx that ends once address is no longer a source of extent. The stream of a machine
+// that has failed would otherwise hold up the import, and all that wait behind it, for exportTimeout.
+func (c *Config) watchSource(
+	ctx context.Context, extent *clusterpb.Extent, address string,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	hasAddress := func(source importSource) bool { return source.address == address }
+	go func() {
+		for wakeup.Sleep(ctx, membership.TickInterval) {
+			if !slices.ContainsFunc(c.findSources(extent), hasAddress) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // selectPart returns a source and the leading part of keyRange that it has. If every source has lost

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// viewCluster implements only GetView.
+type viewCluster struct {
+	Cluster
+	view atomic.Pointer[membership.View]
+}
+
+func (c *viewCluster) GetView() *membership.View { return c.view.Load() }
+
+// A machine that loses power closes no connection.
+func TestImportLeavesSilentSourceThatIsNoLongerLive(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address, extent, cluster := listener.Addr().String(), &clusterpb.Extent{}, &viewCluster{}
+	cluster.view.Store(&membership.View{
+		Reports: map[string]*clusterpb.Report{"source": {Extents: []*clusterpb.Extent{extent}}},
+		Peers:   map[string]*membership.Peer{"source": {Address: address}},
+	})
+	source := &wire.Endpoint{Name: "source"}
+	source.Handle(transport.ServiceName, func(conn *wire.Conn) {
+		for _, err := conn.Receive(); err == nil; _, err = conn.Receive() {
+			cluster.view.Store(&membership.View{})
+		}
+	})
+	go source.Serve(t.Context(), listener)
+
+	storage, err := engine.Open(engine.Options{Dir: t.TempDir(), MemoryBytes: 64 << 20})
+	require.NoError(t, err)
+	defer storage.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), exportTimeout/2)
+	defer cancel()
+	config := &Config{Cluster: cluster, Exports: NewExportClient(&wire.Endpoint{Name: "importer"}, 1<<20)}
+	job := &importer{
+		Store: &Store{config: config, engine: storage, ctx: ctx}, extent: extent, target: storage.NewCachedImporter(),
+	}
+	_, err = job.importPart(address, txn.Range{}, true)
+	require.ErrorIs(t, err, txn.ErrUnavailable)
+	require.NoError(t, ctx.Err(), "the import waited for the silent source")
+}
