@@ -20,6 +20,8 @@ inputs. Neither found anything.
 | `TestBacklogOutlastsLease` on 2 cores | The proxies shared a scheduler with 20,000 goroutines, which delayed Raft heartbeats: 8 epoch changes. Without proxies, the loaded leader still handed over as a slow machine in 3 of 7 runs, as designed. | Test |
 | The contract's `Pages` | A dial timeout read as the caller's own deadline, and the test made one attempt. | Both |
 | Data race in Pebble 2.1.7 | `EstimateDiskUsage` grows a B-tree node's cached sums without the database's mutex. It needs a level of more than one node, so it was rare. A mutex of ours cannot help, because the compaction picker writes them too. `SSTables` gives the same estimate without the cache, in time linear in the number of tables. | Dependency |
+| `TestBatchOverLostEntriesIsRefused` hung | Stopping two followers took longer than the leader keeps its role without them, and the drain had no timeout. | Test |
+| The contract's `SizeLimits` under the race detector | The crashable memory file system copies a whole file at each sync. Three contract tests took 170 s of CPU with it and 85 s without, so only the tests of power loss use it now. | Test |
 | Data race in a restore | Two goroutines wrote progress lines to one output. | Product |
 
 A profile of a slow test also showed 1,800 connections per second in a cluster of 7 stores. A process whose replica was

@@ -96,7 +96,10 @@ func TestZoneFailsLikeOneProcess(t *testing.T) {
 
 // TestCopyResumesAfterPowerLoss is not parallel, because the counter belongs to the process.
 func TestCopyResumesAfterPowerLoss(t *testing.T) {
-	c := startCluster(t, withConfig(defaultLayout, func(config *Config) { config.CopyRate = 1 << 20 }))
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		useCrashableDisk(config)
+		config.CopyRate = 1 << 20
+	}))
 	w := c.startWorkload()
 	const rowCount, valueBytes = 120, 100 << 10
 	for index := range rowCount {

@@ -104,7 +104,7 @@ func (c *testCluster) addProcess() *testProcess {
 		config: Config{
 			Address:     port.Address,
 			Dir:         filepath.Join("data", name),
-			FS:          vfs.NewCrashableMem(),
+			FS:          vfs.NewMem(),
 			MemoryBytes: MinMemoryBytes,
 		},
 	}

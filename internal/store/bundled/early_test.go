@@ -1,7 +1,9 @@
 package bundled
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +17,9 @@ import (
 var errChunkReceived = errors.New("chunk received")
 
 func drainChunk(t *testing.T, backend store.Backend, request *pb.DrainRequest) (received *pb.Chunk) {
-	require.ErrorIs(t, backend.Drain(t.Context(), request, func(chunk *pb.Chunk) error {
+	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
+	defer cancel()
+	require.ErrorIs(t, backend.Drain(ctx, request, func(chunk *pb.Chunk) error {
 		received = chunk
 		return errChunkReceived
 	}), errChunkReceived)
@@ -31,16 +35,16 @@ func TestBatchOverLostEntriesIsRefused(t *testing.T) {
 
 	// The entry is written to the leader's log without a quorum, and the leader then loses its disk.
 	leader := c.findLeader(0)
-	for _, process := range c.processes {
-		if process != leader {
-			c.stop(process)
-		}
-	}
+	followers := slices.DeleteFunc(c.getRunning(), func(process *testProcess) bool { return process == leader })
 	lost := w.NewWinner(storetest.Put("key", "lost"))
+	c.stop(followers[0])
+	// A whole stop can take longer than a leader without a quorum keeps its role.
+	followers[1].stopServing()
 	leader.Enqueue(txn.EncodeEntry(&lost.Transaction, 1), func(error) {})
 	chunk := drainChunk(t, leader.Backend, &pb.DrainRequest{Start: cursor, IsEarly: true})
 	require.Equal(t, lost.Transaction.ID, txn.Entry(chunk.Entries[0]).ID())
 	require.NotNil(t, chunk.Guard)
+	c.stop(followers[1])
 	c.stop(leader)
 	require.NoError(t, leader.config.FS.RemoveAll(leader.config.Dir))
 	for _, process := range c.processes {

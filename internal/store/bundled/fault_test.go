@@ -140,7 +140,11 @@ func (w *workload) checkAll() {
 	}
 }
 
-// cutPower stops process and drops what it has not synced.
+// useCrashableDisk permits CrashClone. Such a disk copies the whole file at each sync, which doubles the CPU time
+// of a test under the race detector.
+func useCrashableDisk(config *Config) { config.FS = vfs.NewCrashableMem() }
+
+// cutPower stops process and drops what it has not synced. It requires useCrashableDisk.
 func (c *testCluster) cutPower(process *testProcess) {
 	synced := process.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	c.stop(process)
@@ -181,7 +185,11 @@ func runOnBothLayouts(t *testing.T, configure func(*Config), test func(*testing.
 }
 
 func TestPowerLossOfAllProcessesKeepsCommitsAndQueuedEntries(t *testing.T) {
-	runOnBothLayouts(t, useShortLog, func(t *testing.T, c *testCluster, w *workload) {
+	configure := func(config *Config) {
+		useShortLog(config)
+		useCrashableDisk(config)
+	}
+	runOnBothLayouts(t, configure, func(t *testing.T, c *testCluster, w *workload) {
 		w.applyUntil(func() error { return checkTruncated(c.processes[0], 0) })
 		queued := w.NewWinner(storetest.Put("queued", "value"))
 		w.Enqueue(queued)
@@ -260,7 +268,7 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 
 func TestDamagedDirectoryIsRebuilt(t *testing.T) {
 	damages := map[string]func(*testing.T, *Config){
-		"empty disk": func(_ *testing.T, config *Config) { config.FS = vfs.NewCrashableMem() },
+		"empty disk": func(_ *testing.T, config *Config) { config.FS = vfs.NewMem() },
 		"no storage": func(t *testing.T, config *Config) {
 			require.NoError(t, config.FS.RemoveAll(config.FS.PathJoin(config.Dir, datadir.StorageDirectoryName)))
 		},

@@ -146,7 +146,10 @@ func (f *limitedFile) Write(data []byte) (int, error) {
 func TestImportIntoTablesSurvivesWritesAndPowerLoss(t *testing.T) {
 	// The import takes longer than the test may, until the restart lifts its limit.
 	const rowCount, valueBytes, copyRate = 2000, 4 << 10, 64 << 10
-	c := startCluster(t, withConfig(defaultLayout, func(config *Config) { config.CopyRate = copyRate }))
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		useCrashableDisk(config)
+		config.CopyRate = copyRate
+	}))
 	w := c.startWorkload()
 	w.putLargeRows(rowCount, valueBytes)
 	startCount := getCounter(t, "seqkv_storage_import_tables_total")

@@ -170,7 +170,9 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	for _, process := range c.processes {
 		c.stop(process)
 	}
-	intact := c.processes[2].config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	intact, directory := vfs.NewMem(), c.processes[2].config.Dir
+	_, err := vfs.Clone(c.processes[2].config.FS, intact, directory, directory)
+	require.NoError(t, err)
 	for _, process := range c.processes {
 		require.Positive(t, damageRow(t, process, lostIndex))
 	}
@@ -192,7 +194,7 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 
 	// A store with an empty disk copies what there is, and knows what it lacks.
 	c.stop(c.processes[2])
-	c.processes[2].config.FS = vfs.NewCrashableMem()
+	c.processes[2].config.FS = vfs.NewMem()
 	c.start(c.processes[2])
 	waitForLoss(c.processes[2])
 	lostKey := []byte(getMarkedKey(lostIndex))
@@ -237,7 +239,7 @@ func TestImportWithoutASourceDoesNotBlockOtherShards(t *testing.T) {
 		}
 	}
 	c.stop(importer)
-	importer.config.FS, importer.config.CopyRate, importer.config.RebuildDelay = vfs.NewCrashableMem(),
+	importer.config.FS, importer.config.CopyRate, importer.config.RebuildDelay = vfs.NewMem(),
 		1<<20, time.Second
 	c.start(importer)
 	var blocked *clusterpb.Extent
