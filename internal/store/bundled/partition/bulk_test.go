@@ -93,6 +93,21 @@ func repeatEntry(e *Enqueuer, entry txn.Entry, observeLatency func(time.Duration
 	})
 }
 
+func TestBulkWindowHoldsTheToleratedDelayOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, start := newLeaderlessEnqueuer(t), time.Now()
+		for range 100 {
+			repeatEntry(e, newSizedEntry(lane.MaxSmallBytes-100), func(time.Duration) {})
+		}
+		var longest time.Duration
+		repeatEntry(e, newSizedEntry(100), func(latency time.Duration) { longest = max(longest, latency) })
+		for log := newSharedLog(e); time.Since(start) < 5*time.Second; {
+			log.commitOldestRecord()
+		}
+		require.Less(t, longest, 2*toleratedLogDelay)
+	})
+}
+
 func TestBulkWindowsOfThreeStoresLimitTheDelayOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := newSharedLog(newLeaderlessEnqueuer(t), newLeaderlessEnqueuer(t), newLeaderlessEnqueuer(t))
