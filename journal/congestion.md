@@ -157,3 +157,34 @@ a request that has waited 1.5 s now only waits for its refusal.
 
 The search for a loser's blocker compared it with up to 256 active reservations, and was a third of the sequencer's
 serial stage in an overloaded `trade-all`. An index by written key took `BenchmarkLoss` from 21 to 9 µs.
+
+## Figures on a machine of its own
+
+400 nodes on 32 cores, 55,000 tx/s and then four times that for 30 s (`scripts/bench-traffic.sh`, case `overload`).
+Two series of three runs, each series on a new VM:
+
+| Refusals are retried for | Committed per second in the overload | p99 under 50 ms again after | Withheld |
+|---|---|---|---|
+| 2 s. A refusal takes that long, so hardly any was retried. | 80,300, 126,800, 134,000 | 6 s or more, 4 s, 2 s | 11, 0.4, 0.4% |
+| 3 s, which is one retry | 71,300, 127,700, 127,200 | 4 s in each | 0.1 to 0.2% |
+
+The withheld share covers only the second before the overload. The highest rate tried without an overload, 115,000,
+was committed in full in two runs of three, so the peak is at least that; the overload commits more because its
+batches are larger. In every run 5,700 to 13,300 transactions of the most popular players were given up.
+
+**Recovery misses 2 s.** The callers' backlog is real work. It arrives again for as long as they retry, is admitted for
+1.5 s more, and keeps the cluster at its peak: the median was 70 to 150 ms in the first three seconds and 11 to 14 ms in
+the fourth. Giving new arrivals priority over retries would need the node to recognize a retry after a refusal, which
+`DB.Read` does not tell it. It was not built.
+
+**The slow first run is not explained.** It committed 45,000 in the first second of the overload, 4,000 to 7,000 in the
+next six, and 100,000 again from the sixteenth, with 117 errors. It was the first load on its VM. One guess is the first
+touch of memory, because 600,000 waiting goroutines appear within seconds and page faults are slow on these VMs. No
+profile or log of it was kept.
+
+With 16 nodes on 12 busy cores, 260,000 tx/s offered gave 59,600 against 102,000 at 130,000. The nodes' CPU per commit
+doubled, which is about 20 µs per refused arrival against 61 µs per commit. To lose only 15% at twice the peak, an arrival
+could cost 8 µs, the caller's own goroutine included.
+
+`market` missed its p99 in the one run of three in which the host withheld 13% of the CPU. It needs 375 to 413 µs per
+transaction, three quarters of the machine at 60,000 tx/s, for its three reads and one commit.

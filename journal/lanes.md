@@ -96,6 +96,9 @@ Each store also took the queues of the others for the idle delay, which kept a d
 Lowering the threshold of the large lane instead would have put a reservation and a record of its own in front of
 every larger document. It was not built.
 
+On a machine of its own, the final version had p99 100, 98 and 90 ms at 16 to 17 MB/s. A `trade` passes the tolerated
+20 ms about three times: for its barrier, its entry and its batch.
+
 ## Not solved
 
 Same command and machine.

@@ -15,7 +15,7 @@ declare -A flags_by_case=(
   [trade-all]="$busy --rate 60000 --workload trade-all"
   [ranking]="$busy --rate 60000 --workload ranking"
   [popular]="$busy --rate 20000 --players 50000"
-  [overload]="$busy --rate 55000 --duration 1s --retry-refusals 2s
+  [overload]="$busy --rate 55000 --duration 1s --retry-refusals 3s
     --event overload --overload-factor 4 --event-duration 30s"
   [commits]="$flood --flood commits"
   [commits-5-cores]="$flood --flood commits"
