@@ -220,3 +220,49 @@ only if every copy reports it. No history had a wrong value, a wrong outcome or 
 The planted missing fsync was once not found: two stores lost their whole logs and rightly refused to serve. That bug
 now syncs the first 16 KiB of a segment, and was found in 8 of 8 runs. The layouts `large` and `five-node` did not
 run on the last commits.
+
+## The check of imports into tables, lagging reads and the commit clock
+
+A tester who wrote none of the product read the changes from 630c42d to 98013b1 while random faults ran.
+
+| Symptom | Cause | Found by | State |
+|---|---|---|---|
+| A deleted key returned after its shard was imported again. | The destination had applied a delete, and a source that was ahead sent a later row of that key, which went into a table. The import was abandoned before the later put. `DropRange` skipped the key, because the cache knew it to be absent. The next import forgot that absence and uncovered the row. A source sends such a row as the last of a page, during a restore, or if it is of the first release. | Reading. The engine's model never abandons an import. | Fixed in b281dde: `Importer.Close` forgets absence too. `TestAbandonedImportLeavesNoRowOfDeletedKey` |
+| `cluster replace` of a lost store did not finish within 30 s. | An importer was streaming from that store. A machine without power closes no connection, so the import and all behind it waited for the stream's timeout of 30 s. | Simulation seed 100358 at 849ace2 | Fixed in 6f30a90: a pass ends when its source is no longer live. `TestImportLeavesSilentSourceThatIsNoLongerLive` |
+
+Backups and the archive's base still wait 30 s for such a stream. That delays no commit, read or move.
+
+Reading found no wrong answer in speculative reads, the handover of entry streams, parallel replay, the shorter leader
+timeout, the takeover from a deposed holder, the commit clock, packed restores, reused buffers or the clients' resends.
+
+The expiry rules compare deadlines with the commit times that the product reports, so a commit clock that stopped passed
+every rule. The rule `commit-time` now compares commit times with the clients' clock in histories without faults. With a
+stopped clock planted, it was the only rule that `TestWorkloadWithoutFaults` broke. Under faults a lag is allowed,
+and only the sequencer's own simulation bounds it.
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| The lane's queue may be 20 ms instead of 15 ms. | No. The simulated queue is 14.9 ms in every run, so 15 ms is back. |
+| The bulk window's test of one store (40 ms) became one of three stores (50 ms). | No. The first still passes, and is back beside the second. |
+| The placement model with 32 stores and one writer may move 99 GB instead of 67.5 GB. | No, and the old limit cannot return: a writer that is not moved forces 81.6 GB. The model moves 90.0 GB. |
+| `+blobs` copies at 4 MiB/s. | The rules and timeouts are equal. A fault hits a running copy less often there, which the layouts without it still cover at 256 KiB/s. |
+| The lease tests accept a handoff by a slow process. | Not quite: they check no role after such a handoff. With renewals planted to wait for the drain, `TestBacklogOutlastsLease` fails with both placements. |
+| The tests of automatic placement raise `--min-shard-size` to make a merge due. | Stricter on spreading. A merge after deletes alone is left to `TestEmptyShardsAreMergedExceptAtManualKeys`. |
+| The planted missing fsync keeps the first 16 KiB. | Yes. The bug is smaller, and must break the same rules. |
+| The rebuild model counts copies on leaving stores. | Yes. They are live, complete copies, and a lost store's do not count. It needs 160 of its 240 rounds. |
+| Two readiness tests replace `TestHealthEncoding`. | Yes. They pin the two strings that protocol version 3 compares, in the constants that a store also sends. |
+| The rule `early-expiry` and the sequencer's simulation follow the commit clock. | The rule is stricter: it lost its 10% and its exemption. The simulation allows a lag only after a jump. |
+| Contract tests reopen a stream that is unavailable before its first message. The PostgreSQL upgrade test shortens the feed retention. The slow link's test uses simulated time. `TestBatchOverLostEntriesIsRefused` stops its second follower later. | Yes. No assertion was lost. |
+| The benchmark's stall after a kill must exceed 70 ms instead of 200 ms. | It follows the shorter leader timeout, and only shows that the fault had an effect. |
+
+### Runs
+
+All ran on a 32-core VM with a load average of about 100 from other work.
+
+| Commit | Clusters or seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| 849ace2 | 15 clusters, `-fault-seed` 7001, 7101 and 7201 | 2,513 | 1,629,739 | Passed |
+| 849ace2 | Simulation, 600 seeds from 100000 | 8,336 | 9,673,028 | The stalled import |
+| a8267d8 | 5 clusters, `-fault-seed` 8001 | 969 | 1,390,095 | Passed |
