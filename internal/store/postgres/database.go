@@ -105,6 +105,7 @@ func parseURL(url, applicationName string) ([]*pgx.ConnConfig, error) {
 	parsed.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	parsed.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 	parsed.RuntimeParams["application_name"] = applicationName
+	parsed.DialFunc = limitDial(parsed.DialFunc)
 	var hosts []*pgx.ConnConfig
 	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
 	for _, attempt := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
@@ -132,11 +133,17 @@ type session struct {
 	database   *database
 	connection *pgx.Conn
 	server     server
+	// attempt is the one that followPrimary last gave up waiting for, or nil.
+	attempt *connectAttempt
 }
 
 func (d *database) newSession() *session { return &session{database: d} }
 
 func (s *session) close() {
+	if s.attempt != nil {
+		s.attempt.discard()
+		s.attempt = nil
+	}
 	if s.connection != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
@@ -145,9 +152,9 @@ func (s *session) close() {
 	}
 }
 
-func (s *session) connect(ctx context.Context, hostIndex int) error {
+func (s *session) connect(ctx context.Context, hostIndex int, timeout time.Duration) error {
 	s.close()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := pgx.ConnectConfig(ctx, s.database.hosts[hostIndex])
 	if err != nil {
@@ -171,7 +178,7 @@ func (s *session) connect(ctx context.Context, hostIndex int) error {
 // findPrimary connects to the first host, counting from firstIndex, that accepts writes.
 func (s *session) findPrimary(ctx context.Context, firstIndex int) (err error) {
 	for offset := range s.database.hosts {
-		hostErr := s.connect(ctx, (firstIndex+offset)%len(s.database.hosts))
+		hostErr := s.connect(ctx, (firstIndex+offset)%len(s.database.hosts), connectTimeout)
 		if hostErr == nil {
 			return nil
 		}
@@ -182,14 +189,14 @@ func (s *session) findPrimary(ctx context.Context, firstIndex int) (err error) {
 
 // followPrimary makes sure that s is connected to the server that confirmed the last round.
 func (s *session) followPrimary(ctx context.Context) error {
-	expected := s.database.primary.Load().server
-	if s.connection != nil && s.server == expected {
+	expected := s.database.primary.Load()
+	if s.connection != nil && s.server == expected.server {
 		return nil
 	}
-	if err := s.connect(ctx, expected.hostIndex); err != nil {
+	if err := s.awaitConnection(ctx, expected); err != nil {
 		return err
 	}
-	if s.server != expected {
+	if s.server != expected.server {
 		s.close()
 		return errServerChanged
 	}
