@@ -46,6 +46,8 @@ type conn struct {
 	// heldSince is when a rule first held input, or zero.
 	heldSince         time.Time
 	isClosed, isReset bool
+	// resetArrival is when the closed peer's reset for a write arrives, or zero.
+	resetArrival time.Time
 
 	readable, writable          chan struct{}
 	readDeadline, writeDeadline time.Time
@@ -154,14 +156,20 @@ func (c *conn) Read(buffer []byte) (count int, err error) {
 	return count, nil
 }
 
+// isPipeBroken reports whether an earlier write has been answered with a reset.
+func (c *conn) isPipeBroken() bool {
+	return !c.resetArrival.IsZero() && !c.resetArrival.After(time.Now()) && !c.network.isHeld(c.peer.link)
+}
+
 // WriteNonblocking returns the number of bytes that fit in the window. Write reports any error.
 func (c *conn) WriteNonblocking(data []byte) int {
-	if c.isClosed || c.isReset {
+	if c.isClosed || c.isReset || c.isPipeBroken() {
 		return 0
 	}
 	if c.peer.isClosed {
-		if !c.network.isOff[c.link.To] {
+		if !c.network.isOff[c.link.To] && c.resetArrival.IsZero() {
 			c.peer.send(segment{err: newError("read", syscall.ECONNRESET)})
+			c.resetArrival = c.input[len(c.input)-1].arrival
 		}
 		return len(data)
 	}
@@ -186,6 +194,9 @@ func (c *conn) Write(data []byte) (count int, err error) {
 	for {
 		if err := c.checkUsable("write", c.writeDeadline); err != nil {
 			return count, err
+		}
+		if c.isPipeBroken() {
+			return count, newError("write", syscall.EPIPE)
 		}
 		count += c.WriteNonblocking(data[count:])
 		if count == len(data) {
