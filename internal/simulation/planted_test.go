@@ -215,6 +215,10 @@ func (b plantedBug) findFailure(t *testing.T, binary string) (run, string) {
 // Without -planted-bugs it only checks that each replacement still applies.
 func TestPlantedBugs(t *testing.T) {
 	t.Parallel()
+	if *runsPlantedBugs {
+		// This fills the build cache. Otherwise each concurrent build compiles the runtime and every dependency.
+		buildSimulator(t)
+	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
