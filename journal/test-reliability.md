@@ -47,3 +47,7 @@ the cores before any cluster starts. The race step leaves out the single-threade
 packages on 12 shared cores, and starts its slowest package first, in two processes. On those cores it went from 1,037
 to 423 s, under less outside load the second time. The simulation always runs the seeds from 1, so a commit that passed
 once passes again.
+
+The first run in this order spent 10 minutes in the compiler, beside other work. The 25 simulators with planted bugs
+were built at once from a cold cache, so each compiled the runtime and every dependency. The plain tests had filled
+that cache before. One build now precedes them.
