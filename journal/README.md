@@ -10,6 +10,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The commit path of protocol 4](commit-path.md)
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
 - [Soaks on separate machines](soak.md)
+- [300 GB on 32 stores](large-cluster.md)
 - [Draining entries before they are synced](early-drain.md)
 - [A batch refers to the queue instead of repeating it](batch-refers-to-queue.md)
 - [Protocol version 2](protocol-version-2.md)

@@ -266,3 +266,15 @@ All ran on a 32-core VM with a load average of about 100 from other work.
 | 849ace2 | 15 clusters, `-fault-seed` 7001, 7101 and 7201 | 2,513 | 1,629,739 | Passed |
 | 849ace2 | Simulation, 600 seeds from 100000 | 8,336 | 9,673,028 | The stalled import |
 | a8267d8 | 5 clusters, `-fault-seed` 8001 | 969 | 1,390,095 | Passed |
+
+## Power loss on separate machines, commit `1895612`
+
+`checkload` with four embedded nodes, on VMs whose unsynced writes were dropped.
+
+| Layout | Power losses | Of all stores at once | Operations | Commits | Violations |
+|---|---|---|---|---|---|
+| Three stores and a `--priority 2` node | 15 | Twice | 1,032,498 | 101,998 | None |
+| Four stores, five shards | 12 | Twice | 531,491 | 55,340 | None |
+
+Commits resumed within 2 s of the restarts each time. In the first layout, one store was down for 18 s and a second
+lost power meanwhile; commits resumed when that one returned, without the first.

@@ -98,3 +98,26 @@ is warm when another fails.
   than 1% of the load, so they set the p99. Nodes do not choose their store by latency.
 - **The sequencer on the log leader's machine** would save two hops, but its verdicts would then delay
   every barrier. It needs relays first.
+
+## Reads from lagging copies
+
+With 32 stores a forwarded read took 38 ms, where the barrier took 10. A speculative read named the latest batch, and
+a copy can apply that only once the streams of all 32 partitions have delivered their entries: 351 frames per second
+and store waited for a batch, for 47 ms on average. The reads of about seven nodes also shared one call, which returned
+with the slowest of ten peers, and was repeated as a whole if one of them was.
+
+The filters already say which batch last wrote a key. So a part now names only that batch, or the 32nd latest, and the
+copy answers from whatever it has applied. Where frames to peers are shared anyway, nodes no longer share a call.
+Reading at the copy's batch without that look back was rejected on paper: every retry of a popular player would then
+have been repeated.
+
+| 32 stores of 4 cores, 10 GB, 60,000 tx/s | Mean read at the node | p50 | Failed |
+|---|---|---|---|
+| `630c42d`, 150 s | 90 ms | 219 ms | 15% |
+| `2fef38b`, 180 s | 31 ms | 62 ms | 0.05% |
+
+That gain is not this change's alone: the second commit also has the fixes to [tombstones and moves](large-cluster.md),
+more memory and warmer caches. The figures that are specific to it, at 300 GB: a forwarded read took 9 to 15 ms, and
+60 to 150 frames per second and store waited for a batch. The two halves were not timed apart.
+
+On 24 stores of 8 cores with 4,000,000 players (`1895612`), a read took 15 ms at 60,000 tx/s and 30 ms at 180,000.
