@@ -31,7 +31,8 @@ The last three changes came after the third load, and have run only in tests.
 ## The run
 
 Commit `2fef38b`, 37 minutes, 125,081,794 commits; the answer check passed without its scan. Two store VMs were lost
-by accident, so none was destroyed on purpose. p50 and p99 are those of the median second.
+by accident, so none was destroyed on purpose. `dd iflag=nocache` ran over all tables every minute; its effect was not
+verified. p50 and p99 are those of the median second.
 
 | Seconds | State | p50, ms | p99, ms | Failed |
 |---|---|---|---|---|
@@ -42,7 +43,7 @@ by accident, so none was destroyed on purpose. p50 and p99 are those of the medi
 | 1,000 to 1,320 | 8 stores added, a second store lost, and its rebuild | 156 | Failed | 6.8% |
 | 1,320 to 1,500 | One copy left, on the slowest store | 88 | 1,716 | 1.3% |
 | 1,500 to 2,220 | Moves to the new stores, which reached 40% of the mean | 169 | Failed | 6.3% |
-| 10 GB, 60 to 180 | 30 of the same VMs and two new ones, tables dropped likewise | 59 | 212 | 0.04% |
+| 10 GB, 60 to 180 | 30 of the same VMs and two new ones | 59 | 212 | 0.04% |
 
 The 10 GB run has no valid answer check. Some parts of an aborted earlier start were still running for its first
 45 s, so the parts read different first versions. That also warmed its caches.
