@@ -218,3 +218,24 @@ Two raw round trips cost 150 µs on this VM when no process sleeps, and two unar
 | The stores' poll loop on the API port | 110 µs against 112, one run each at 6,000 tx/s per node. A busy node already batches by itself. | No |
 | One thread per node instead of two | 81 against 104 µs in one pair of runs, but no spare thread for a burst | As a flag only |
 | Serving the API inside the store process | Not built. It would save the node's store connection, about 15% of its profile, but not the writes to clients, and would put untrusted connections and their garbage into the process that holds the log and the sequencer. | No |
+
+## Result of these changes
+
+Commit `1895612`, 400 clients, 60 s, on a quiet VM. No run collapsed: the worst of twelve failed 712 of 3.6 million
+transactions, with 2% of the CPU withheld. p99 in ms, against the earlier runs on another VM of the same kind:
+
+| Transport, tx/s | Before | After | CPU per transaction before and after, µs |
+|---|---|---|---|
+| `dial`, 60,000 | failed, 91, 239 | 276, 40, 41 | 380 to 413; 399 to 404 |
+| `resp`, 60,000 | 76, 58, 109 (10 s) | 73, 55, 45 | 387 to 397; 398 to 402 |
+| `grpc`, 40,000 | 308, 439, 265 (10 s) | 58, 47, 58 | 614 to 622; 592 to 598 |
+
+**The cheaper codec did not lower the CPU of `dial`**, which I had expected to fall by about 25 µs. The likely reason is
+that a node which gets a core at once batches less: the two good runs sent 6.4 packets per transaction, and the slow one
+4.6. Cost follows batching everywhere. A node takes 149 µs at 45,000 tx/s, 118 at 60,000, and 74 with 16 clients.
+
+The bottleneck is the cores that nodes and stores share: 14.4 of 17 are busy for `dial` and `resp`, and 13.2 of 16 for
+`grpc`, while the clients use 10.1 of 15 and 11.2 of 16. The clients' share was cut from 16 to 15 cores for `dial` and `resp` by
+that arithmetic, without a comparison. Not tried on a quiet machine: 13 or 14 cores for the clients, fewer or
+single-threaded nodes, and the poll loop on the API port. My trials of those ran beside other programs that took up to half
+of the CPU, and showed nothing. The poll loop deserves another one, because it restores batching.
