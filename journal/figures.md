@@ -7,8 +7,8 @@ The README quoted 161,000 tx/s from steps of 15 s, although the same commit miss
 | Figures of that page | Commit |
 |---|---|
 | `trade`, embedded | `df02541`, in turn with `6c00ec4` |
-| `dial` and `resp` at 60,000 tx/s, `grpc` | `9f67177` |
-| `dial` at 40,000 tx/s, stalls | `7fff007` |
+| The network path | `1895612` |
+| Stalls | `7fff007` |
 | `--node-cores 0`, 1,000 nodes, highest sustained rate | `630c42d` |
 | `market` | `2d37490` |
 | `ranking`, large values | Earlier commits after `6c00ec4`; not repeated |

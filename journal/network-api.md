@@ -216,7 +216,7 @@ Two raw round trips cost 150 µs on this VM when no process sleeps, and two unar
 | Reads and commits are decoded and encoded without generated structs, and calls run on reused goroutines | Allocation fell from 16% of the profile to 7%, and stack growth from 5% to under 1%. System calls are now half of it, and the two writes to the client alone 31%. | Yes |
 | Reused buffers for gRPC bodies | They were 23% of its allocated bytes. Not timed. | Yes |
 | The stores' poll loop on the API port | 110 µs against 112, one run each at 6,000 tx/s per node. A busy node already batches by itself. | No |
-| One thread per node instead of two | 81 against 104 µs in one pair of runs, but no spare thread for a burst | As a flag only |
+| One thread per node instead of two | 81 against 104 µs in one pair of runs that also differed in pinning, but no spare thread for a burst | As a flag only |
 | Serving the API inside the store process | Not built. It would save the node's store connection, about 15% of its profile, but not the writes to clients, and would put untrusted connections and their garbage into the process that holds the log and the sequencer. | No |
 
 ## Result of these changes
