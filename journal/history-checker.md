@@ -229,6 +229,9 @@ A tester who wrote none of the product read the changes from 630c42d to 98013b1 
 |---|---|---|---|
 | A deleted key returned after its shard was imported again. | The destination had applied a delete, and a source that was ahead sent a later row of that key, which went into a table. The import was abandoned before the later put. `DropRange` skipped the key, because the cache knew it to be absent. The next import forgot that absence and uncovered the row. A source sends such a row as the last of a page, during a restore, or if it is of the first release. | Reading. The engine's model never abandons an import. | Fixed in b281dde: `Importer.Close` forgets absence too. `TestAbandonedImportLeavesNoRowOfDeletedKey` |
 | `cluster replace` of a lost store did not finish within 30 s. | An importer was streaming from that store. A machine without power closes no connection, so the import and all behind it waited for the stream's timeout of 30 s. | Simulation seed 100358 at 849ace2 | Fixed in 6f30a90: a pass ends when its source is no longer live. `TestImportLeavesSilentSourceThatIsNoLongerLive` |
+| After a restart of the primary, the gateways got no new PostgreSQL connection for 100 s, at a load average of several hundred. | Probably a livelock: about 48 sessions each replaced their attempt after 2 s, and the server forks for abandoned connections too. Its accept queue filled while open connections kept working. The slow server was not reproduced. | `postgres+transports`, seed 9004, at 98013b1 | Changed in 8d2567f: an attempt lasts 10 s, and the next call waits for the same one. `TestSessionKeepsItsConnectionToSlowServer` |
+| All gateways stopped with "PostgreSQL has lost confirmed commits", twice, in `postgres-lose-unreplicated`. | The test's failover compared two standbys that had just restarted and were still replaying their own WAL, and promoted the shorter one. The other then reconnected without end, as one that is past the fork does. The gateways were right to stop. | Seeds 9304 and 9104 | `pgcluster.Promote` waits for the replay, and the manual says so. Neither history could be completed. |
+| `large`: a replacement missed its 45 s. | The copy of 406 MB took 46.5 s at a load average of about 180, and an earlier one of 465 MB in the same run 19.9 s. It advanced throughout. Its source twice missed the liveness timeout, which now ends a pass. | Seed 9301 | Not fixed. Its 316,915 calls had no violation. |
 
 Backups and the archive's base still wait 30 s for such a stream. That delays no commit, read or move.
 
@@ -255,11 +258,12 @@ and only the sequencer's own simulation bounds it.
 | Two readiness tests replace `TestHealthEncoding`. | Yes. They pin the two strings that protocol version 3 compares, in the constants that a store also sends. |
 | The rule `early-expiry` and the sequencer's simulation follow the commit clock. | The rule is stricter: it lost its 10% and its exemption. The simulation allows a lag only after a jump. |
 | Contract tests reopen a stream that is unavailable before its first message. The PostgreSQL upgrade test shortens the feed retention. The slow link's test uses simulated time. `TestBatchOverLostEntriesIsRefused` stops its second follower later. | Yes. No assertion was lost. |
+| The gateway's overload test accepts 12 large entries instead of 16. | Yes. It follows the reserve for small entries, and checks that too. |
 | The benchmark's stall after a kill must exceed 70 ms instead of 200 ms. | It follows the shorter leader timeout, and only shows that the fault had an effect. |
 
 ### Runs
 
-All ran on a 32-core VM with a load average of about 100 from other work.
+All ran on a 32-core VM with a load average of 100 to 880 from other work. The counts are those of the clusters that passed.
 
 | Commit | Clusters or seeds | Faults | Calls | Result |
 |---|---|---|---|---|
@@ -278,3 +282,10 @@ All ran on a 32-core VM with a load average of about 100 from other work.
 
 Commits resumed within 2 s of the restarts each time. In the first layout, one store was down for 18 s and a second
 lost power meanwhile; commits resumed when that one returned, without the first.
+| 98013b1 | 20 clusters, `-fault-seed` 9001, 9101, 9201 and 9301 | 3,045 | 2,532,907 | 17 passed. The stalled connections, a wrong promotion and the slow copy |
+| 98013b1 | Simulation, 456 seeds from 200000 | 6,377 | 7,188,117 | Passed |
+| 8d2567f | 4 clusters with PostgreSQL, `-fault-seed` 9004 and 9104 | 555 | 680,944 | 3 passed. A wrong promotion |
+| 8d2567f with the corrected promotion | 3 clusters with only the three promotion faults, `-fault-seed` 9401 | 34 | 154,512 | Passed |
+
+The runs of 98013b1 had every layout, variant and transport. 8d2567f differs from it only in the PostgreSQL gateway.
+No history that was completed broke a rule.

@@ -217,6 +217,11 @@ func (c *Cluster) Promote(ctx context.Context) error {
 			"FROM pg_stat_wal_receiver)"); err != nil {
 			return err
 		}
+		// After a restart, neither position covers the WAL on the disk until all of it has been replayed.
+		if err := standby.waitUntil(ctx, "SELECT EXISTS (SELECT FROM pg_stat_activity "+
+			"WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval')"); err != nil {
+			return err
+		}
 		const query = "SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint"
 		if err := standby.Query(ctx, query, &received[index]); err != nil {
 			return err
