@@ -8,7 +8,8 @@ The README quoted 161,000 tx/s from steps of 15 s, although the same commit miss
 |---|---|
 | `trade`, embedded | `df02541`, in turn with `6c00ec4` |
 | The network path | `1895612` |
-| Stalls | `7fff007` |
+| Stalls | `4198d78` |
+| Recovery and slow machines | Commits of the hour before `4198d78` |
 | `--node-cores 0`, 1,000 nodes, highest sustained rate | `630c42d` |
 | `market` | `2d37490` |
 | `ranking`, large values | Earlier commits after `6c00ec4`; not repeated |
@@ -22,6 +23,9 @@ at 40,000 tx/s refused 266,703 transactions. In that run a transaction cost 639 
 the other two, and the host withheld 2.5%. The causes are in [the entry on the network API](network-api.md#the-collapse-of-dial).
 
 ## Event runs that did not finish
+
+At `7fff007`, the one finished run gave 165 and 251 ms for rolling restarts of the nodes and the stores, 596 ms for a kill
+of the leader and 904 ms for its pause, with retries.
 
 Of three runs of `--event rolling-restart,kill-store-leader,pause-store-leader` at 60,000 tx/s, the second finished,
 with 82 s of load. The first was stopped by a timeout of 125 s, just after a store had restarted. The third exited
@@ -41,7 +45,8 @@ second. Two faults can then end a run, and which one did is not known:
   failed request. `TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate` reproduces this. A late heartbeat now stays pending.
 - The benchmark gave a node 30 s to stop, but one transaction may take 40 s to learn its outcome.
 
-What overloaded that run is not known either. The benchmark now also writes its timeline when it fails.
+What overloaded that run is not known either. The benchmark now also writes its timeline when it fails. After these changes, all
+nine event runs at 60,000 tx/s finished and passed their check, two of them with all three events.
 
 ## Stalls on earlier commits
 

@@ -202,3 +202,40 @@ successor. Two others took 310 and 330 ms, because a replica that had just retur
 
 On SIGTERM the lease went to the standby and the leadership to the most current follower. When those differed, the lease
 moved again 280 ms later. The leadership now follows the lease. Neither change was measured alone.
+
+## Trials at full load
+
+400 nodes at 60,000 tx/s, commit `4198d78`, on a VM of its own. Each cell has the stalls with retries, in ms, of one run,
+after the share of the CPU that the host withheld. The logs were not kept. The time ran out before the third runs.
+
+| Event | First run | Second | Third |
+|---|---|---|---|
+| Pause of the leader | 7.6%: 445, 279, 930, 774 | 2.7%: 436, 718, 612, 273 | |
+| Kill of the leader | 299, 798, 327, 351 | 289, 261, 322, 313 | |
+| Ready after it, in s | 15.1, 16.7, 16.8, 15.8 | 11.9, 17.9, 22.3, 10.4 | |
+| Rolling restart: nodes; stores | 1,303, 570; 2,270, 2,148 | 1,487, 52; 159, 176 | |
+| Kill of a sequencer node | 7.2%: 111, 56, 205, 201 | 0.1%: 55, 48, 76, 67 | 0%: 75, 41, 47, 45 |
+| Its pause | 2,383, 1,007, 808, 727 | 530, 525, 641, 549 | 512, 607, 532, 571 |
+| Pause of both | 1,333, 1,044, 1,131, 1,210 | 924, 1,039, 1,051, 890 | 916, 1,206, 993, 1,575 |
+| Upgrade; rollback | 6.1%: 2,045; 2,060 | 0%: 553; 390 | |
+| Partition of a sequencer node | 2.9%: 607, 535, 2,284, 651 | 0%: 554, 546, 565, 613 | |
+| Partition of the leader | 336, 601, 589, 361 | 266, 299, 518, 624 | |
+| Partition of both | 1,251, 1,410, 1,285, 1,222 | 1,757, 1,131, 841, 961 | |
+
+Bottlenecks, from timelines of smaller runs:
+
+- **Retries.** The most popular player gets 60 transactions per second and commits one per round trip. While the median is
+  above about 15 ms, as beside a returning store, that player's queue grows until transactions are given up after 2 s.
+- **Rolling restart and upgrade.** The handoffs take 5 to 15 ms. The longest single attempts came during a store's last
+  checkpoint and its return, which use the disk and the cores of the two that serve. Separate machines were not timed.
+- **Both roles in separate processes.** The election takes 130 ms, and only then can a standby probe the holder, for
+  350 ms. A standby that has seen no batch then needs 10 to 170 ms to rebuild its window, perhaps for page faults. A
+  shorter takeover timeout was not tried, because a flood or a pause of a game server would then cost the lease.
+- **Ready after a kill.** It was 6 s without load and 7 to 8 s at 30,000 tx/s with half of the players. The
+  [replay](replay.md) needs 23 to 31 s of CPU, and here shares 16 cores with two stores that use about 10, at a lower
+  priority. That fits the figures, but was not traced, and neither was the cost of the lower priority.
+
+**2% loss on the store leader is an open fault at this load.** In both trials the leadership had not moved after 30 s, and
+80,401 and 85,744 transactions were refused. At 3,000 tx/s it moves within 2.2 s. Guesses, none checked: in an overload the
+followers are not "ready" or not twice as fast, which `findFasterMember` requires, or the queue delay that is subtracted
+from the leader's latency hides the loss.
