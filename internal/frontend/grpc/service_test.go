@@ -190,8 +190,14 @@ func TestOversizedRequestIsInvalid(t *testing.T) {
 
 func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 	server := startServer(t, security.Policy{}, &frontendtest.Database{})
+	// The server ends an upload after 10 s, and under the race detector it cannot receive the whole limit sooner.
+	// So the uploads fill only its last part.
+	const uploadCount, uploadBytes = 16, 32 << 10
+	const otherBytes = frontend.MaxBufferedBytes - uploadCount*uploadBytes
+	otherCalls := server.gateway.NewCharge()
+	require.NoError(t, otherCalls.Add(otherBytes+frontend.UnchargedBytes))
 	var conns []net.Conn
-	for range frontend.MaxBufferedBytes / (8 << 20) {
+	for range uploadCount {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
 		conns = append(conns, conn)
@@ -200,7 +206,7 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 			"POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
 				"Content-Length: %d\r\n\r\n%s",
 			9<<20,
-			make([]byte, 8<<20+frontend.UnchargedBytes),
+			make([]byte, uploadBytes+frontend.UnchargedBytes),
 		)
 		require.NoError(t, err)
 	}
@@ -219,7 +225,7 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 	for _, conn := range conns {
 		require.NoError(t, conn.Close())
 	}
-	waitForCharge(0)
+	waitForCharge(otherBytes)
 	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", largeBody).status)
 }
 
