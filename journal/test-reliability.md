@@ -22,6 +22,7 @@ inputs. Neither found anything.
 | Data race in Pebble 2.1.7 | `EstimateDiskUsage` grows a B-tree node's cached sums without the database's mutex. It needs a level of more than one node, so it was rare. A mutex of ours cannot help, because the compaction picker writes them too. `SSTables` gives the same estimate without the cache, in time linear in the number of tables. | Dependency |
 | `TestBatchOverLostEntriesIsRefused` hung | Stopping two followers took longer than the leader keeps its role without them, and the drain had no timeout. | Test |
 | The contract's `SizeLimits` under the race detector | The crashable memory file system copies a whole file at each sync. Three contract tests took 170 s of CPU with it and 85 s without, so only the tests of power loss use it now. | Test |
+| `TestStalledUploadsHoldBoundedMemory` under the race detector | Sending 128 MiB took 10 s, after which the server ends an upload. Concurrent uploads took 6 s, and still failed on 2 cores. They now fill only the last 512 KiB of the limit. | Test |
 | Data race in a restore | Two goroutines wrote progress lines to one output. | Product |
 
 A profile of a slow test also showed 1,800 connections per second in a cluster of 7 stores. A process whose replica was

@@ -227,6 +227,9 @@ func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
 	}
 	waitForCharge(otherBytes)
 	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", largeBody).status)
+	otherCalls.Release()
+	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", "{}"+strings.Repeat(" ", 2<<20)).status)
+	waitForCharge(0)
 }
 
 func TestWebPagesAreRefused(t *testing.T) {
