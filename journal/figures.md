@@ -167,3 +167,20 @@ The goal is a p99 under 50 ms and no stall over 250 ms. The upgrade to `6c00ec4`
 In the runs with the previous release, nodes refused 0, 66 and 1,881 transactions; the other failures kept conflicting. On a busy host its rollback has [stalled for 8.3 s](restarts.md#upgrade).
 
 The long stalls of a rollback begin when a store of the previous release returns. It reports ready, and takes nodes, before it has loaded its cache.
+
+## The headline at `2d37490`, against `6c00ec4`
+
+400 nodes, 60,000 tx/s, 60 s, in turn, on a quieter host than the current figures. No transaction failed.
+
+| | `2d37490` | Previous release (`6c00ec4`) |
+|---|---|---|
+| p50 | 7.6, 7.1, 6.7 ms | 10.6, 7.8, 8.6 ms |
+| p99 | 16.8, 18.3, 14.5 ms | 29.5, 15.7, 17.8 ms |
+| p99.9 | 26, 27, 40 ms | 56, 25, 26 ms |
+| Longest | 95, 313, 123 ms | 383, 95, 206 ms |
+| Withheld | 1.1, 1.3, 0.1% | 1.5, 0.1, 0.8% |
+| CPU per transaction, whole machine | 342 to 352 µs | 326 to 349 µs |
+| Sent per transaction | 4.3 to 4.4 kB | 6.2 kB |
+| Written to disk per transaction | 3.6 to 3.7 kB | 4.6 to 4.9 kB |
+| Peak resident memory of a node (private) | 51 MB (9 MB) | 42 to 43 MB (8 to 9 MB) |
+| Peak resident memory of a store | 5.0 to 5.1 GB, with the sequencer | 4.3 to 4.4 GB, and 0.6 to 0.8 GB in each of the sequencer and its standby |
