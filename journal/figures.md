@@ -168,11 +168,11 @@ In the runs with the previous release, nodes refused 0, 66 and 1,881 transaction
 
 The long stalls of a rollback begin when a store of the previous release returns. It reports ready, and takes nodes, before it has loaded its cache.
 
-## The headline at `2d37490`, against `6c00ec4`
+## An earlier headline, against `6c00ec4`
 
 400 nodes, 60,000 tx/s, 60 s, in turn, on a quieter host than the current figures. No transaction failed.
 
-| | `2d37490` | Previous release (`6c00ec4`) |
+| | Before `8731da6` | Previous release (`6c00ec4`) |
 |---|---|---|
 | p50 | 7.6, 7.1, 6.7 ms | 10.6, 7.8, 8.6 ms |
 | p99 | 16.8, 18.3, 14.5 ms | 29.5, 15.7, 17.8 ms |

@@ -51,3 +51,30 @@ The engine now admits four clients' misses per CPU, and one per two CPUs from 12
 sequencer's reads are exempt. Store 0 was restarted with that change under the same load: it had 11 sublevels after a
 minute and 10 for the next three, at 87% CPU. The restart also ended its backlog of reads, so only the level figure
 afterwards is the change's. The cluster still refused work, because two stores had no CPU left for this many misses.
+
+## Two hours, commit `1895612`
+
+Two clusters of three stores at the same time, 1,000,000 players, `--soak`, with 6 and 10 load machines. The figures of
+each 10 minutes are those of the median second.
+
+| Minutes | 30,000 tx/s: p50, p99 in ms | Failed | 60,000 tx/s: p50, p99 in ms | Failed |
+|---|---|---|---|---|
+| 0 to 10 | 28, 57 | 8 | 72, 228 | 42,357 |
+| 10 to 20 | 27, 52 | 2 | 71, 267 | 48,387 |
+| 20 to 30 | 27, 54 | 0 | 67, 191 | 43,183 |
+| 30 to 40 | 28, 73 | 7 | 55, 150 | 19,427 |
+| 40 to 50 | 29, 58 | 43 | 60, 164 | 41,043 |
+| 50 to 60 | 36, 79 | 176 | 58, 166 | 24,212 |
+
+At 30,000 tx/s every failure is a trade that conflicted for 2 s. The most popular player has one every 33 ms, and a
+read and a commit took 31 ms, so its queue grows whenever the VMs slow down. Why the last 10 minutes were slower is not
+known; the run at twice the rate did not slow down. Compaction debt rose by about half over the hour in both runs,
+while the directories grew to 6 and 12 GB and level 0 stayed at 4 to 5 sublevels. An hour does not show where it ends.
+
+`seqkv bench merge` refused both runs: the parts had read first versions up to 312 apart. Each part's soak client had
+begun to commit before `--start-at`. With every part's first version set to the lowest, in copies of the files, the
+whole check passed: commits equal versions, each version was reported once, and the scan's sums hold. The soak client
+now waits for the start. That fix has not run on several machines.
+
+A run on one machine was stopped after 7 minutes, because a build had raised the load average to 880. No hour has run
+on a quiet machine.

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -21,8 +22,10 @@ const (
 	compactionDebtMetric = "seqkv_storage_compaction_debt_bytes"
 )
 
-// runSoakClient commits until ctx ends. The auditor checks its commits, which are not timed.
-func (r *runner) runSoakClient(ctx context.Context) {
+// runSoakClient commits from start until ctx ends. The auditor checks its commits, which are not timed.
+func (r *runner) runSoakClient(ctx context.Context, start loadgen.Time) {
+	// Until start, another part may not have read the first version of the run.
+	wakeup.Sleep(ctx, start.Sub(loadgen.Now()))
 	ticker := time.NewTicker(soakInterval)
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; <-ticker.C {

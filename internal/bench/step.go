@@ -48,7 +48,7 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	group, groupContext := errgroup.WithContext(monitorContext)
 	group.Go(func() error { return r.monitor(groupContext, start) })
 	if options.Soak {
-		group.Go(func() error { r.runSoakClient(groupContext); return nil })
+		group.Go(func() error { r.runSoakClient(groupContext, schedule.Start); return nil })
 	}
 	if options.Flood.Kind != "" {
 		group.Go(func() (err error) {
