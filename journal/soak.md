@@ -52,7 +52,7 @@ sequencer's reads are exempt. Store 0 was restarted with that change under the s
 minute and 10 for the next three, at 87% CPU. The restart also ended its backlog of reads, so only the level figure
 afterwards is the change's. The cluster still refused work, because two stores had no CPU left for this many misses.
 
-## Two hours, commit `1895612`
+## Two runs of an hour, commit `1895612`
 
 Two clusters of three stores at the same time, 1,000,000 players, `--soak`, with 6 and 10 load machines. The figures of
 each 10 minutes are those of the median second.
