@@ -16,12 +16,15 @@ import (
 // The range of protocol versions that this release speaks.
 const (
 	MinVersion = 3
-	MaxVersion = 4
+	MaxVersion = 5
 )
 
 // ClusterVersion4 is the pb.State.ClusterVersion from which no process of protocol version 3 can be
 // in the cluster. Below it, only what such a process reads may be stored or sent.
 const ClusterVersion4 = 4
+
+// ClusterVersion5 is the same for processes of protocol version 4.
+const ClusterVersion5 = 5
 
 // Type identifies the body of a frame.
 type Type uint8
