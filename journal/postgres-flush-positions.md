@@ -12,6 +12,9 @@ The first release took a synchronous commit without a warning, followed by a non
 | An asynchronous standby connects later | Standbys were counted only at the start. | `TestAsynchronousStandbyAttachedLaterIsRefused` |
 | `ANY 1 (*)` and a logical subscriber | The subscriber releases commits, and cannot be promoted. | `TestLogicalSubscriberConfirmsNothing` |
 
+b5e2587 still counted the flush position of `pg_receivewal` if the setting matched its name: it used the definition of a
+standby below to require one, but not to count them. `TestWALArchiverConfirmsNothing` fails there.
+
 ## Options
 
 | Option | Result |

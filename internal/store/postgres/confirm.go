@@ -47,7 +47,7 @@ type walReceiver struct {
 	syncState string
 	priority  int
 	flushLSN  int64
-	// isStandby is false for a program that only stores WAL, such as pg_basebackup.
+	// isStandby is false for a program that stores WAL without replaying it, such as pg_receivewal.
 	isStandby bool
 }
 
@@ -85,8 +85,10 @@ func (d *durability) checkFlushed(lsn int64) error {
 	if match := standbyCountPattern.FindStringSubmatch(d.standbyNames); match != nil {
 		requiredCount, _ = strconv.Atoi(match[1])
 	}
-	listed := slices.DeleteFunc(slices.Clone(d.receivers), func(r walReceiver) bool { return r.priority == 0 })
-	// A potential standby counts only in the position of a logical subscriber or of a missing standby.
+	listed := slices.DeleteFunc(slices.Clone(d.receivers), func(r walReceiver) bool {
+		return r.priority == 0 || !r.isStandby
+	})
+	// A potential standby counts only in the position of a client that is no standby, or of a missing standby.
 	ranks := map[string]int{"potential": 1}
 	slices.SortFunc(listed, func(a, b walReceiver) int {
 		return cmp.Or(ranks[a.syncState]-ranks[b.syncState], a.priority-b.priority, cmp.Compare(b.flushLSN, a.flushLSN))
@@ -146,8 +148,8 @@ func (d *database) checkDurability(state *durability) error {
 // logical message, which leaves no row to vacuum.
 //
 // The synchronous commit only does the waiting. It proves nothing, because it also returns when it
-// is canceled, when a logical subscriber has answered, and while the checkpointer has not applied
-// synchronous_standby_names. The flush positions, read in the same round trip, are the proof.
+// is canceled, when a logical subscriber or pg_receivewal has answered, and while the checkpointer
+// has not applied synchronous_standby_names. The flush positions, read in the same round trip, are the proof.
 func (s *session) sendConfirmed(ctx context.Context, batch *pgx.Batch) error {
 	var lsn int64
 	batch.Queue(`SELECT (pg_logical_emit_message(true, 'seqkv', '') - '0/0')::bigint`).QueryRow(scanInto(&lsn))

@@ -149,3 +149,31 @@ func TestLogicalSubscriberConfirmsNothing(t *testing.T) {
 	waitForNotReady(t, d.Backends[0], "0 physical standbys have flushed")
 	require.ErrorIs(t, enqueueQuery(d.Backends[0]), txn.ErrUnavailable)
 }
+
+// pg_receivewal flushes the WAL and releases commits like a standby, but cannot be promoted.
+func TestWALArchiverConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	servers := startWithoutStandbys(t)
+	primary, standby := servers.GetPrimary(), servers.GetStandbys()[0]
+	d := storetest.NewDriver(t, openGateways(t, newConfig(servers), 1))
+	receiver := newProgram(t, primary, "pg_receivewal", "--directory", t.TempDir(), "--synchronous")
+	receiver.Env = append(receiver.Environ(), "PGAPPNAME=receiver")
+	require.NoError(t, receiver.Start())
+	t.Cleanup(func() { _ = receiver.Wait() })
+	const isConnected = "SELECT count(flush_lsn) = 1 FROM pg_stat_replication WHERE application_name = '%s'"
+	waitForCondition(t, primary, fmt.Sprintf(isConnected, "receiver"))
+
+	for _, names := range []string{"ANY 1 (*)", "FIRST 1 (receiver, " + standby.Name + ")"} {
+		setStandbyNames(t, primary, names)
+		waitForNotReady(t, d.Backends[0], fmt.Sprintf("0 physical standbys have flushed it, but %s = '%s'",
+			standbySetting, names))
+		require.ErrorIs(t, enqueueQuery(d.Backends[0]), txn.ErrUnavailable)
+	}
+	require.NoError(t, standby.Start(t.Context()))
+	waitForReady(t, d.Backends[0])
+	d.Apply(d.NewWinner(storetest.Put("key", "value")))
+
+	setStandbyNames(t, primary, "ANY 2 (*)")
+	waitForNotReady(t, d.Backends[0], "1 physical standbys have flushed")
+	require.ErrorIs(t, enqueueQuery(d.Backends[0]), txn.ErrUnavailable)
+}
