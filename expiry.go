@@ -26,7 +26,7 @@ func WithTTL(ttl time.Duration) PutOption {
 	return PutOption{ttl: ttl, err: txn.ValidateTTL("ttl", ttl)}
 }
 
-// WithExpireTime makes the key expire at expireTime, in Unix microseconds of commit time, or never if
+// WithExpireTime makes the key expire at expireTime, in Unix microseconds of the expiry clock, or never if
 // that is 0. So WithExpireTime(item.ExpireTime) keeps the deadline of an item that was read.
 func WithExpireTime(expireTime int64) PutOption { return PutOption{expireTime: expireTime} }
 

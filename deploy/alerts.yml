@@ -133,7 +133,7 @@ groups:
         expr: max(seqkv_sequencer_commit_clock_lag_seconds) > 30
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Commit times and deadlines are behind cluster time. See 'seqkv status'."}
+        annotations: {summary: "The expiry clock is behind cluster time, so keys expire late. See 'seqkv status'."}
       # With two archivers, the one that is further ahead counts.
       - alert: SeqkvArchiveBehind
         expr: min(seqkv_archive_lag_seconds{job="seqkv-archive"}) > 5 or max(up{job="seqkv-archive"}) == 0

@@ -31,6 +31,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The lease is two slots that any store process may time](lease-slots.md)
 - [Idempotency keys that hold ordinary data](idempotency-keys.md)
 - [Expiry](expiry.md)
+- [Commit times after an outage](commit-times.md)
 - [Cluster time in the bundled store](cluster-time.md)
 
 ## Replication and failures

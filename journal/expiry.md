@@ -48,7 +48,7 @@ Deadlines were first in cluster time. That steps forward in three cases, and eac
 | A hidden expiry clock, with deadlines converted by a stored offset | A key's `expire_time` would change under its reader, and reads, the feed, backups and `KEEPTTL` would all need the offset. |
 | **The sequencer dates commits and deadlines by one clock that advances only by measured time** | One writer, behind the fence, for both backends and for any cause of a step. A deadline is still the commit time plus the TTL, so no stored row, read or model changes. IDs stay on cluster time. |
 
-The price is that commit times lag after an outage that nothing measured, until an operator confirms the wall clocks or the deadlines are gone. To make that rare, a successor accepts two measurements of the gap since the last batch: the time for which its own cluster time has not stepped, and the kernel's monotonic clock, if the batch was written in the same boot.
+The price is that commit times lag after an outage that nothing measured, until an operator confirms the wall clocks or the deadlines are gone. Commit times have since [returned to cluster time](commit-times.md). To make a lag rare, a successor accepts two measurements of the gap since the last batch: the time for which its own cluster time has not stepped, and the kernel's monotonic clock, if the batch was written in the same boot.
 
 Cluster time and monotonic time must be one reading. With two, a pause between them looks like a step. The first such reading was truncated to a microsecond, and the simulated sequencer spun on a deadline that lay within that microsecond.
 

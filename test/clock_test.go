@@ -4,8 +4,10 @@ package test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -165,6 +167,65 @@ func TestStartUnderFastClocksExpiresNothingEarly(t *testing.T) {
 				return err
 			}))
 			waitForExpiry("listing")
+		})
+	}
+}
+
+// TestOutageDelaysDeadlinesButNotCommitTimes reboots all stores after an hour, while a key has a deadline.
+func TestOutageDelaysDeadlinesButNotCommitTimes(t *testing.T) {
+	t.Parallel()
+	const outage = time.Hour
+	for _, layout := range []string{"three", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			ctx, db := newTimeoutContext(t, 3*time.Minute), cluster.Clients[3].DB
+			put := func(key string, options ...seqkv.PutOption) (outcome *seqkv.Outcome) {
+				require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) (err error) {
+					outcome, err = db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+						tx.Put([]byte(key), nil, options...)
+						return nil
+					})
+					return err
+				}))
+				return outcome
+			}
+			put("session", seqkv.WithTTL(outage/2))
+			restartUnderClockOffset(t, cluster, outage, 1)
+			directory := filepath.Join(cluster.GetDirectory(), "archive")
+			startArchiver(t, cluster, directory, "24h")
+			waitForArchivedVersion(t, cluster, directory, 1)
+
+			start := time.Now().Add(outage)
+			included := put("included")
+			require.WithinRange(t, time.UnixMicro(included.CommitTime),
+				start.Add(-time.Minute), time.Now().Add(outage+time.Minute))
+			stored, err := db.GetOutcome(ctx, included.ID)
+			require.NoError(t, err)
+			require.Equal(t, included, stored)
+			watcher, err := db.Watch(ctx, seqkv.WatchRequest{
+				Prefix: []byte("included"), AfterVersion: included.Version - 1, HasAfterVersion: true,
+			})
+			require.NoError(t, err)
+			defer watcher.Close()
+			event := &seqkv.Event{}
+			for len(event.Changes) == 0 {
+				event, err = watcher.Next(ctx)
+				require.NoError(t, err)
+			}
+			require.Equal(t, included.CommitTime, event.CommitTime)
+			require.Greater(t, event.ExpiryClockLag, (outage - time.Minute).Microseconds())
+
+			excluded := put("excluded")
+			waitForArchivedVersion(t, cluster, directory, excluded.Version)
+			untilTime := time.UnixMicro(excluded.CommitTime - 1).UTC().Format(time.RFC3339Nano)
+			output, err := cluster.RunCommand(ctx, "restore", "--verify-only", "--json", "--from", directory,
+				"--until-time", untilTime)
+			require.NoError(t, err)
+			var summary struct{ Version uint64 }
+			require.NoError(t, json.Unmarshal(output, &summary))
+			require.Equal(t, excluded.Version-1, summary.Version)
+			require.True(t, read(t, cluster.Clients[0], "session").Items[0].Exists)
 		})
 	}
 }

@@ -52,7 +52,7 @@ var (
 // Cluster is the part of the store client that an Archiver uses.
 type Cluster interface {
 	Now() int64
-	GetCommitClock() int64
+	GetExpiryClockLag() int64
 	GetStatus(ctx context.Context) (*pb.StoreStatus, error)
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error)
 	ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error
@@ -150,7 +150,7 @@ func retry(ctx context.Context, action string, attempt func() error) error {
 }
 
 func (a *Archiver) fetchHead(ctx context.Context) (Position, error) {
-	now := a.cluster.GetCommitClock()
+	now := a.cluster.Now()
 	result, err := a.cluster.Read(ctx, &pb.ReadRequest{})
 	return Position{Sequence: result.GetSequence(), Version: result.GetVersion(), Time: now}, err
 }

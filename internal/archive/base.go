@@ -53,7 +53,7 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	if err := a.writeParts(ctx, base); err != nil {
 		return err
 	}
-	base.End.Time = a.cluster.GetCommitClock()
+	base.End.Time, base.ExpiryClockLag = a.cluster.Now(), new(a.cluster.GetExpiryClockLag())
 	if err := a.waitUntilArchived(ctx, base.End.Sequence); err != nil {
 		return err
 	}

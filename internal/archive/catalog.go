@@ -66,6 +66,8 @@ func parseSegmentName(name string) (s segment, isValid bool) {
 type manifest struct {
 	Directory  string
 	Start, End Position
+	// ExpiryClockLag is that at End. Without it, Start and End are dated by the expiry clock.
+	ExpiryClockLag *int64 `json:",omitempty"`
 	// Parts are objects of pb.Dump records.
 	Parts []string
 	// Pending are the ranges that no part covers yet.

@@ -117,6 +117,7 @@ func Write(
 		if dump.Last && dump.RestoreTime != status.GetState().GetRestoreTime() {
 			return errRestoring
 		}
+		dump.ExpiryClockLag = status.GetState().GetCommitClock().GetLag()
 		if err := e.writeChunk(dump); err != nil {
 			return err
 		}

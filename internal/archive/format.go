@@ -44,13 +44,15 @@ type Summary struct {
 	Time int64
 	// Version is the last commit in the backup.
 	Version uint64
+	// ExpiryClockLag is cluster time minus the expiry clock. A restore keeps it, so that no TTL is shortened.
+	ExpiryClockLag int64
 	// Horizon is the time before which IDs had expired.
 	Horizon                           int64
 	RowCount, OutcomeCount, ByteCount int64
 }
 
 func (s *Summary) addChunk(dump *pb.Dump) {
-	s.Version, s.Horizon = dump.Version, dump.Horizon
+	s.Version, s.Horizon, s.ExpiryClockLag = dump.Version, dump.Horizon, dump.ExpiryClockLag
 	s.RowCount, s.OutcomeCount = s.RowCount+int64(len(dump.Rows)), s.OutcomeCount+int64(len(dump.Outcomes))
 }
 

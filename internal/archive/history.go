@@ -87,6 +87,8 @@ func visitChanges(batch *pb.ChangeBatch, keyRange txn.Range, visit func(*txn.Eve
 		if err := event.Decode(encoded); err != nil {
 			return err
 		}
+		// Below cluster version 5, an event is dated by the expiry clock.
+		event.CommitTime, event.ExpiryClockLag = batch.Time, batch.GetExpiryClockLag()
 		selected := event.Changes[:0]
 		for _, change := range event.Changes {
 			if clipped, isInRange := change.Clip(keyRange); isInRange {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Plan struct {
 	head       Position
 	// horizon is the time before which IDs had expired at Target.
 	horizon int64
+	// expiryClockLag is that at Target.
+	expiryClockLag int64
 }
 
 // PlanRestore checks everything that point needs. It uses an older base if the nearest one is damaged.
@@ -94,14 +97,19 @@ func (p *Plan) verify(
 	chain, _ := c.findChain(p.base.Start)
 	advance, finish := progress.Start(progressOutput, "verify", int64(len(p.base.Parts)+len(chain)), "objects")
 	defer finish()
-	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(string, []*pb.Dump) error {
+	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(_ string, pages []*pb.Dump) error {
 		advance(1)
+		for _, page := range pages {
+			if err := point.checkLaggingTimes(p.base.ExpiryClockLag, page.Outcomes); err != nil {
+				return err
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return false, err
 	}
-	p.Target = p.base.Start
+	p.Target, p.expiryClockLag = p.base.Start, *cmp.Or(p.base.ExpiryClockLag, new(int64))
 	errReached := errors.New("restore point is reached")
 	isReached := func() bool { return point.Version != nil && p.Target.Version >= *point.Version }
 	if !isReached() {
@@ -114,8 +122,11 @@ func (p *Plan) verify(
 				} else if point.Time != nil && batch.Time > point.Time.UnixMicro() &&
 					p.Target.Version >= p.base.End.Version {
 					return errReached
+				} else if err := point.checkLaggingTimes(batch.ExpiryClockLag, batch.Outcomes); err != nil {
+					return err
 				}
 				p.Target, p.horizon = getPositionAfter(batch), batch.Horizon
+				p.expiryClockLag = batch.GetExpiryClockLag()
 				if isReached() {
 					p.Target.Version = *point.Version
 					return errReached

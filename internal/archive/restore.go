@@ -69,7 +69,7 @@ func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks f
 		return 0, err
 	}
 	r := &restorer{
-		ctx: ctx, log: log, state: state.CloneVT(),
+		ctx: ctx, log: log, state: state.CloneVT(), expiryClockLag: summary.ExpiryClockLag,
 		baseVersion: store.ChooseBaseVersion(summary.Version, summary.Time, log.Now()),
 		horizon:     min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
 	}
@@ -89,9 +89,10 @@ type restorer struct {
 	ctx context.Context
 	log store.Log
 	// state is the state after the batches sent so far.
-	state       *pb.State
-	baseVersion uint64
-	horizon     int64
+	state          *pb.State
+	baseVersion    uint64
+	horizon        int64
+	expiryClockLag int64
 
 	next          *pb.Dump
 	nextBytes     int
@@ -176,6 +177,7 @@ func (r *restorer) sendBatch() error {
 		LastVersion: r.baseVersion,
 		Time:        now, Horizon: r.horizon, MaxIdTime: max(r.state.MaxIdTime, now), Restore: r.next,
 	}
+	store.SetExpiryClockLag(batch, r.expiryClockLag)
 	for _, record := range r.next.Outcomes {
 		batch.MaxIdTime = max(batch.MaxIdTime, txn.Record(record).ID().Time())
 	}

@@ -48,12 +48,12 @@ func (a *Archiver) takeBaseIfDue(ctx context.Context) (isTaken bool, err error) 
 	if err := a.deleteExpired(ctx, c); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot delete expired objects of the archive", "error", err)
 	}
-	if newest != nil && a.cluster.GetCommitClock()-newest.End.Time < a.config.BaseInterval.Microseconds() {
+	if newest != nil && a.cluster.Now()-newest.End.Time < a.config.BaseInterval.Microseconds() {
 		return false, nil
 	}
 	base := findNewest(c.unfinished)
 	if base == nil || (newest != nil && base.Directory < newest.Directory) {
-		base = newManifest(archived, a.cluster.GetCommitClock())
+		base = newManifest(archived, a.cluster.Now())
 	}
 	return true, a.takeBase(ctx, base)
 }
@@ -62,7 +62,7 @@ func (a *Archiver) takeBaseIfDue(ctx context.Context) (isTaken bool, err error) 
 func (a *Archiver) deleteExpired(ctx context.Context, c *catalog) error {
 	var oldest *manifest
 	for _, base := range c.bases {
-		age := a.cluster.GetCommitClock() - base.End.Time
+		age := a.cluster.Now() - base.End.Time
 		if age >= a.config.Retention.Microseconds() && c.reaches(base, base.End.Sequence) {
 			oldest = base
 		}

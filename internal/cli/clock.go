@@ -17,8 +17,8 @@ func init() { registerCommand(newClockCommand) }
 func newClockCommand(app *application) *cobra.Command {
 	advance := &cobra.Command{
 		Use:   "advance",
-		Short: "Set the commit clock to cluster time",
-		Long: `Set the clock of commit times and deadlines to cluster time, if 'seqkv status' reports a lag.
+		Short: "Set the expiry clock to cluster time",
+		Long: `Set the clock of deadlines to cluster time, if 'seqkv status' reports a lag.
 The remaining TTL of every key shrinks by that lag, so first check that the wall clocks of the stores are right.`,
 		Args: cobra.NoArgs,
 	}
@@ -29,7 +29,7 @@ The remaining TTL of every key shrinks by that lag, so first check that the wall
 			return err
 		}
 		defer source.Close()
-		lag := source.GetCommitClockLag()
+		lag := source.GetExpiryClockLag()
 		// A lag implies cluster version 4, which stores need to decode the update.
 		if lag > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), advanceClockTimeout)
@@ -42,9 +42,9 @@ The remaining TTL of every key shrinks by that lag, so first check that the wall
 		}
 		seconds := float64(lag) / 1e6
 		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"advanced_seconds": seconds},
-			fmt.Sprintf("advanced the commit clock by %.1f s", seconds))
+			fmt.Sprintf("advanced the expiry clock by %.1f s", seconds))
 	}
-	command := &cobra.Command{Use: "clock", Short: "Correct the commit clock", GroupID: groupOperate}
+	command := &cobra.Command{Use: "clock", Short: "Correct the expiry clock", GroupID: groupOperate}
 	command.AddCommand(advance)
 	return command
 }

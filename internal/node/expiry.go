@@ -40,7 +40,7 @@ func repeatWithoutExpiredKeys[Result any](
 	ctx context.Context, n *Node, start time.Time, result Result,
 	read func(context.Context) (Result, error), getResponse func(Result) *txn.ReadResponse,
 ) Result {
-	now := n.store.GetCommitClock()
+	now := n.store.GetExpiryClock()
 	request := newExpiryRequest(getResponse(result), now)
 	if request == nil {
 		return result

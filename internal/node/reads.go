@@ -90,7 +90,7 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	}
 	return &txn.ReadResponse{
 		ReadVersion: result.Version, TransactionID: n.NewID(), Entries: entries,
-		CommitClockLag: n.store.GetCommitClockLag(),
+		ExpiryClockLag: n.store.GetExpiryClockLag(),
 	}, nil
 }
 

@@ -30,7 +30,7 @@ type ChangeBatch struct {
 	FirstVersion uint64                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// first_version - 1 when there are no winners.
 	LastVersion uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// Commit time of the winners.
+	// Cluster time. Without expiry_clock_lag it is the expiry clock, which may be behind that.
 	Time      int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Horizon   int64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	MaxIdTime int64 `protobuf:"varint,6,opt,name=max_id_time,json=maxIdTime,proto3" json:"max_id_time,omitempty"`
@@ -41,9 +41,11 @@ type ChangeBatch struct {
 	// Set in a message that has only leading events of a large batch. The next message continues it.
 	IsPartial bool `protobuf:"varint,9,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// The number of events of the batch in earlier messages.
-	EventOffset   uint32 `protobuf:"varint,10,opt,name=event_offset,json=eventOffset,proto3" json:"event_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventOffset uint32 `protobuf:"varint,10,opt,name=event_offset,json=eventOffset,proto3" json:"event_offset,omitempty"`
+	// CommitClock.lag. Stores of protocol version 4 omit it.
+	ExpiryClockLag *int64 `protobuf:"varint,30,opt,name=expiry_clock_lag,json=expiryClockLag,proto3,oneof" json:"expiry_clock_lag,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -142,6 +144,13 @@ func (x *ChangeBatch) GetIsPartial() bool {
 func (x *ChangeBatch) GetEventOffset() uint32 {
 	if x != nil {
 		return x.EventOffset
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetExpiryClockLag() int64 {
+	if x != nil && x.ExpiryClockLag != nil {
+		return *x.ExpiryClockLag
 	}
 	return 0
 }
@@ -266,7 +275,7 @@ var File_seqkv_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/feed.proto\x12\rseqkv.wire.v1\"\xb5\x02\n" +
+	"\x18seqkv/wire/v1/feed.proto\x12\rseqkv.wire.v1\"\xf9\x02\n" +
 	"\vChangeBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
@@ -279,7 +288,9 @@ const file_seqkv_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\t \x01(\bR\tisPartial\x12!\n" +
 	"\fevent_offset\x18\n" +
-	" \x01(\rR\veventOffset\"s\n" +
+	" \x01(\rR\veventOffset\x12-\n" +
+	"\x10expiry_clock_lag\x18\x1e \x01(\x03H\x00R\x0eexpiryClockLag\x88\x01\x01B\x13\n" +
+	"\x11_expiry_clock_lag\"s\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
@@ -319,6 +330,7 @@ func file_seqkv_wire_v1_feed_proto_init() {
 	if File_seqkv_wire_v1_feed_proto != nil {
 		return
 	}
+	file_seqkv_wire_v1_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -50,6 +50,10 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 		}
 		r.Outcomes = tmpContainer
 	}
+	if rhs := m.ExpiryClockLag; rhs != nil {
+		tmpVal := *rhs
+		r.ExpiryClockLag = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -154,6 +158,9 @@ func (this *ChangeBatch) EqualVT(that *ChangeBatch) bool {
 	if this.EventOffset != that.EventOffset {
 		return false
 	}
+	if p, q := this.ExpiryClockLag, that.ExpiryClockLag; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -240,6 +247,13 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryClockLag != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpiryClockLag))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EventOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventOffset))
@@ -443,6 +457,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	}
 	if m.EventOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventOffset))
+	}
+	if m.ExpiryClockLag != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExpiryClockLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -731,6 +748,26 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLag", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpiryClockLag = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1226,6 +1263,26 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLag", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpiryClockLag = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -695,7 +695,7 @@ func (x *State) GetClockAdvanceCount() uint64 {
 	return 0
 }
 
-// CommitClock is a reading of the clock of commit times and deadlines. See journal/expiry.md.
+// CommitClock is a reading of the expiry clock, the clock of deadlines. See journal/expiry.md.
 type CommitClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Batch.time. It is set only in State.
@@ -1077,7 +1077,7 @@ type Batch struct {
 	FirstVersion uint64                 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// first_version - 1 when there are no winners.
 	LastVersion uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// Commit time of the winners.
+	// The expiry clock. It is also the commit time of the winners, unless commit_time is set.
 	Time      int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	Horizon   int64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	MaxIdTime int64 `protobuf:"varint,7,opt,name=max_id_time,json=maxIdTime,proto3" json:"max_id_time,omitempty"`
@@ -1098,8 +1098,10 @@ type Batch struct {
 	MaxExpireTime  int64 `protobuf:"varint,32,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
 	// The adds of winners whose key keeps a deadline, in execution order.
 	AddExpiries []*AddExpiry `protobuf:"bytes,33,rep,name=add_expiries,json=addExpiries,proto3" json:"add_expiries,omitempty"`
-	// Present if a key may have a deadline after the batch.
-	CommitClock   *CommitClock `protobuf:"bytes,34,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
+	// Present if a key may have a deadline after the batch, or if time is behind cluster time.
+	CommitClock *CommitClock `protobuf:"bytes,34,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
+	// Cluster time. It is set from cluster version 5, if it differs from time.
+	CommitTime    int64 `protobuf:"varint,35,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1253,13 @@ func (x *Batch) GetCommitClock() *CommitClock {
 		return x.CommitClock
 	}
 	return nil
+}
+
+func (x *Batch) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
 }
 
 // AddExpiry is the deadline of the result of an add.
@@ -1459,9 +1468,11 @@ type Dump struct {
 	// In the answer to a PageRequest: if set, everything below this key or ID has been sent.
 	ResumeKey []byte `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// In a restore, from cluster version 4: further rows, each a store.AppendPackedRow.
-	PackedRows    []byte `protobuf:"bytes,22,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedRows []byte `protobuf:"bytes,22,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
+	// In a backup file: CommitClock.lag when the backup began.
+	ExpiryClockLag int64 `protobuf:"varint,30,opt,name=expiry_clock_lag,json=expiryClockLag,proto3" json:"expiry_clock_lag,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Dump) Reset() {
@@ -1569,6 +1580,13 @@ func (x *Dump) GetPackedRows() []byte {
 		return x.PackedRows
 	}
 	return nil
+}
+
+func (x *Dump) GetExpiryClockLag() int64 {
+	if x != nil {
+		return x.ExpiryClockLag
+	}
+	return 0
 }
 
 // Deletion removes key, or the keys from key up to but excluding end if end is not empty.
@@ -3132,7 +3150,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x82\x05\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xa3\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3151,7 +3169,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
 	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTime\x12;\n" +
 	"\fadd_expiries\x18! \x03(\v2\x18.seqkv.wire.v1.AddExpiryR\vaddExpiries\x12=\n" +
-	"\fcommit_clock\x18\" \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\"\\\n" +
+	"\fcommit_clock\x18\" \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12\x1f\n" +
+	"\vcommit_time\x18# \x01(\x03R\n" +
+	"commitTime\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3165,7 +3185,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
-	"expireTime\"\xf1\x02\n" +
+	"expireTime\"\x9b\x03\n" +
 	"\x04Dump\x12&\n" +
 	"\x04rows\x18\x01 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x18\n" +
@@ -3179,7 +3199,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x15 \x01(\fR\tresumeKey\x12\x1f\n" +
 	"\vpacked_rows\x18\x16 \x01(\fR\n" +
-	"packedRows\".\n" +
+	"packedRows\x12(\n" +
+	"\x10expiry_clock_lag\x18\x1e \x01(\x03R\x0eexpiryClockLag\".\n" +
 	"\bDeletion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"X\n" +

@@ -270,6 +270,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.ExpiredThrough = m.ExpiredThrough
 	r.MaxExpireTime = m.MaxExpireTime
 	r.CommitClock = m.CommitClock.CloneVT()
+	r.CommitTime = m.CommitTime
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -390,6 +391,7 @@ func (m *Dump) CloneVT() *Dump {
 	r.RestoreTime = m.RestoreTime
 	r.Last = m.Last
 	r.EstimatedBytes = m.EstimatedBytes
+	r.ExpiryClockLag = m.ExpiryClockLag
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Row, len(rhs))
 		for k, v := range rhs {
@@ -1452,6 +1454,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if !this.CommitClock.EqualVT(that.CommitClock) {
 		return false
 	}
+	if this.CommitTime != that.CommitTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1608,6 +1613,9 @@ func (this *Dump) EqualVT(that *Dump) bool {
 		return false
 	}
 	if string(this.PackedRows) != string(that.PackedRows) {
+		return false
+	}
+	if this.ExpiryClockLag != that.ExpiryClockLag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3090,6 +3098,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.CommitClock != nil {
 		size, err := m.CommitClock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3402,6 +3417,13 @@ func (m *Dump) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryClockLag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryClockLag))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.PackedRows) > 0 {
 		i -= len(m.PackedRows)
@@ -5200,6 +5222,9 @@ func (m *Batch) SizeVT() (n int) {
 		l = m.CommitClock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommitTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5312,6 +5337,9 @@ func (m *Dump) SizeVT() (n int) {
 	l = len(m.PackedRows)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryClockLag != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryClockLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8332,6 +8360,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTime", wireType)
+			}
+			m.CommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9020,6 +9067,25 @@ func (m *Dump) UnmarshalVT(dAtA []byte) error {
 				m.PackedRows = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLag", wireType)
+			}
+			m.ExpiryClockLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLag |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14836,6 +14902,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTime", wireType)
+			}
+			m.CommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15511,6 +15596,25 @@ func (m *Dump) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PackedRows = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLag", wireType)
+			}
+			m.ExpiryClockLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLag |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,8 +96,8 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 		if err := entry.CheckHeader(); err != nil {
 			return err
 		}
-		c.Outcomes = append(c.Outcomes,
-			c.extendBuffer(txn.AppendRecord(c.buffer, entry.ID(), entry.Hash(), status, version, batch.Time, detail)))
+		extended := txn.AppendRecord(c.buffer, entry.ID(), entry.Hash(), status, version, GetCommitTime(batch), detail)
+		c.Outcomes = append(c.Outcomes, c.extendBuffer(extended))
 		if status == txn.StatusCommitted {
 			if err := c.appendWrites(entry, version, detail); err != nil {
 				return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -58,7 +59,7 @@ func SplitExpiryEntry(entry []byte) (expireTime int64, key []byte) {
 }
 
 // GetExpireTime returns the deadline that a put of batch with ttl or expireTime gives its key, or 0 if
-// it has neither. The deadline is after the commit time, which is never before Batch.ExpiredThrough.
+// it has neither. The deadline is after Batch.Time, which is never before Batch.ExpiredThrough.
 func GetExpireTime(batch *pb.Batch, ttl time.Duration, expireTime int64) int64 {
 	if ttl != 0 {
 		expireTime = batch.Time + (ttl + time.Microsecond - 1).Microseconds()
@@ -70,6 +71,18 @@ func GetExpireTime(batch *pb.Batch, ttl time.Duration, expireTime int64) int64 {
 
 // GetClusterTime returns the cluster time at which batch was resolved.
 func GetClusterTime(batch *pb.Batch) int64 { return batch.Time + batch.CommitClock.GetLag() }
+
+// SetExpiryClockLag dates batch, which belongs to a restore and has cluster time, by an expiry clock with lag.
+// The next sequencer continues that clock.
+func SetExpiryClockLag(batch *pb.Batch, lag int64) {
+	if lag > 0 {
+		batch.Time, batch.CommitClock = batch.Time-lag, &pb.CommitClock{Lag: lag}
+	}
+}
+
+// GetCommitTime returns the commit time in the outcomes and events of batch. It is GetClusterTime, except that
+// below cluster version 5 it is the expiry clock: stores of protocol version 4 must derive the same outcomes.
+func GetCommitTime(batch *pb.Batch) int64 { return cmp.Or(batch.CommitTime, batch.Time) }
 
 // GetFirstWinnerVersion returns the version of the first transaction that batch commits, if any.
 func GetFirstWinnerVersion(batch *pb.Batch) uint64 {

@@ -36,7 +36,8 @@ type History interface {
 // the next one. c must not belong to a restore, whose rows are no transactions.
 func (c *Changes) ListEvents() iter.Seq[*txn.Event] {
 	return func(yield func(*txn.Event) bool) {
-		event := &txn.Event{CommitTime: c.Batch.Time}
+		commitTime := GetCommitTime(c.Batch)
+		event := &txn.Event{CommitTime: commitTime, ExpiryClockLag: commitTime - c.Batch.Time}
 		outcomes := c.Outcomes
 		for writes := c.Writes; len(writes) > 0; {
 			event.Version, event.Changes = writes[0].Version, event.Changes[:0]
@@ -105,7 +106,8 @@ func StreamChangeBatches(
 		}
 		return emit(&pb.ChangeBatch{
 			Sequence: batch.Sequence, FirstVersion: batch.FirstVersion, LastVersion: batch.LastVersion,
-			Time: batch.Time, Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime,
+			Time: GetClusterTime(batch), ExpiryClockLag: new(batch.CommitClock.GetLag()),
+			Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime,
 			Events: events, Outcomes: outcomes, EventOffset: offset,
 		})
 	})

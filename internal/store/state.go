@@ -102,7 +102,7 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //   - FINALIZE raises the cluster version.
 //   - BEGIN_RESTORE raises the epoch of a cluster that has no commits, and blocks ACQUIRE until
 //     the last batch of the restore.
-//   - ADVANCE_CLOCK makes the holder set the commit clock to cluster time.
+//   - ADVANCE_CLOCK makes the holder set the expiry clock to cluster time.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
 	renewed := &pb.Slot{

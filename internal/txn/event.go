@@ -5,19 +5,26 @@ import (
 	"encoding/binary"
 )
 
-// changeHasExpireTime is set in the kind byte of an encoded Change that has an ExpireTime.
-const changeHasExpireTime = 0x80
+const (
+	// changeHasExpireTime is set in the kind byte of an encoded Change that has an ExpireTime.
+	changeHasExpireTime = 0x80
+	// tagExpiryClockLag is no MutationKind. It occurs from cluster version 5.
+	tagExpiryClockLag = 0x7f
+)
 
 // Event is a committed transaction in a change feed. Without Changes it is a progress mark: the feed
 // has delivered everything through Version. Its encoding is part of the archive format:
 //
-//	version (uvarint) | unless it is a progress mark: ID (16), commit time (uvarint), changes
+//	version (uvarint) | unless it is a progress mark: ID (16), commit time (uvarint), lag, changes
+//	lag, unless it is zero: tagExpiryClockLag (1) | ExpiryClockLag (uvarint)
 //	change: kind (1) | key | value or end, unless it is a delete | expire time (uvarint), if flagged
 type Event struct {
 	Version uint64
 	ID      ID
 	// CommitTime is in Unix microseconds.
 	CommitTime int64
+	// ExpiryClockLag is CommitTime minus the expiry clock, from which a TTL counts, in microseconds.
+	ExpiryClockLag int64
 	// Changes are in mutation order. A later change to a key wins.
 	Changes []Change
 }
@@ -52,6 +59,9 @@ func AppendEvent(buffer []byte, event *Event) []byte {
 		return buffer
 	}
 	buffer = binary.AppendUvarint(append(buffer, event.ID[:]...), uint64(event.CommitTime))
+	if event.ExpiryClockLag != 0 {
+		buffer = binary.AppendUvarint(append(buffer, tagExpiryClockLag), uint64(event.ExpiryClockLag))
+	}
 	for index := range event.Changes {
 		change := &event.Changes[index]
 		tag := byte(change.Kind)
@@ -79,6 +89,10 @@ func (e *Event) Decode(encoded []byte) error {
 	if reader.Len() > 0 {
 		copy(e.ID[:], reader.ReadFixed(uint64(len(e.ID))))
 		e.CommitTime = int64(reader.ReadUvarint())
+		if reader.Len() > 0 && reader.data[0] == tagExpiryClockLag {
+			reader.ReadUint8()
+			e.ExpiryClockLag = int64(reader.ReadUvarint())
+		}
 		if reader.Len() == 0 {
 			reader.fail()
 		}

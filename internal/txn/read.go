@@ -16,7 +16,7 @@ type Item struct {
 	Key, Value []byte
 	Version    uint64
 	Exists     bool
-	// ExpireTime is the deadline of the key in Unix microseconds of cluster time, or 0 if it has none.
+	// ExpireTime is the deadline of the key in Unix microseconds of the expiry clock, or 0 if it has none.
 	ExpireTime int64
 }
 
@@ -27,10 +27,12 @@ type ReadResponse struct {
 	TransactionID ID
 	// Entries are in request order.
 	Entries []Item
-	// CommitClockLag is the time of TransactionID minus the commit clock, in microseconds. Only the Read of
-	// an embedded node sets it.
-	CommitClockLag int64
+	// ExpiryClockLag is the time of TransactionID minus the expiry clock, in microseconds. A scan does not set it.
+	ExpiryClockLag int64
 }
+
+// GetExpiryClock returns the expiry clock at the end of the read, rounded down to a millisecond of cluster time.
+func (r *ReadResponse) GetExpiryClock() int64 { return r.TransactionID.Time() - r.ExpiryClockLag }
 
 // ScanRequest reads one page of a range from one snapshot.
 type ScanRequest struct {

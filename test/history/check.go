@@ -41,7 +41,7 @@ const (
 	RuleEarlyExpiry Rule = "early-expiry"
 	// RuleExpiredKey: no transaction commits on a key whose deadline is at or before its commit time.
 	RuleExpiredKey Rule = "expired-key"
-	// RuleCommitTime: without faults, commit times advance like the clients' clock.
+	// RuleCommitTime: without faults, commit times and the expiry clock advance like the clients' clock.
 	RuleCommitTime Rule = "commit-time"
 	// RuleValidRequest: a valid request gets only the errors that the API allows for it.
 	RuleValidRequest Rule = "valid-request"
@@ -134,6 +134,8 @@ type checker struct {
 	// expiries has one commit of deletes per MethodExpiry.
 	expiries     []*record
 	hasDeadlines bool
+	// clockLags is in version order.
+	clockLags []*ClockLag
 }
 
 // Check verifies operations, which must include every commit request that the cluster has ever
@@ -159,7 +161,8 @@ func Check(operations []Operation, options Options) *Report {
 	c.replayCommits()
 	c.collectObservations(sorted)
 	c.checkExpiries()
-	c.checkCommitTimes()
+	c.checkClock(func(commit *record) int64 { return commit.outcome.CommitTime })
+	c.checkClock(c.getExpiryClock)
 	for _, operation := range sorted {
 		c.checkOperation(operation)
 	}
@@ -260,7 +263,7 @@ func (c *checker) replayCommits() {
 				value: commit.id, exists: true, ttl: transaction.IdempotencyTTL,
 			}
 		}
-		c.model.applyWrites(result.writes, previous+1, commit.outcome.CommitTime)
+		c.model.applyWrites(result.writes, previous+1, c.getExpiryClock(commit))
 	}
 }
 

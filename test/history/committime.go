@@ -5,15 +5,15 @@ import "time"
 // maxCommitClockError allows for the clock estimates of two sequencers on a loaded machine.
 const maxCommitClockError = 2 * time.Second
 
-// checkCommitTimes requires one offset from the clients' clock that puts each commit time between the first request
-// and the first report of its transaction. The expiry rules trust commit times, so they pass if that clock stops.
+// checkClock requires one offset from the clients' clock that puts getTime of each commit between the first request
+// and the first report of its transaction. The expiry rules trust the expiry clock, so they pass if that stops.
 // A restart of all stores may change the offset.
-func (c *checker) checkCommitTimes() {
+func (c *checker) checkClock(getTime func(*record) int64) {
 	if !c.options.IsFaultFree {
 		return
 	}
 	getMinOffset := func(commit *record) time.Duration {
-		return time.Duration(commit.outcome.CommitTime)*time.Microsecond - commit.firstReported
+		return time.Duration(getTime(commit))*time.Microsecond - commit.firstReported
 	}
 	getMaxOffset := func(commit *record) time.Duration {
 		return getMinOffset(commit) + commit.firstReported - commit.firstSent

@@ -16,6 +16,13 @@ type Expiry struct {
 	Keys       []string
 }
 
+// ClockLag is commit time minus the expiry clock from Version on. The versions between PreviousVersion and Version
+// have no event.
+type ClockLag struct {
+	PreviousVersion, Version uint64
+	Microseconds             int64
+}
+
 // HasDeadlines reports whether t, which may be nil, gives a key a deadline.
 func (t *Transaction) HasDeadlines() bool {
 	hasTTL := func(m Mutation) bool { return m.TTL != 0 }
@@ -33,6 +40,9 @@ func GetHighestVersion(operations []Operation) (version uint64) {
 func (c *checker) collectExpiries(operations []*Operation) {
 	for _, operation := range operations {
 		c.hasDeadlines = c.hasDeadlines || operation.Transaction.HasDeadlines()
+		if operation.ClockLag != nil {
+			c.clockLags = append(c.clockLags, operation.ClockLag)
+		}
 		expiry := operation.Expiry
 		if expiry == nil {
 			continue
@@ -45,6 +55,20 @@ func (c *checker) collectExpiries(operations []*Operation) {
 		c.expiries = append(c.expiries, &record{transaction: deletes, outcome: outcome})
 		c.report.ExpiredKeyCount += len(expiry.Keys)
 	}
+}
+
+// getExpiryClock returns the time with which commit compares deadlines, and from which its TTLs count. A commit
+// without an event has the larger lag of the two events around it.
+func (c *checker) getExpiryClock(commit *record) int64 {
+	version, lag := commit.outcome.Version, int64(0)
+	next := sort.Search(len(c.clockLags), func(index int) bool { return c.clockLags[index].Version > version })
+	if next > 0 {
+		lag = c.clockLags[next-1].Microseconds
+	}
+	if next < len(c.clockLags) && c.clockLags[next].PreviousVersion < version {
+		lag = max(lag, c.clockLags[next].Microseconds)
+	}
+	return commit.outcome.CommitTime - lag
 }
 
 // checkUnexpired checks the keys that commit reads or writes, except those of its range deletes.
@@ -67,7 +91,7 @@ func (c *checker) checkUnexpired(commit *record) {
 	}
 	for _, key := range keys {
 		item := c.model.getItem(key, commit.outcome.Version-1)
-		if item.ExpireTime != 0 && item.ExpireTime <= commit.outcome.CommitTime {
+		if item.ExpireTime != 0 && item.ExpireTime <= c.getExpiryClock(commit) {
 			c.reportViolation(RuleExpiredKey, "%v committed on %v: %v", commit.outcome, item, transaction)
 		}
 	}
@@ -84,7 +108,7 @@ func (c *checker) checkExpiries() {
 		})
 		for _, mutation := range expiry.transaction.Mutations {
 			item := c.model.getItem(mutation.Key, version-1)
-			if item.ExpireTime == 0 || item.ExpireTime > expiry.outcome.CommitTime {
+			if item.ExpireTime == 0 || item.ExpireTime > c.getExpiryClock(expiry) {
 				c.reportViolation(RuleEarlyExpiry, "%v expired %v", expiry.outcome, item)
 			} else {
 				c.checkElapsedTime(item, c.observations[index].end)

@@ -41,5 +41,18 @@ func TestCheckExpiry(t *testing.T) {
 	} {
 		report := Check([]Operation{first, test.operation}, Options{})
 		require.Equal(t, test.expected, slices.Collect(maps.Keys(report.ViolationCounts)), "%s: %s", name, report)
+
+		// A lag from version 2 on changes no verdict if it is added to that commit time.
+		const lag = 20_000_000
+		if outcome := test.operation.Outcome; outcome != nil {
+			outcome.CommitTime += lag
+		} else if expiry := test.operation.Expiry; expiry != nil {
+			expiry.CommitTime += lag
+		}
+		clockLag := Operation{
+			Method: MethodClockLag, ClockLag: &ClockLag{PreviousVersion: 1, Version: 2, Microseconds: lag},
+		}
+		report = Check([]Operation{first, test.operation, clockLag}, Options{})
+		require.Equal(t, test.expected, slices.Collect(maps.Keys(report.ViolationCounts)), "%s: %s", name, report)
 	}
 }

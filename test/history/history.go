@@ -25,6 +25,8 @@ const (
 	MethodWatch         Method = "watch"
 	// MethodExpiry is no call. It is an event of the change feed that has no transaction ID.
 	MethodExpiry Method = "expiry"
+	// MethodClockLag is no call. It is an event of the change feed with another lag than the previous one.
+	MethodClockLag Method = "clock_lag"
 )
 
 // ErrorKind classifies a failed call by what it promises.
@@ -71,6 +73,7 @@ type Operation struct {
 	Outcome   *Outcome  `json:",omitempty"`
 	Snapshot  *Snapshot `json:",omitempty"`
 	Expiry    *Expiry   `json:",omitempty"`
+	ClockLag  *ClockLag `json:",omitempty"`
 	Feed      *Feed     `json:",omitempty"`
 	Error     ErrorKind `json:",omitempty"`
 	ErrorText string    `json:",omitempty"`

@@ -143,11 +143,11 @@ func (m *model) evaluate(transaction *Transaction, version uint64) evaluation {
 	return result
 }
 
-func (m *model) applyWrites(writes map[string]cell, version uint64, commitTime int64) {
+func (m *model) applyWrites(writes map[string]cell, version uint64, expiryClock int64) {
 	for key, written := range writes {
 		written.version = version
 		if written.ttl != 0 {
-			written.expireTime = commitTime + written.ttl.Microseconds()
+			written.expireTime = expiryClock + written.ttl.Microseconds()
 		}
 		m.cells[key] = append(m.cells[key], written)
 	}

@@ -50,19 +50,31 @@ func (r *Recorder) getFeedVersion() uint64 {
 	return r.feedVersion
 }
 
-// addEvent records event if it is an expiry that no other watch has delivered.
+// addEvent records the expiry and the change of the clock's lag in event, unless another watch has delivered it.
 func (r *Recorder) addEvent(node string, event *seqkv.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if event.Version > r.feedVersion && event.ID.IsZero() && len(event.Changes) > 0 {
+	isNew := event.Version > r.feedVersion && len(event.Changes) > 0
+	r.feedVersion = max(r.feedVersion, event.Version)
+	if !isNew {
+		return
+	}
+	now, previous := r.Now(), r.clockLag
+	r.clockLag = history.ClockLag{
+		PreviousVersion: previous.Version, Version: event.Version, Microseconds: event.ExpiryClockLag,
+	}
+	if event.ExpiryClockLag != previous.Microseconds {
+		r.operations = append(r.operations, history.Operation{
+			Method: history.MethodClockLag, Node: node, Start: now, End: now, ClockLag: new(r.clockLag),
+		})
+	}
+	if event.ID.IsZero() {
 		keys := mapSlice(event.Changes, func(change seqkv.Change) string { return string(change.Key) })
-		now := r.Now()
 		r.operations = append(r.operations, history.Operation{
 			Method: history.MethodExpiry, Node: node, Start: now, End: now,
 			Expiry: &history.Expiry{Version: event.Version, CommitTime: event.CommitTime, Keys: keys},
 		})
 	}
-	r.feedVersion = max(r.feedVersion, event.Version)
 }
 
 // completeExpiries records the expiries up to the last version in the history, if that has any deadline.

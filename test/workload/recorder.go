@@ -35,6 +35,8 @@ type Recorder struct {
 	values map[string]string
 	// feedVersion is the version up to which operations has every expiry.
 	feedVersion uint64
+	// clockLag is that of the last event up to feedVersion.
+	clockLag history.ClockLag
 }
 
 // NewRecorder returns an empty Recorder.

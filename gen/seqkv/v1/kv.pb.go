@@ -415,9 +415,12 @@ type ReadResponse struct {
 	// A fresh ID for a commit that follows.
 	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// In request order.
-	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Cluster time minus the expiry clock: a key expires this long after its expire_time. It is zero except
+	// after an outage of all stores.
+	ExpiryClockLagMicroseconds int64 `protobuf:"varint,15,opt,name=expiry_clock_lag_microseconds,json=expiryClockLagMicroseconds,proto3" json:"expiry_clock_lag_microseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -469,6 +472,13 @@ func (x *ReadResponse) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetExpiryClockLagMicroseconds() int64 {
+	if x != nil {
+		return x.ExpiryClockLagMicroseconds
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -2321,9 +2331,11 @@ type WatchResponse struct {
 	TransactionId string                 `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// In mutation order. An add appears as the put of its result.
-	Changes       []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// commit_time minus the expiry clock, from which a ttl counts.
+	ExpiryClockLagMicroseconds int64 `protobuf:"varint,15,opt,name=expiry_clock_lag_microseconds,json=expiryClockLagMicroseconds,proto3" json:"expiry_clock_lag_microseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -2382,6 +2394,13 @@ func (x *WatchResponse) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetExpiryClockLagMicroseconds() int64 {
+	if x != nil {
+		return x.ExpiryClockLagMicroseconds
+	}
+	return 0
 }
 
 // A put has key and value, a delete has key and deleted, and a range delete has start, end and deleted.
@@ -2698,11 +2717,12 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	" \x01(\tH\x01R\n" +
 	"snapshotId\x88\x01\x01B\x0f\n" +
 	"\r_read_versionB\x0e\n" +
-	"\f_snapshot_id\"\x83\x01\n" +
+	"\f_snapshot_id\"\xc6\x01\n" +
 	"\fReadResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
-	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\"\xec\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\x12A\n" +
+	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xec\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2875,13 +2895,14 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12(\n" +
 	"\rafter_version\x18\x04 \x01(\x04H\x00R\fafterVersion\x88\x01\x01B\x10\n" +
-	"\x0e_after_version\"\xb9\x01\n" +
+	"\x0e_after_version\"\xfc\x01\n" +
 	"\rWatchResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12;\n" +
 	"\vcommit_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12*\n" +
-	"\achanges\x18\x04 \x03(\v2\x10.seqkv.v1.ChangeR\achanges\"\xaf\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x10.seqkv.v1.ChangeR\achanges\x12A\n" +
+	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xaf\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -119,6 +119,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r := new(ReadResponse)
 	r.ReadVersion = m.ReadVersion
 	r.TransactionId = m.TransactionId
+	r.ExpiryClockLagMicroseconds = m.ExpiryClockLagMicroseconds
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -955,6 +956,7 @@ func (m *WatchResponse) CloneVT() *WatchResponse {
 	r.Version = m.Version
 	r.TransactionId = m.TransactionId
 	r.CommitTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.CommitTime).CloneVT())
+	r.ExpiryClockLagMicroseconds = m.ExpiryClockLagMicroseconds
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1123,6 +1125,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.ExpiryClockLagMicroseconds != that.ExpiryClockLagMicroseconds {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2254,6 +2259,9 @@ func (this *WatchResponse) EqualVT(that *WatchResponse) bool {
 			}
 		}
 	}
+	if this.ExpiryClockLagMicroseconds != that.ExpiryClockLagMicroseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2500,6 +2508,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryClockLagMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryClockLagMicroseconds))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -4402,6 +4415,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryClockLagMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryClockLagMicroseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4607,6 +4625,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpiryClockLagMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryClockLagMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5389,6 +5410,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ExpiryClockLagMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryClockLagMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5989,6 +6013,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLagMicroseconds", wireType)
+			}
+			m.ExpiryClockLagMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLagMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10643,6 +10686,25 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLagMicroseconds", wireType)
+			}
+			m.ExpiryClockLagMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLagMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11466,6 +11528,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLagMicroseconds", wireType)
+			}
+			m.ExpiryClockLagMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLagMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16170,6 +16251,25 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryClockLagMicroseconds", wireType)
+			}
+			m.ExpiryClockLagMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryClockLagMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ const (
 	tagResponseReadVersion = 1<<3 | byte(protowire.VarintType)
 	tagResponseID          = 2<<3 | byte(protowire.BytesType)
 	tagResponseEntries     = 3<<3 | byte(protowire.BytesType)
+	tagResponseClockLag    = 15<<3 | byte(protowire.VarintType)
 )
 
 // fieldReader consumes the fields of a message in the order of their numbers, in which encoders write them.
@@ -133,7 +134,8 @@ type SimpleReadResponse struct {
 
 // NewSimpleReadResponse returns nil if an entry of response has a deadline.
 func NewSimpleReadResponse(response *txn.ReadResponse) *SimpleReadResponse {
-	size := getVarintFieldSize(response.ReadVersion) + getBytesFieldSize(idTextBytes)
+	size := getVarintFieldSize(response.ReadVersion) + getBytesFieldSize(idTextBytes) +
+		getVarintFieldSize(uint64(response.ExpiryClockLag))
 	for index := range response.Entries {
 		item := &response.Entries[index]
 		if item.ExpireTime != 0 {
@@ -158,7 +160,7 @@ func (r *SimpleReadResponse) MarshalToSizedBufferVT(buffer []byte) (int, error) 
 		data = appendVarintField(data, tagEntryVersion, item.Version)
 		data = appendVarintField(data, tagEntryExists, protowire.EncodeBool(item.Exists))
 	}
-	return len(data), nil
+	return len(appendVarintField(data, tagResponseClockLag, uint64(r.ExpiryClockLag))), nil
 }
 
 func getEntrySize(item *txn.Item) int {

@@ -66,6 +66,7 @@ func TestSimpleReadResponseEqualsGeneratedEncoding(t *testing.T) {
 	drawNumber := func(bitCount int) uint64 { return random.Uint64() >> (64 - random.IntN(bitCount+1)) }
 	for range 1000 {
 		response := &txn.ReadResponse{ReadVersion: drawNumber(64), TransactionID: txn.NewID(1e15)}
+		response.ExpiryClockLag = int64(drawNumber(40))
 		for range random.IntN(4) {
 			response.Entries = append(response.Entries, txn.Item{
 				Key:     bytes.Repeat([]byte("k"), int(drawNumber(9))),

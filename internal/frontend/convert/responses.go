@@ -38,6 +38,8 @@ func EncodeReadResponse(response *txn.ReadResponse) *seqkvv1.ReadResponse {
 		ReadVersion:   response.ReadVersion,
 		TransactionId: response.TransactionID.String(),
 		Entries:       encodeItems(response.Entries),
+
+		ExpiryClockLagMicroseconds: response.ExpiryClockLag,
 	}
 }
 
@@ -51,11 +53,15 @@ func DecodeReadResponse(message interface {
 	if err != nil {
 		return nil, err
 	}
-	return &txn.ReadResponse{
+	response := &txn.ReadResponse{
 		ReadVersion:   message.GetReadVersion(),
 		TransactionID: id,
 		Entries:       mapSlice(message.GetEntries(), decodeItem),
-	}, nil
+	}
+	if read, isRead := message.(*seqkvv1.ReadResponse); isRead {
+		response.ExpiryClockLag = read.ExpiryClockLagMicroseconds
+	}
+	return response, nil
 }
 
 // DecodeResponseID parses the transaction_id of a response. Its error does not blame the request.

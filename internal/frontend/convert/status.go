@@ -8,7 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 )
 
-// maxQuietClockLag is the lag of the commit clock above which the status has a warning.
+// maxQuietClockLag is the lag of the expiry clock above which the status has a warning.
 const maxQuietClockLag = 30 * time.Second
 
 // EncodeStatus joins the reports of the store and of the sequencer, which may be nil.
@@ -55,7 +55,7 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 	}
 	if lag := state.GetCommitClock().GetLag(); lag > maxQuietClockLag.Microseconds() {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"commit times and deadlines are %d s behind cluster time; "+
+			"the expiry clock is %d s behind cluster time, so keys outlast their expire_time; "+
 				"if the wall clocks of the stores are right, run 'seqkv clock advance'", lag/1e6))
 	}
 	for _, version := range status.NodeVersions {

@@ -29,7 +29,10 @@ func DecodeWatchRequest(message *seqkvv1.WatchRequest) txn.WatchRequest {
 
 // EncodeEvent is the inverse of DecodeEvent.
 func EncodeEvent(event *txn.Event) *seqkvv1.WatchResponse {
-	message := &seqkvv1.WatchResponse{Version: event.Version, Changes: mapSlice(event.Changes, encodeChange)}
+	message := &seqkvv1.WatchResponse{
+		Version: event.Version, Changes: mapSlice(event.Changes, encodeChange),
+		ExpiryClockLagMicroseconds: event.ExpiryClockLag,
+	}
 	if len(event.Changes) > 0 {
 		message.CommitTime = timestamppb.New(time.UnixMicro(event.CommitTime))
 	}
@@ -51,7 +54,7 @@ func encodeChange(change txn.Change) *seqkvv1.Change {
 
 // DecodeEvent converts a message of a Watch stream.
 func DecodeEvent(message *seqkvv1.WatchResponse) (event *txn.Event, err error) {
-	event = &txn.Event{Version: message.Version}
+	event = &txn.Event{Version: message.Version, ExpiryClockLag: message.ExpiryClockLagMicroseconds}
 	if len(message.Changes) > 0 {
 		event.CommitTime = message.CommitTime.AsTime().UnixMicro()
 		event.Changes = mapSlice(message.Changes, decodeChange)

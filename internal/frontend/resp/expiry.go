@@ -28,8 +28,8 @@ func (s *script) getRemainingTime(e expiry) time.Duration {
 	if e.ttl != 0 {
 		return e.ttl
 	}
-	// The ID of a read is dated by cluster time. The limit keeps the product within a time.Duration.
-	milliseconds := (e.expireTime + s.snapshot.CommitClockLag - s.snapshot.TransactionID.Time()) / 1000
+	// The limit keeps the product within a time.Duration.
+	milliseconds := (e.expireTime - s.snapshot.GetExpiryClock()) / 1000
 	return time.Duration(min(max(milliseconds, 0), math.MaxInt64/int64(time.Second)*999)) * time.Millisecond
 }
 

@@ -16,23 +16,23 @@ type expiry struct {
 }
 
 func (m *Machine) advanceExpiry() {
-	expiryLag.Set(float64(m.resolver.GetExpiryLag(m.now.GetCommitClock())) / 1e6)
+	expiryLag.Set(float64(m.resolver.GetExpiryLag(m.now.GetExpiryClock())) / 1e6)
 	if m.isReadingDeadlines || !m.hasReached(m.nextDeadlineRead) {
 		return
 	}
-	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetCommitClock())
+	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetExpiryClock())
 	m.isReadingDeadlines = requests != nil
 	if m.isReadingDeadlines {
 		m.environment.Read(deadlineSequence, requests)
 		return
 	}
-	m.deadline = min(m.deadline, m.convertCommitTime(nextTime))
+	m.deadline = min(m.deadline, m.convertExpiryTime(nextTime))
 }
 
-// convertCommitTime returns the monotonic time of commitTime, but at most that of the next idle batch.
-func (m *Machine) convertCommitTime(commitTime int64) time.Duration {
-	now := m.now.GetCommitClock()
-	delay := min(max(commitTime, now)-now, idleBatchInterval.Microseconds())
+// convertExpiryTime returns the monotonic time of expiryTime, but at most that of the next idle batch.
+func (m *Machine) convertExpiryTime(expiryTime int64) time.Duration {
+	now := m.now.GetExpiryClock()
+	delay := min(max(expiryTime, now)-now, idleBatchInterval.Microseconds())
 	return m.now.Monotonic + time.Duration(delay)*time.Microsecond
 }
 

@@ -76,7 +76,7 @@ type Machine struct {
 
 	leaseDuration  time.Duration
 	horizon        horizonTracker
-	commitClock    commitClock
+	expiryClock    expiryClock
 	partitionCount int
 	isSharded      bool
 
@@ -99,7 +99,7 @@ func New(config Config, environment Environment, view *pb.View, now resolver.Tim
 	config.Penalty = cmp.Or(config.Penalty, &Penalty{})
 	m := &Machine{
 		config: config, environment: environment, now: now,
-		leaseDuration: defaultLeaseDuration, partitionCount: 1, commitClock: commitClock{boot: config.Boot},
+		leaseDuration: defaultLeaseDuration, partitionCount: 1, expiryClock: expiryClock{boot: config.Boot},
 	}
 	m.horizon.setRetention(defaultOutcomeRetention, now)
 	ViewEvent{View: view}.applyTo(m)
@@ -186,7 +186,7 @@ func (m *Machine) discardState() {
 		queueDepth.Set(0)
 		windowBytes.Set(0)
 		expiryLag.Set(0)
-		commitClockLag.Set(0)
+		expiryClockLag.Set(0)
 	}
 }
 

@@ -57,7 +57,7 @@ type pipeline struct {
 func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
 	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
-	m.commitClock.continueFrom(m.acquiredState.CommitClock, m.now)
+	m.expiryClock.continueFrom(m.acquiredState.CommitClock, m.now)
 	m.lastCut = m.now.Monotonic
 	m.maxEntries = m.config.Limits.BatchEntries
 	if m.acquiredState.Sequence == m.claimedSequence && m.now.Monotonic-m.claimTime > idleBatchInterval {
@@ -83,11 +83,11 @@ func (m *Machine) isStuck() bool {
 }
 
 func (m *Machine) advancePipeline() {
-	m.now.Lag = m.commitClock.advance(m.now, m.resolver.MayHaveDeadlines(), m.state.GetClockAdvanceCount())
+	m.now.Lag = m.expiryClock.advance(m.now, m.resolver.MayHaveDeadlines(), m.state.GetClockAdvanceCount())
 	if m.phase == PhaseHolding {
 		m.advanceExpiry()
 	}
-	m.resolver.ObserveTime(m.now.GetCommitClock())
+	m.resolver.ObserveTime(m.now.GetExpiryClock())
 	if m.phase == PhaseHolding && m.shouldCut() {
 		m.cutBatch()
 		m.requestStep()
@@ -116,7 +116,7 @@ func (m *Machine) advancePipeline() {
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
-		expiryTime := m.convertCommitTime(m.resolver.GetExpiryTime())
+		expiryTime := m.convertExpiryTime(m.resolver.GetExpiryTime())
 		return len(m.batches) == 0 &&
 			m.hasReached(min(m.lastCut+idleBatchInterval, m.resolver.GetRetryDeadline(), expiryTime))
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
@@ -186,8 +186,8 @@ func (m *Machine) resolveBatch() {
 	write := m.resolver.Resolve(m.now, m.horizon.advance(m.now))
 	b.guard = m.queue.guard
 	write.Epoch, write.Spans, write.Guard = m.epoch, b.spans, b.guard
-	if m.resolver.MayHaveDeadlines() {
-		write.CommitClock = m.commitClock.describe(m.now)
+	if m.resolver.MayHaveDeadlines() || m.now.Lag != 0 {
+		write.CommitClock = m.expiryClock.describe(m.now)
 	}
 	if m.isSharded {
 		write.WriteFilter = b.BuildWriteFilter()

@@ -65,10 +65,10 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 		s.fail(fmt.Errorf("no recovery within %s: queue depth is %d, state is %v", recoveryTimeout,
 			depth, s.store.State))
 	}
-	// Only a jump, and the failover in which it happens, may hold the commit clock back.
+	// Only a jump, and the failover in which it happens, may hold the expiry clock back.
 	lag := s.store.State.CommitClock.GetLag()
 	if lag > (s.clockOffset + s.lastClockJump).Microseconds() {
-		s.fail(fmt.Errorf("commit clock has a lag of %d µs after jumps of %s", lag, s.clockOffset))
+		s.fail(fmt.Errorf("expiry clock has a lag of %d µs after jumps of %s", lag, s.clockOffset))
 	}
 	if count := s.store.CountExpiredKeys(s.getClusterTime() - lag - plannedStallLimit.Microseconds()); count > 0 {
 		s.fail(fmt.Errorf("%d keys exist %s after their deadline", count, plannedStallLimit))

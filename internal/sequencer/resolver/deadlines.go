@@ -130,7 +130,7 @@ func (r *Resolver) trackDeadlines(t *txn.Transaction) {
 }
 
 // PlanDeadlineRead returns the next read of deadlines, whose results must be passed to SupplyDeadlines
-// before the next call. If there is none, it returns the commit time by which to call it again; it must
+// before the next call. If there is none, it returns the expiry clock by which to call it again; it must
 // also be called after each Resolve and Acknowledge.
 func (r *Resolver) PlanDeadlineRead(now int64) (requests []*pb.ReadRequest, nextTime int64) {
 	q, acknowledged := &r.deadlines, r.sequence-uint64(len(r.unacknowledged))

@@ -32,23 +32,23 @@ type rangeCheck struct {
 	isCut     bool
 }
 
-// ObserveTime sets the commit clock for which Prepare, PlanPrefetch and IsStale plan. It must be called
+// ObserveTime sets the expiry clock for which Prepare, PlanPrefetch and IsStale plan. It must be called
 // between any other change of r and the IsStale that precedes Resolve, with the time of that Resolve.
 func (r *Resolver) ObserveTime(now int64) {
 	q := &r.deadlines
-	now = r.getCommitTime(now)
+	now = r.getBatchTime(now)
 	r.isExpiryBehind = q.mayHaveDeadlines() &&
 		(q.cursorTime <= now || q.subtractDue(r.limits.ExpiryKeys, 0, now, r.window.floor) < 0)
 }
 
-// getCommitTime returns now, unless an earlier holder's clock was ahead. The store drops the index entries
+// getBatchTime returns now, unless an earlier holder's clock was ahead. The store drops the index entries
 // up to expiredThrough, so new deadlines must be later.
-func (r *Resolver) getCommitTime(now int64) int64 { return max(now, r.deadlines.expiredThrough) }
+func (r *Resolver) getBatchTime(now int64) int64 { return max(now, r.deadlines.expiredThrough) }
 
 // MayHaveDeadlines reports whether any key may have a deadline after the last resolved batch.
 func (r *Resolver) MayHaveDeadlines() bool { return r.deadlines.mayHaveDeadlines() }
 
-// GetExpiryTime returns the commit time at which a batch is due, even an empty one, to delete a key.
+// GetExpiryTime returns the expiry clock at which a batch is due, even an empty one, to delete a key.
 func (r *Resolver) GetExpiryTime() int64 { return r.deadlines.getFirstTime() }
 
 // GetExpiryLag returns the time in microseconds for which an expired key may have existed at now.

@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Limits bounds the batches and the memory of a Resolver. Fields in bits are base-2 logarithms.
@@ -62,12 +63,12 @@ type Time struct {
 	Cluster int64
 	// Steady is a duration up to now in which Cluster has not stepped forward.
 	Steady time.Duration
-	// Lag is Cluster minus the commit clock.
+	// Lag is Cluster minus the expiry clock.
 	Lag int64
 }
 
-// GetCommitClock returns the time in which commits and deadlines are dated.
-func (t Time) GetCommitClock() int64 { return t.Cluster - t.Lag }
+// GetExpiryClock returns the time in which deadlines are dated.
+func (t Time) GetExpiryClock() int64 { return t.Cluster - t.Lag }
 
 // Resolver is the state of a sequencer after some batch. It is not safe for concurrent use.
 type Resolver struct {
@@ -181,9 +182,12 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
-		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getCommitTime(now.GetCommitClock()),
+		Sequence: r.sequence, FirstVersion: r.window.version + 1, Time: r.getBatchTime(now.GetExpiryClock()),
 		Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
+	}
+	if now.Lag != 0 && r.clusterVersion >= wire.ClusterVersion5 {
+		write.CommitTime = write.Time + now.Lag
 	}
 	r.write = write
 	r.expireKeys(b)
@@ -191,7 +195,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
 		}
-		status := r.decide(b, it, write)
+		status := r.decide(b, it, write, write.Time+now.Lag)
 		write.Results = store.AppendResult(write.Results, status, r.detail)
 		b.Counts[status]++
 		if status == txn.StatusCommitted {
@@ -212,7 +216,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 
 // decide appends the verdict of it to b, unless that is withheld, and returns its result, whose
 // detail is in r.detail.
-func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
+func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64) txn.Status {
 	r.detail = r.detail[:0]
 	if it.entry == nil {
 		return store.StatusSkipped
@@ -229,15 +233,15 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch) txn.Status {
 		return store.StatusSkipped
 	}
 	r.findReservation(it)
-	r.execute(b, it, write.Time)
+	r.execute(b, it, clusterTime)
 	status := r.outcome.Status
 	if status == txn.StatusDeferred {
 		r.rememberDeferral(id)
 		return store.StatusSkipped
 	}
 	r.detail = txn.AppendDetail(r.detail, &r.outcome)
-	start := len(b.records)
-	b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, write.Time, r.detail)
+	start, commitTime := len(b.records), store.GetCommitTime(write)
+	b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, commitTime, r.detail)
 	record = b.records[start:]
 	b.outcomes = append(b.outcomes, record)
 	write.MaxIdTime = max(write.MaxIdTime, id.Time())

@@ -14,14 +14,14 @@ import (
 
 func (r row) isExpired(now int64) bool { return r.expireTime != 0 && r.expireTime <= now }
 
-func getExpireTime(commitTime int64, ttl time.Duration, expireTime int64) int64 {
+func getExpireTime(expiryClock int64, ttl time.Duration, expireTime int64) int64 {
 	if ttl == 0 && expireTime == 0 {
 		return 0
 	}
 	if ttl != 0 {
-		expireTime = commitTime + ttl.Microseconds()
+		expireTime = expiryClock + ttl.Microseconds()
 	}
-	return max(expireTime, commitTime+1)
+	return max(expireTime, expiryClock+1)
 }
 
 // expireKeys deletes the expired keys of batch, and checks that they are due and that no key is overdue.
@@ -47,7 +47,7 @@ func (m *model) expireKeys(batch *pb.Batch) error {
 }
 
 // checkUnexpired returns an error if an outcome of t with status depends on a key that has expired.
-func (m *model) checkUnexpired(t *txn.Transaction, commitTime int64, status txn.Status) error {
+func (m *model) checkUnexpired(t *txn.Transaction, expiryClock int64, status txn.Status) error {
 	if status == txn.StatusAborted {
 		return nil
 	}
@@ -68,9 +68,9 @@ func (m *model) checkUnexpired(t *txn.Transaction, commitTime int64, status txn.
 	}
 	for key, current := range m.rows {
 		containsKey := func(keyRange txn.Range) bool { return keyRange.Contains([]byte(key)) }
-		if current.isExpired(commitTime) && slices.ContainsFunc(ranges, containsKey) {
+		if current.isExpired(expiryClock) && slices.ContainsFunc(ranges, containsKey) {
 			return fmt.Errorf("transaction %+v has %s at %d, but key %q has the row %+v",
-				t, status, commitTime, key, current)
+				t, status, expiryClock, key, current)
 		}
 	}
 	return nil

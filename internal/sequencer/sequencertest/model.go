@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -26,6 +28,8 @@ type model struct {
 	// winnerIDs[v-1] is the ID of version v. Conflicts have it if namesWinners is set.
 	winnerIDs    []txn.ID
 	namesWinners bool
+	// datesByClusterTime says that commit times are cluster time, and not the expiry clock.
+	datesByClusterTime bool
 	// hasUsedDeadlines says that a key has had a deadline.
 	hasUsedDeadlines bool
 }
@@ -71,7 +75,7 @@ func (m *model) findConflict(t *txn.Transaction) (*txn.Conflict, txn.Range) {
 // are taken from actual if they are valid: that the read version is too old, which is valid below
 // maxFloor, which of several later writes a conflict names, and that a range could not be checked for
 // expired keys.
-func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcome, maxFloor uint64) *txn.Outcome {
+func (m *model) execute(t *txn.Transaction, expiryClock int64, actual *txn.Outcome, maxFloor uint64) *txn.Outcome {
 	outcome := &txn.Outcome{ID: t.ID, Status: txn.StatusConflict}
 	if existing, exists := m.rows[string(t.IdempotencyKey)]; exists {
 		if txn.IsIDText(existing.value) {
@@ -108,14 +112,14 @@ func (m *model) execute(t *txn.Transaction, commitTime int64, actual *txn.Outcom
 		return outcome
 	}
 	outcome.Failures = m.checkConditions(t)
-	rows, written := m.applyMutations(t, commitTime, outcome)
+	rows, written := m.applyMutations(t, expiryClock, outcome)
 	if len(outcome.Failures) > 0 {
 		outcome.Status, outcome.AddResults = txn.StatusConditionFailed, nil
 		return outcome
 	}
 	m.rows, m.writtenRanges, m.winnerIDs = rows, append(m.writtenRanges, written), append(m.winnerIDs, t.ID)
 	m.hasUsedDeadlines = m.hasUsedDeadlines || t.HasExpiry()
-	outcome.Status, outcome.Version, outcome.CommitTime = txn.StatusCommitted, m.getVersion(), commitTime
+	outcome.Status, outcome.Version = txn.StatusCommitted, m.getVersion()
 	return outcome
 }
 
@@ -150,14 +154,14 @@ func (m *model) checkConditions(t *txn.Transaction) (failures []txn.Failure) {
 // applyMutations returns the rows after t and the keys that it writes. It appends the result or
 // the failure of each add to outcome.
 func (m *model) applyMutations(
-	t *txn.Transaction, commitTime int64, outcome *txn.Outcome,
+	t *txn.Transaction, expiryClock int64, outcome *txn.Outcome,
 ) (rows map[string]row, written []txn.Range) {
 	rows, version := maps.Clone(m.rows), m.getVersion()+1
 	for index, mutation := range t.Mutations {
 		key, keyRange := string(mutation.Key), getKeyRange(mutation.Key)
 		switch mutation.Kind {
 		case txn.MutationPut:
-			rows[key] = row{mutation.Value, version, getExpireTime(commitTime, mutation.TTL, mutation.ExpireTime)}
+			rows[key] = row{mutation.Value, version, getExpireTime(expiryClock, mutation.TTL, mutation.ExpireTime)}
 		case txn.MutationDelete:
 			delete(rows, key)
 		case txn.MutationDeleteRange:
@@ -178,7 +182,7 @@ func (m *model) applyMutations(
 		written = append(written, keyRange)
 	}
 	if len(t.IdempotencyKey) > 0 {
-		expireTime := getExpireTime(commitTime, t.IdempotencyTTL, 0)
+		expireTime := getExpireTime(expiryClock, t.IdempotencyTTL, 0)
 		rows[string(t.IdempotencyKey)] = row{[]byte(t.ID.String()), version, expireTime}
 		written = append(written, getKeyRange(t.IdempotencyKey))
 	}
@@ -186,21 +190,27 @@ func (m *model) applyMutations(
 }
 
 // check runs entry, whose ID has no outcome, and compares the result with record.
-func (m *model) check(entry txn.Entry, queueWait, commitTime int64, record txn.Record, maxFloor uint64) error {
+func (m *model) check(entry txn.Entry, enqueueTime int64, batch *pb.Batch, record txn.Record, maxFloor uint64) error {
 	actual, err := record.Decode()
 	if err != nil {
 		return err
 	}
 	expected := &txn.Outcome{ID: entry.ID(), Status: txn.StatusAborted}
 	var t txn.Transaction
-	if !entry.IsQuery() && queueWait <= txn.MaxQueueWait.Microseconds() {
+	if !entry.IsQuery() && store.GetClusterTime(batch)-enqueueTime <= txn.MaxQueueWait.Microseconds() {
 		if err := new(txn.Decoder).Decode(entry, &t); err != nil {
 			return err
 		}
-		if err := m.checkUnexpired(&t, commitTime, actual.Status); err != nil {
+		if err := m.checkUnexpired(&t, batch.Time, actual.Status); err != nil {
 			return err
 		}
-		expected = m.execute(&t, commitTime, actual, maxFloor)
+		expected = m.execute(&t, batch.Time, actual, maxFloor)
+	}
+	if expected.Status == txn.StatusCommitted {
+		expected.CommitTime = batch.Time
+		if m.datesByClusterTime {
+			expected.CommitTime += batch.CommitClock.GetLag()
+		}
 	}
 	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version ||
 		expected.CommitTime != actual.CommitTime ||

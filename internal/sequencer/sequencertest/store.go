@@ -204,6 +204,7 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 	}
 	results := txn.NewReader(batch.Results)
 	s.model.namesWinners = s.State.ClusterVersion >= txn.WinnerIDVersion
+	s.model.datesByClusterTime = s.State.ClusterVersion >= wire.ClusterVersion5
 	for _, element := range queued {
 		id := element.entry.ID()
 		status, _ := store.ReadResult(&results)
@@ -227,7 +228,7 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		if id.Time() > s.State.MaxIdTime {
 			return fmt.Errorf("transaction %s is dated after max_id_time %d", id, s.State.MaxIdTime)
 		}
-		if err := s.model.check(element.entry, batch.Time-element.time, batch.Time, record, s.MaxFloor); err != nil {
+		if err := s.model.check(element.entry, element.time, batch, record, s.MaxFloor); err != nil {
 			return err
 		}
 		s.outcomes[id] = storedOutcome{record: record, sequence: batch.Sequence}

@@ -41,8 +41,8 @@ func (c *Client) readClock() clustertime.Reading {
 // Now returns cluster time in Unix microseconds.
 func (c *Client) Now() int64 { return c.clock.Load().offset + time.Since(c.start).Microseconds() }
 
-// GetCommitClockLag returns by how many microseconds commit times and deadlines trail cluster time.
-func (c *Client) GetCommitClockLag() int64 { return c.GetView().GetState().GetCommitClock().GetLag() }
+// GetExpiryClockLag returns by how many microseconds the expiry clock trails cluster time.
+func (c *Client) GetExpiryClockLag() int64 { return c.GetView().GetState().GetCommitClock().GetLag() }
 
-// GetCommitClock returns the commit time that a transaction would get now.
-func (c *Client) GetCommitClock() int64 { return c.Now() - c.GetCommitClockLag() }
+// GetExpiryClock returns the time with which deadlines are compared.
+func (c *Client) GetExpiryClock() int64 { return c.Now() - c.GetExpiryClockLag() }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
 
@@ -34,4 +36,13 @@ func TestFlushedDeadlines(t *testing.T) {
 	waitForCondition(t, servers.GetPrimary(), fmt.Sprintf(
 		"SELECT (SELECT count(*) FROM %[1]s.expiries) = %[2]d AND (SELECT count(*) FROM %[1]s.rows) = %[2]d",
 		config.Schema, len(deadlines)))
+}
+
+func TestAcceptedLossDoesNotAdvanceExpiryClock(t *testing.T) {
+	const lastTime, now = 1_000_000, 9_000_000
+	state := &pb.State{MaxExpireTime: 2 * lastTime, CommitClock: &pb.CommitClock{Time: lastTime}}
+	batch, err := applyRestart(state, 0, lastTime, now)
+	require.NoError(t, err)
+	require.EqualValues(t, lastTime, state.CommitClock.Time)
+	require.Equal(t, state.RestoreTime, store.GetClusterTime(batch))
 }

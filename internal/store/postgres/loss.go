@@ -139,7 +139,7 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 		batch.Queue(
 			`SELECT insert_record(advance_head(ROW($1, 0, 0, $2, $3, $4, $5, false, $6, $7, NULL, $8), $9, NULL),
 			get_active_index())`, head.position, head.entryCount, state.Epoch, state.UpdateCount, state.Sequence,
-			encodeLease(state), encodeProgress(state), appendElement(nil, marshal(restart)), restart.Time)
+			encodeLease(state), encodeProgress(state), appendElement(nil, marshal(restart)), state.RestoreTime)
 		batch.Queue(`UPDATE control SET cluster_id = $1`, clusterID)
 		return transaction.SendBatch(ctx, batch).Close()
 	})
@@ -161,6 +161,10 @@ func applyRestart(state *pb.State, lastVersion uint64, lastTime, now int64) (*pb
 		Epoch: state.Epoch, Sequence: state.Sequence + 1, FirstVersion: state.Version + 1,
 		LastVersion: store.ChooseBaseVersion(lastVersion, lastTime, now), Time: restoreTime, Horizon: state.Horizon,
 		MaxIdTime: restoreTime, Restore: &pb.Dump{RestoreTime: restoreTime, Last: true},
+	}
+	// No monotonic clock has measured the time since the last batch.
+	if state.CommitClock != nil {
+		store.SetExpiryClockLag(batch, restoreTime-state.CommitClock.Time)
 	}
 	_, err := store.ApplyBatch(state, batch)
 	return batch, err

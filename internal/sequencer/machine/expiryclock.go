@@ -13,13 +13,13 @@ import (
 // driftDivisor gives the share by which the monotonic clocks of two machines may differ in rate.
 const driftDivisor = 10_000
 
-var commitClockLag = metrics.NewGauge("seqkv_sequencer_commit_clock_lag_seconds",
-	"Cluster time minus the clock of commit times and deadlines.")
+var expiryClockLag = metrics.NewGauge("seqkv_sequencer_commit_clock_lag_seconds",
+	"Cluster time minus the expiry clock.")
 
-// commitClock dates commits and deadlines. It is cluster time, except that while a key may have a deadline
+// expiryClock dates deadlines. It is cluster time, except that while a key may have a deadline
 // it advances only by time that a monotonic clock has measured. So no step of cluster time, whatever its
 // cause, expires a key early. See journal/expiry.md.
-type commitClock struct {
+type expiryClock struct {
 	boot platform.BootClock
 	// The clock may have reached base at the monotonic time baseTime.
 	base     int64
@@ -30,7 +30,7 @@ type commitClock struct {
 }
 
 // continueFrom adopts the reading of the last batch, which is nil if no key has a deadline.
-func (c *commitClock) continueFrom(last *pb.CommitClock, now resolver.Time) {
+func (c *expiryClock) continueFrom(last *pb.CommitClock, now resolver.Time) {
 	c.base, c.baseTime, c.lag, c.advanceCount = now.Cluster, now.Monotonic, last.GetLag(), last.GetAdvanceCount()
 	switch {
 	case last == nil:
@@ -41,12 +41,12 @@ func (c *commitClock) continueFrom(last *pb.CommitClock, now resolver.Time) {
 	}
 }
 
-func (c *commitClock) getUptime(now resolver.Time) int64 {
+func (c *expiryClock) getUptime(now resolver.Time) int64 {
 	return (c.boot.Uptime + now.Monotonic).Microseconds()
 }
 
-// advance returns cluster time minus the commit clock at now. advanceCount is that of pb.State.
-func (c *commitClock) advance(now resolver.Time, mayHaveDeadlines bool, advanceCount uint64) int64 {
+// advance returns cluster time minus the expiry clock at now. advanceCount is that of pb.State.
+func (c *expiryClock) advance(now resolver.Time, mayHaveDeadlines bool, advanceCount uint64) int64 {
 	elapsed := (now.Monotonic - c.baseTime).Microseconds()
 	gain := now.Cluster - (c.base + elapsed + elapsed/driftDivisor)
 	switch {
@@ -56,11 +56,11 @@ func (c *commitClock) advance(now resolver.Time, mayHaveDeadlines bool, advanceC
 	case c.lag > 0 || gain > clustertime.MaxError.Microseconds():
 		c.lag = gain
 	}
-	commitClockLag.Set(float64(c.lag) / 1e6)
+	expiryClockLag.Set(float64(c.lag) / 1e6)
 	return c.lag
 }
 
 // describe returns the reading for a batch that is resolved at now.
-func (c *commitClock) describe(now resolver.Time) *pb.CommitClock {
+func (c *expiryClock) describe(now resolver.Time) *pb.CommitClock {
 	return &pb.CommitClock{Lag: c.lag, BootId: c.boot.ID, Uptime: c.getUptime(now), AdvanceCount: c.advanceCount}
 }

@@ -23,8 +23,8 @@ func requireLag(t *testing.T, expected time.Duration, actual int64) {
 	require.InDelta(t, expected.Microseconds(), actual, float64(20*time.Millisecond.Microseconds()))
 }
 
-func TestCommitClockOfHolder(t *testing.T) {
-	var clock commitClock
+func TestExpiryClockOfHolder(t *testing.T) {
+	var clock expiryClock
 	clock.continueFrom(nil, newReading(0, 0, 0))
 	advance := func(monotonic, cluster time.Duration, mayHaveDeadlines bool, advanceCount uint64) int64 {
 		return clock.advance(newReading(monotonic, cluster, 0), mayHaveDeadlines, advanceCount)
@@ -37,14 +37,14 @@ func TestCommitClockOfHolder(t *testing.T) {
 	}
 	requireLag(t, 2*time.Second, lag)
 	requireLag(t, time.Hour, advance(21*time.Second, time.Hour+21*time.Second, true, 0))
-	// Cluster time that is slowed returns to the commit clock.
+	// Cluster time that is slowed returns to the expiry clock.
 	requireLag(t, time.Hour-time.Second, advance(31*time.Second, time.Hour+30*time.Second, true, 0))
 	require.Zero(t, advance(32*time.Second, 2*time.Hour, true, 1), "advance by an operator")
 	requireLag(t, time.Hour, advance(33*time.Second, 3*time.Hour+time.Second, true, 1))
 	require.Zero(t, advance(34*time.Second, 4*time.Hour, false, 1), "no deadlines")
 }
 
-func TestCommitClockOfSuccessor(t *testing.T) {
+func TestExpiryClockOfSuccessor(t *testing.T) {
 	sameBoot := platform.BootClock{ID: 7, Uptime: time.Hour + time.Minute}
 	otherBoot := platform.BootClock{ID: 8, Uptime: 9 * time.Hour}
 	for name, test := range map[string]struct {
@@ -62,7 +62,7 @@ func TestCommitClockOfSuccessor(t *testing.T) {
 		"fast clock without a boot clock": {gap: time.Hour, expected: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			clock, now := commitClock{boot: test.boot}, newReading(0, test.gap, test.steady)
+			clock, now := expiryClock{boot: test.boot}, newReading(0, test.gap, test.steady)
 			clock.continueFrom(&pb.CommitClock{
 				Time: lastCommitTime, Lag: test.lastLag.Microseconds(), BootId: 7, Uptime: time.Hour.Microseconds(),
 			}, now)
