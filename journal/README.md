@@ -53,6 +53,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Partitions, barriers and the commit log on networked machines](scale-out.md)
 - [Hops and packets of a sharded transaction](sharded-reads.md)
 - [Copying a shard while the log runs](shard-copies.md)
+- [A shard that no store served](shard-recovery.md)
 - [Zones, and shards that split, merge and move by themselves](automatic-placement.md)
 
 ## Storage

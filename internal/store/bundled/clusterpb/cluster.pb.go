@@ -131,7 +131,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type ExportRequest_Kind int32
@@ -185,7 +185,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -1235,7 +1235,10 @@ type Report struct {
 	// Sum of ShardUsage.read_load and write_load.
 	Load uint64 `protobuf:"varint,62,opt,name=load,proto3" json:"load,omitempty"`
 	// Mean duration in microseconds of the recent reads of the sender's nodes, or zero if there were none.
-	ReadLatency   int64 `protobuf:"varint,63,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
+	ReadLatency int64 `protobuf:"varint,63,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
+	// The sender's replays of the shards that no process serves. The other members use them only as evidence, so a
+	// release that ignores the field merely takes no part in the recovery.
+	Replays       []*ReplayReport `protobuf:"bytes,45,rep,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1483,92 @@ func (x *Report) GetReadLatency() int64 {
 	return 0
 }
 
+func (x *Report) GetReplays() []*ReplayReport {
+	if x != nil {
+		return x.Replays
+	}
+	return nil
+}
+
+// ReplayReport describes the rows that a process has in an extent after it has applied the retained log to them.
+type ReplayReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Extent *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
+	// row_count and digest cover the rows with a version up to this one.
+	MaxVersion uint64 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	RowCount   uint64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Digest     uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender's storage is older than the retained log, or the log is complete.
+	PredatesLog   bool `protobuf:"varint,5,opt,name=predates_log,json=predatesLog,proto3" json:"predates_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayReport) Reset() {
+	*x = ReplayReport{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayReport) ProtoMessage() {}
+
+func (x *ReplayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayReport.ProtoReflect.Descriptor instead.
+func (*ReplayReport) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReplayReport) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *ReplayReport) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *ReplayReport) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *ReplayReport) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ReplayReport) GetPredatesLog() bool {
+	if x != nil {
+		return x.PredatesLog
+	}
+	return false
+}
+
 type UsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size from which a shard needs a size_split_key.
@@ -1490,7 +1579,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1591,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1604,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageRequest) GetSplitBytes() uint64 {
@@ -1545,7 +1634,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1646,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1659,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardUsage) GetRange() *KeyRange {
@@ -1634,7 +1723,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1735,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1748,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetShards() []*ShardUsage {
@@ -1686,7 +1775,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1787,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1800,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProposeRequest) GetPartition() uint32 {
@@ -1739,7 +1828,7 @@ type ProposeResult struct {
 
 func (x *ProposeResult) Reset() {
 	*x = ProposeResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1840,7 @@ func (x *ProposeResult) String() string {
 func (*ProposeResult) ProtoMessage() {}
 
 func (x *ProposeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1853,7 @@ func (x *ProposeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResult.ProtoReflect.Descriptor instead.
 func (*ProposeResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProposeResult) GetError() *pb.Error {
@@ -1792,7 +1881,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1893,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1906,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Head) GetSequence() uint64 {
@@ -1847,7 +1936,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1948,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1961,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Vote) GetTerm() uint64 {
@@ -1906,7 +1995,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2007,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2020,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -1950,7 +2039,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2051,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2064,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2000,7 +2089,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2101,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2114,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2083,7 +2172,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2184,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2197,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -2170,7 +2259,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2271,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2284,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -2220,7 +2309,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2321,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2334,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -2300,7 +2389,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2401,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2414,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -2353,7 +2442,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2454,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2467,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -2443,7 +2532,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2544,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2557,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -2574,7 +2663,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xc3\b\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xfd\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2610,7 +2699,15 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
 	"\x04load\x18> \x01(\x04R\x04load\x12!\n" +
-	"\fread_latency\x18? \x01(\x03R\vreadLatency\"/\n" +
+	"\fread_latency\x18? \x01(\x03R\vreadLatency\x128\n" +
+	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\"\xb9\x01\n" +
+	"\fReplayReport\x120\n" +
+	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1f\n" +
+	"\vmax_version\x18\x02 \x01(\x04R\n" +
+	"maxVersion\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12!\n" +
+	"\fpredates_log\x18\x05 \x01(\bR\vpredatesLog\"/\n" +
 	"\fUsageRequest\x12\x1f\n" +
 	"\vsplit_bytes\x18\x01 \x01(\x04R\n" +
 	"splitBytes\"\x86\x02\n" +
@@ -2717,7 +2814,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -2737,26 +2834,27 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ReplicaReport)(nil),   // 15: seqkv.cluster.v1.ReplicaReport
 	(*ImportReport)(nil),    // 16: seqkv.cluster.v1.ImportReport
 	(*Report)(nil),          // 17: seqkv.cluster.v1.Report
-	(*UsageRequest)(nil),    // 18: seqkv.cluster.v1.UsageRequest
-	(*ShardUsage)(nil),      // 19: seqkv.cluster.v1.ShardUsage
-	(*Usage)(nil),           // 20: seqkv.cluster.v1.Usage
-	(*ProposeRequest)(nil),  // 21: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 22: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 23: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 24: seqkv.cluster.v1.Vote
-	(*ShardReads)(nil),      // 25: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 26: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 27: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 28: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 29: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 30: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 31: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 32: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 33: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 34: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 35: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 36: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 37: seqkv.wire.v1.ReadResult
+	(*ReplayReport)(nil),    // 18: seqkv.cluster.v1.ReplayReport
+	(*UsageRequest)(nil),    // 19: seqkv.cluster.v1.UsageRequest
+	(*ShardUsage)(nil),      // 20: seqkv.cluster.v1.ShardUsage
+	(*Usage)(nil),           // 21: seqkv.cluster.v1.Usage
+	(*ProposeRequest)(nil),  // 22: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 23: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 24: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 25: seqkv.cluster.v1.Vote
+	(*ShardReads)(nil),      // 26: seqkv.cluster.v1.ShardReads
+	(*ShardResults)(nil),    // 27: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 28: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 29: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 30: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 31: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 32: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 33: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 34: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 35: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 36: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 37: seqkv.wire.v1.ReadRequest
+	(*pb.ReadResult)(nil),   // 38: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -2766,7 +2864,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	34, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	35, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -2779,32 +2877,34 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
 	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	8,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	34, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	35, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
 	0,  // 24: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
 	14, // 25: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	13, // 26: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	19, // 27: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	35, // 28: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	34, // 29: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	23, // 30: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	36, // 31: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	37, // 32: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 33: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 34: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 35: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 36: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 37: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 38: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 39: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	17, // 40: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	18, // 26: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
+	6,  // 27: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 28: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	20, // 29: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	36, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	35, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	24, // 32: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	37, // 33: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	38, // 34: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 35: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 36: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 37: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 38: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 39: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 40: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 41: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	17, // 42: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2813,15 +2913,15 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 		return
 	}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

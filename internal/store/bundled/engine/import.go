@@ -157,6 +157,17 @@ func (i *Importer) addToCache(ctx context.Context, changes *store.Changes, isWri
 	return nil
 }
 
+// Rewrite applies the writes and outcomes of a batch that the engine has passed, without moving the position.
+func (e *Engine) Rewrite(ctx context.Context, changes *store.Changes) error {
+	if err := validateChanges(changes); err != nil || len(changes.Writes)+len(changes.Outcomes) == 0 {
+		return err
+	}
+	return e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
+		e.cache.ApplyChanges(&store.Changes{Writes: changes.Writes, Outcomes: changes.Outcomes})
+		return nil
+	})
+}
+
 func getWriteBytes(writes []store.Write) (byteCount int64) {
 	for index := range writes {
 		byteCount += int64(len(writes[index].Key) + len(writes[index].Value))

@@ -12,7 +12,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
-	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -34,62 +33,6 @@ const (
 
 // ErrNoSource means that an export found no process to read from.
 var ErrNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
-
-// reconcileCopies drops and imports copies until they match the topology, and keeps them so.
-func (d *Store) reconcileCopies() error {
-	cluster := d.config.Cluster
-	// An interrupted import or drop may have left rows in any shard that is not held.
-	mayHaveOrphanedRows := d.applied.GetValue() > 0
-	if err := d.resumeCopy(); err != nil {
-		return err
-	}
-	for wakeup.Sleep(d.ctx, membership.TickInterval) {
-		served, layout := d.copies.Load().served, cluster.GetTopology()
-		if layout.Version != cluster.GetOfferedTopology().Version {
-			// The newer topology may assign what this one does not.
-			continue
-		}
-		kept, dropped, missing := d.classifyShards(layout, served, mayHaveOrphanedRows)
-		dropped = append(dropped, d.prunePrefetch(layout.Shards, kept, missing)...)
-		if err := d.dropCopies(kept, dropped); err != nil {
-			return err
-		}
-		mayHaveOrphanedRows = false
-		if !d.hasCaughtUp.Load() || d.config.Directory.IsFull() {
-			continue
-		}
-		if d.loss.Load() != nil {
-			if err := d.importLoss(); err != nil {
-				return err
-			}
-		}
-		if extent := d.selectNextCopy(missing); extent != nil {
-			if err := d.importCopy(extent, missing); err != nil {
-				return err
-			}
-		}
-	}
-	return context.Cause(d.ctx)
-}
-
-// classifyShards compares served with layout. With mayHaveOrphanedRows, every shard of other processes is dropped.
-func (d *Store) classifyShards(
-	layout *clusterpb.Topology, served topology.ExtentSet, mayHaveOrphanedRows bool,
-) (kept, dropped, missing topology.ExtentSet) {
-	for _, shard := range layout.Shards {
-		switch held := topology.FindExtent(served, shard.Extent); {
-		case held != nil && topology.IsHolder(shard.Placement, d.config.Name):
-			part := shard.Extent.CloneVT()
-			part.FromSequence, part.FromVersion = held.FromSequence, held.FromVersion
-			kept = append(kept, part)
-		case topology.IsMember(shard.Placement, d.config.Name):
-			missing = append(missing, shard.Extent)
-		case len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 || mayHaveOrphanedRows:
-			dropped = append(dropped, shard.Extent)
-		}
-	}
-	return kept, dropped, missing
-}
 
 // selectNextCopy returns the element of missing that has the fewest sources, but at least one, or nil.
 func (d *Store) selectNextCopy(missing topology.ExtentSet) (selected *clusterpb.Extent) {
@@ -120,28 +63,6 @@ func (d *Store) isAnyMissing(matches func(*clusterpb.Extent) bool) bool {
 		return topology.IsMember(shard.Placement, d.config.Name) &&
 			topology.FindExtent(d.GetExtents(), shard.Extent) == nil && matches(shard.Extent)
 	})
-}
-
-// dropCopies makes kept the served extents and deletes the rows of dropped. Outcomes stay until
-// they expire, because a final outcome is never wrong.
-func (d *Store) dropCopies(kept, dropped topology.ExtentSet) error {
-	if before := d.copies.Load(); !slices.EqualFunc(kept, before.served, (*clusterpb.Extent).EqualVT) {
-		// The writes continue until the metadata no longer has the old extents. That needs no checkpoint, because
-		// one that lacks a write has the metadata too.
-		next := newCopySet(kept)
-		next.applied = before.applied
-		d.setCopySet(next)
-		if err := d.engine.SetMetadata(encodeMetadata(kept, d.loss.Load(), nil)); err != nil {
-			return err
-		}
-		d.setCopySet(newCopySet(kept))
-	}
-	for _, extent := range dropped {
-		if err := d.engine.DropRange(d.ctx, topology.GetRange(extent)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // importer is the state of one copy. It survives failures of the source.
@@ -179,8 +100,8 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 
 // runCopy returns an error only if the engine has failed. It gives up if the topology no longer
 // assigns any part of the extent to this process, or if the extent has no source for long while another
-// missing one has. What every source has lost becomes the loss of the new copy. The outcomes of
-// prefetchable may be imported too.
+// missing one has, or needs recoverShards. What every source has lost becomes the loss of the new copy. The
+// outcomes of prefetchable may be imported too.
 func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 	d := j.Store
 	cluster, served, start := d.config.Cluster, d.copies.Load().served, time.Now()
@@ -218,7 +139,8 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		if !errors.Is(err, ErrNoSource) {
 			lastSourceTime = time.Now()
 		}
-		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout && d.isCopyBlocking(j.extent)
+		isBlocking := time.Since(lastSourceTime) > d.config.SourceTimeout &&
+			(d.isCopyBlocking(j.extent) || len(d.findUnservedShards()) > 0)
 		if !isAssigned || ((isSplit || isBlocking) && errors.Is(err, ErrNoSource)) {
 			// The record of the progress must not outlast the writes to the extent.
 			if err := d.engine.SetMetadata(encodeMetadata(served, d.loss.Load(), nil)); err != nil {

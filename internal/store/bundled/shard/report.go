@@ -29,6 +29,9 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
 	copies, loss := data.loadCopies()
 	report.Extents, report.Loss, report.Import = copies.getDurableExtents(durable), loss, data.importProgress.Load()
+	if replays := data.replays.Load(); replays != nil {
+		report.Replays = *replays
+	}
 	lostRanges.Set(float64(len(loss.GetRows()) + len(loss.GetOutcomes())))
 	if lag := m.measureLag(
 		now,

@@ -40,9 +40,10 @@ func (m *Manager) waitForBlockedDrops(d *Store) error {
 // findMovedShards divides served by whether the topology still assigns it. It returns nothing if that is outdated.
 func (d *Store) findMovedShards(served topology.ExtentSet) (kept, dropped topology.ExtentSet) {
 	if layout := d.config.Cluster.GetTopology(); layout.Version == d.config.Cluster.GetOfferedTopology().Version {
-		kept, dropped, _ = d.classifyShards(layout, served, false)
+		plan := planCopies(d.config.Name, layout, d.config.Cluster.GetView().Reports, served, nil)
+		return plan.kept, plan.dropped
 	}
-	return kept, dropped
+	return nil, nil
 }
 
 // dropMovedShards must run before the first batch is applied. A partial copy starts again if anything is dropped.

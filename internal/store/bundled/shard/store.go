@@ -48,6 +48,8 @@ type Store struct {
 	startSequence  uint64
 	hasCaughtUp    atomic.Bool
 	importProgress atomic.Pointer[clusterpb.ImportReport]
+	// replays is nil unless recoverShards waits for the other members.
+	replays atomic.Pointer[[]*clusterpb.ReplayReport]
 	// completeSequence is the first batch whose snapshot has all of a restore: zero without a
 	// restore, and math.MaxUint64 during one.
 	completeSequence atomic.Uint64

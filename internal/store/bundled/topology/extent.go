@@ -40,14 +40,26 @@ func IntersectRanges(first, second txn.Range) txn.Range {
 	return first
 }
 
-// FindExtent returns the element of extents that contains inner, or nil. If adjacent elements contain it
-// together, as after a merge, it returns their union, which may be read when all of them may.
+// FindExtent returns nil unless extents contain all keys and all slots of inner. After a merge and a split, those can
+// be in different elements. The result has the highest FromSequence and FromVersion of the elements with either.
 func FindExtent(extents ExtentSet, inner *clusterpb.Extent) *clusterpb.Extent {
-	extent := extents.FindRange(GetRange(inner))
-	if extent == nil || inner.SlotStart < extent.SlotStart || extent.SlotEnd < inner.SlotEnd {
+	found := extents.FindRange(GetRange(inner))
+	if found == nil {
 		return nil
 	}
-	return extent
+	for slot, index := inner.SlotStart, extents.SearchSlot(inner.SlotStart); slot < inner.SlotEnd; index++ {
+		if index == len(extents) || slot < extents[index].SlotStart {
+			return nil
+		}
+		next := extents[index]
+		if next.FromSequence > found.FromSequence || next.FromVersion > found.FromVersion {
+			found = found.CloneVT()
+			found.FromSequence = max(found.FromSequence, next.FromSequence)
+			found.FromVersion = max(found.FromVersion, next.FromVersion)
+		}
+		slot = next.SlotEnd
+	}
+	return found
 }
 
 // ExtentSet is disjoint extents in key order, which is also slot order.
@@ -74,7 +86,8 @@ func (s ExtentSet) FindKey(key []byte) *clusterpb.Extent {
 	return nil
 }
 
-// FindRange is FindExtent for keys alone.
+// FindRange returns the element of s that contains keyRange, or nil. If adjacent elements contain it together, as after
+// a merge, it returns the union of their keys, which may be read when all of them may.
 func (s ExtentSet) FindRange(keyRange txn.Range) *clusterpb.Extent {
 	index := s.SearchKey(keyRange.Start)
 	if index == len(s) || bytes.Compare(keyRange.Start, s[index].Start) < 0 {
@@ -88,7 +101,7 @@ func (s ExtentSet) FindRange(keyRange txn.Range) *clusterpb.Extent {
 		}
 		next := s[index]
 		union = &clusterpb.Extent{
-			Start: union.Start, End: next.End, SlotStart: union.SlotStart, SlotEnd: next.SlotEnd,
+			Start: union.Start, End: next.End,
 			FromSequence: max(union.FromSequence, next.FromSequence),
 			FromVersion:  max(union.FromVersion, next.FromVersion),
 		}
@@ -112,16 +125,16 @@ func (s ExtentSet) FindOverlapping(keyRange txn.Range) ExtentSet {
 	return s[start:end]
 }
 
-// IsEverything reports whether s contains all keys, and therefore all slots.
+// IsEverything reports whether s contains all keys and all slots.
 func (s ExtentSet) IsEverything() bool {
-	var end []byte
+	previous := &clusterpb.Extent{}
 	for _, extent := range s {
-		if !bytes.Equal(extent.Start, end) {
+		if !bytes.Equal(extent.Start, previous.End) || extent.SlotStart != previous.SlotEnd {
 			return false
 		}
-		end = extent.End
+		previous = extent
 	}
-	return len(s) > 0 && len(end) == 0
+	return len(previous.End) == 0 && previous.SlotEnd >= slotCount
 }
 
 // Merge returns the union of s and other, which must be disjoint.

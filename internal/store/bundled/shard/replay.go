@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"errors"
+	"sort"
+
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// unlockedReplayPasses is the number of passes in which a replay approaches the consumer.
+const unlockedReplayPasses = 4
+
+// errStopVisit ends visitLog early.
+var errStopVisit = errors.New("the visit of the log was stopped")
+
+// visitLog calls visit with the changes within extents of the batches in (after, through]. It returns the last batch
+// that it has visited, or after.
+func (d *Store) visitLog(
+	extents topology.ExtentSet, after, through uint64, visit func(*store.Changes) error,
+) (uint64, error) {
+	reader, joiner := d.config.Feed.NewBatchReader(after), d.config.Feed.NewJoiner()
+	defer reader.Close()
+	defer joiner.Close()
+	for after < through {
+		batches, err := reader.ReadBatches(d.ctx)
+		if err != nil {
+			return after, err
+		}
+		for batches = batches[:min(uint64(len(batches)), through-after)]; len(batches) > 0; {
+			group, err := joiner.JoinBatches(d.ctx, batches, extents)
+			if err != nil {
+				return after, err
+			}
+			for _, changes := range group {
+				if err := visit(changes); err != nil {
+					return after, err
+				}
+				after++
+			}
+			batches = batches[len(group):]
+		}
+	}
+	return after, nil
+}
+
+// findLogStart returns a sequence after which the log has every applied batch with its entries. It is not above the
+// sequence up to which the log may have been truncated.
+func (d *Store) findLogStart(extents topology.ExtentSet) (uint64, error) {
+	applied := d.applied.GetValue()
+	for start := uint64(0); ; {
+		// The partitions are truncated separately, so a batch without entries can precede one that lacks its own.
+		last, err := d.visitLog(extents, start, applied, func(*store.Changes) error { return nil })
+		if !errors.Is(err, txn.ErrTruncated) {
+			return start, err
+		}
+		start = last + 1 + uint64(sort.Search(int(applied-last-1), func(offset int) bool {
+			after := last + 1 + uint64(offset)
+			_, err := d.visitLog(extents, after, applied, func(*store.Changes) error { return errStopVisit })
+			return !errors.Is(err, txn.ErrTruncated)
+		}))
+	}
+}
+
+// replayLog applies the batches after start again to extents, which the consumer must be applying too. Writes are
+// blind, so the result is exact if extents were exact at some batch from start on. It writes no row with a version up
+// to startVersion.
+func (d *Store) replayLog(extents topology.ExtentSet, start uint64) (startVersion uint64, err error) {
+	startVersion = d.engine.GetApplied().Version
+	rewrite := func(changes *store.Changes) error {
+		if changes.Batch.Sequence == start+1 {
+			startVersion = changes.Batch.FirstVersion - 1
+		}
+		if changes.Batch.Restore != nil {
+			// Restored rows keep their versions.
+			startVersion = 0
+		}
+		return d.engine.Rewrite(d.ctx, changes)
+	}
+	last := start
+	// Each pass is shorter than the previous one. Only the last makes the consumer wait.
+	for range unlockedReplayPasses {
+		if last, err = d.visitLog(extents, last, d.applied.GetValue(), rewrite); err != nil {
+			return 0, err
+		}
+	}
+	d.applyMutex.Lock()
+	defer d.applyMutex.Unlock()
+	_, err = d.visitLog(extents, last, d.applied.GetValue(), rewrite)
+	return startVersion, err
+}
