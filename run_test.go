@@ -199,6 +199,53 @@ func TestIgnoredReadErrorPreventsCommit(t *testing.T) {
 	require.Empty(t, model.committedIDs)
 }
 
+// blockedBackend signals each read and scan on isReading, and fails it when its context ends.
+type blockedBackend struct {
+	*modelBackend
+	isReading chan struct{}
+}
+
+func (b blockedBackend) Read(ctx context.Context, _ ReadRequest) (*ReadResponse, error) {
+	b.isReading <- struct{}{}
+	<-ctx.Done()
+	return nil, ErrCanceled
+}
+
+func (b blockedBackend) Scan(ctx context.Context, _ ScanRequest) (*ScanResponse, error) {
+	_, err := b.Read(ctx, ReadRequest{})
+	return nil, err
+}
+
+func TestFunctionThatReturnsDuringReadCommitsNothing(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *Txn){
+		"get":  func(ctx context.Context, tx *Txn) { _, _ = tx.Get(ctx, []byte("a")) },
+		"scan": func(ctx context.Context, tx *Txn) { _, _ = tx.Scan(ctx, ScanRequest{}) },
+	} {
+		db, model := newModelDB()
+		blocked := blockedBackend{model, make(chan struct{})}
+		db.backend = blocked
+		_, err := db.RunTransaction(t.Context(), func(tx *Txn) error {
+			go read(t.Context(), tx)
+			<-blocked.isReading
+			return nil
+		}, WithIdempotencyKey([]byte("once")))
+		require.ErrorIs(t, err, ErrInvalidArgument, name)
+		require.Empty(t, model.committedIDs, name)
+	}
+}
+
+func TestWriteAfterFunctionHasReturnedPanics(t *testing.T) {
+	db, _ := newModelDB()
+	var ended *Txn
+	_, err := db.RunTransaction(t.Context(), func(tx *Txn) error {
+		ended = tx
+		return nil
+	})
+	require.NoError(t, err)
+	require.Panics(t, func() { ended.Put([]byte("a"), nil) })
+	require.Panics(t, func() { ended.RequireAbsent(nil) })
+}
+
 func TestReadOnlyTransactionUsesOneSnapshotAndNoCommit(t *testing.T) {
 	db, model := newModelDB()
 	outcome, err := db.RunTransaction(t.Context(), func(tx *Txn) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/overlay"
 )
@@ -35,6 +36,8 @@ type Txn struct {
 	isRetry                bool
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.
 	mayBeInUse bool
+	// activeReadCount is above 0 at the end of the transaction function only if that left a goroutine reading.
+	activeReadCount atomic.Int32
 }
 
 // txnBuffers is the memory of a Txn that the caller never sees and the next Txn can reuse.
@@ -55,6 +58,9 @@ func newTxn(db *DB, idempotencyKey []byte) *Txn {
 }
 
 func (tx *Txn) releaseBuffers() {
+	if tx.activeReadCount.Load() > 0 {
+		return
+	}
 	buffers, request := tx.txnBuffers, tx.request
 	tx.txnBuffers = nil
 	operationCount := len(request.ReadKeys) + len(request.ReadRanges) + len(request.Conditions) + len(request.Mutations)

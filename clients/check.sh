@@ -42,7 +42,7 @@ build_python() {
   if [ "$mode" = check ]; then
     mypy --strict python/src
     # This resolves the installed package, and so also checks that it ships its types.
-    mypy --strict --python-executable ../venv/bin/python python/examples conformance/drivers/driver.py
+    mypy --strict --python-executable ../venv/bin/python python/examples python/tests conformance/drivers/driver.py
   fi
 }
 

@@ -4,6 +4,11 @@ using System.Text;
 using System.Text.Json;
 using Seqkv;
 
+if (args is ["misuse"])
+{
+    await Misuse.RunTestsAsync();
+    return;
+}
 using var client = new Client(new ClientOptions
 {
     Endpoints = args[0].Split(','),

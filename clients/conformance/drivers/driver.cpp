@@ -148,7 +148,10 @@ void StartPlan(seqkv::Client& client, const json& plan) {
 
 }  // namespace
 
-int main(int, char** arguments) {
+int RunMisuseTests();
+
+int main(int argument_count, char** arguments) {
+  if (argument_count == 2) return RunMisuseTests();
   seqkv::ClientOptions options{{}, arguments[2], arguments[3]};
   std::istringstream endpoints(arguments[1]);
   for (std::string endpoint; std::getline(endpoints, endpoint, ',');) options.endpoints.push_back(endpoint);

@@ -1,3 +1,5 @@
+#include <new>
+
 #include "transaction.h"
 
 namespace seqkv {
@@ -59,9 +61,17 @@ void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_res
 
 Client::Client(const ClientOptions& options) : nodes_(std::make_shared<NodeSet>(options)) {}
 
-Client::~Client() { nodes_->GetTransport().Stop(); }
+Client::~Client() {
+  if (!nodes_->CheckProcess()) {
+    nodes_->GetTransport().Stop();
+    return;
+  }
+  // A forked child leaks the transport, whose destructor would join a missing thread and change the parent's epoll set.
+  new (std::nothrow) std::shared_ptr<NodeSet>(std::move(nodes_));
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 void Client::RunTransaction(TransactionFunction function, TransactionOptions options, ResultCallback on_result) {
+  if (std::optional<Error> error = nodes_->CheckProcess()) return on_result({{}, error});
   auto run = std::make_shared<Run>(nodes_, std::move(function), std::move(options), std::move(on_result));
   nodes_->GetTransport().Post([run] { run->StartAttempt(); });
 }

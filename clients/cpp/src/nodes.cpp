@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#ifndef _WIN32
+#include <unistd.h>
+#endif
+
 namespace seqkv::internal {
 namespace {
 
@@ -15,6 +19,14 @@ constexpr Clock::duration kMaxRoundDelay = std::chrono::milliseconds(50);
 constexpr Clock::duration kFirstPollTimeout = std::chrono::seconds(3);
 // The time between two probes of the first node while commands go to another one.
 constexpr Clock::duration kProbeInterval = std::chrono::seconds(2);
+
+std::int64_t GetProcessId() {
+#ifdef _WIN32
+  return 0;  // Windows has no fork.
+#else
+  return getpid();
+#endif
+}
 
 }  // namespace
 
@@ -34,7 +46,8 @@ struct NodeSet::Request {
   std::optional<Error> last_error{};
 };
 
-NodeSet::NodeSet(const ClientOptions& options) : node_count_(options.endpoints.size()) {
+NodeSet::NodeSet(const ClientOptions& options)
+    : owner_process_id_(GetProcessId()), node_count_(options.endpoints.size()) {
   try {
     if (node_count_ == 0) throw std::invalid_argument("endpoints is empty, expected at least one host:port");
     transport_ = Transport::Start(options);
@@ -42,6 +55,11 @@ NodeSet::NodeSet(const ClientOptions& options) : node_count_(options.endpoints.s
     options_error_ = {"INVALID_ARGUMENT", error.what(), {}};
     transport_ = Transport::Start({});
   }
+}
+
+std::optional<Error> NodeSet::CheckProcess() const {
+  if (GetProcessId() == owner_process_id_) return std::nullopt;
+  return Error{"INVALID_ARGUMENT", "client was created before fork(); create another one in this process", {}};
 }
 
 void NodeSet::Call(Command command, ResponseCallback on_response) {
@@ -61,6 +79,7 @@ Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
 }
 
 void NodeSet::Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response) {
+  if (std::optional<Error> error = CheckProcess()) return on_response({{}, error, false});
   auto request = std::make_shared<Request>(Request{std::move(command), is_resolving, std::move(on_response),
                                                    Clock::now() + (is_resolving ? kResolveTimeout : kCallTimeout),
                                                    node_count_ > 1 ? first_timeout : kCallTimeout});

@@ -12,6 +12,8 @@ class NodeSet {
  public:
   explicit NodeSet(const ClientOptions& options);
 
+  // Returns an error in a forked child, which has the parent's connections but not the transport's thread.
+  std::optional<Error> CheckProcess() const;
   Transport& GetTransport() { return *transport_; }
   // Repeats command for up to 5 s, which is safe because an ID has one outcome. Any thread may call it.
   void Call(Command command, ResponseCallback on_response);
@@ -31,6 +33,7 @@ class NodeSet {
 
   std::unique_ptr<Transport> transport_;
   std::optional<Error> options_error_;
+  std::int64_t owner_process_id_;
   std::size_t node_count_, preferred_index_ = 0;
   Clock::time_point next_probe_time_;
   std::minstd_rand random_{std::random_device()()};

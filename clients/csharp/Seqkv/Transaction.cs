@@ -10,6 +10,7 @@ namespace Seqkv
     /// <summary>
     /// One attempt of a transaction. Its reads see one snapshot and its own writes. Writes and conditions are
     /// buffered. Await each read before the next one and before returning. Once a read has failed, it cannot commit.
+    /// Any use after the transaction function has returned throws InvalidOperationException.
     /// </summary>
     public sealed class Transaction
     {
@@ -18,6 +19,7 @@ namespace Seqkv
         private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
         private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
         private bool deletesRange, isReading;
+        private volatile bool hasReturned;
         private SeqkvException? readError;
 
         internal Transaction(NodeSet nodes, TransactionOptions options, CancellationToken cancellation)
@@ -39,6 +41,7 @@ namespace Seqkv
         /// </summary>
         public async Task<Item[]> GetManyAsync(params Bytes[] keys)
         {
+            ThrowIfReturned();
             var command = new Command().Add("SEQKV.READ").Add(keys.Length);
             foreach (Bytes key in keys)
             {
@@ -57,6 +60,7 @@ namespace Seqkv
         /// </summary>
         public async Task<Page> ScanAsync(ScanOptions options)
         {
+            ThrowIfReturned();
             var command = new Command().Add("SEQKV.SCAN").Add("PREFIX").Add(options.Prefix)
                 .Add("RANGE").Add(options.Start).Add(options.End).Add("LIMIT").Add(options.Limit);
             if (options.Reverse) command.Add("REVERSE");
@@ -80,6 +84,7 @@ namespace Seqkv
         /// <summary>Removes the keys from start up to but excluding end, which must not be empty.</summary>
         public void DeleteRange(Bytes start, Bytes end)
         {
+            ThrowIfReturned();
             mutations.Add("DELETE-RANGE").Add(start).Add(end);
             deletesRange = true;
         }
@@ -97,18 +102,30 @@ namespace Seqkv
         }
 
         /// <summary>Fails the transaction unless key has version just before it. An absent key has version 0.</summary>
-        public void RequireVersion(Bytes key, long version) => conditions.Add("REQUIRE-VERSION").Add(key).Add(version);
+        public void RequireVersion(Bytes key, long version) => AddCondition("REQUIRE-VERSION", key).Add(version);
 
-        public void RequireExists(Bytes key) => conditions.Add("REQUIRE-EXISTS").Add(key);
+        public void RequireExists(Bytes key) => AddCondition("REQUIRE-EXISTS", key);
 
-        public void RequireAbsent(Bytes key) => conditions.Add("REQUIRE-ABSENT").Add(key);
+        public void RequireAbsent(Bytes key) => AddCondition("REQUIRE-ABSENT", key);
 
-        public void RequireValue(Bytes key, Bytes value) => conditions.Add("REQUIRE-VALUE").Add(key).Add(value);
+        public void RequireValue(Bytes key, Bytes value) => AddCondition("REQUIRE-VALUE", key).Add(value);
 
         private static long GetMilliseconds(TimeSpan ttl) => (long)Math.Round(ttl.TotalMilliseconds);
 
+        private void ThrowIfReturned()
+        {
+            if (hasReturned) throw new InvalidOperationException("transaction was used after its function had returned");
+        }
+
+        private Command AddCondition(string statement, Bytes key)
+        {
+            ThrowIfReturned();
+            return conditions.Add(statement).Add(key);
+        }
+
         private Command AddWrite(string statement, Bytes key)
         {
+            ThrowIfReturned();
             writtenKeys.Add(key.Memory.ToArray());
             return mutations.Add(statement).Add(key);
         }
@@ -143,12 +160,16 @@ namespace Seqkv
         {
             try
             {
-                await function(this).ConfigureAwait(false);
+                await FunctionContext.RunAsync(() => function(this)).ConfigureAwait(false);
                 ThrowUnlessUsable();
             }
             catch (Exception) when (readError != null)
             {
                 return ((readError as OutcomeException)?.Outcome, readError);
+            }
+            finally
+            {
+                hasReturned = true;
             }
             return (await CommitAsync().ConfigureAwait(false), null);
         }

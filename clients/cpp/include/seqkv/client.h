@@ -205,6 +205,7 @@ struct ClientOptions {
 };
 
 // A client of one or several nodes, with one thread and one connection per node. Threads can share it.
+// A forked child needs its own: the calls of an inherited one fail with "INVALID_ARGUMENT", on the caller's thread.
 class Client {
  public:
   using TransactionFunction = std::function<void(const Transaction&)>;

@@ -15,7 +15,7 @@ RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
 
 
 class Client:
-    """A client of one or several nodes. It connects on demand, and threads can share it."""
+    """A client of one or several nodes. It connects on demand. Threads and forked processes can share it."""
 
     def __init__(
         self,
@@ -59,7 +59,8 @@ class Client:
         After a conflict it runs `function` again, for up to `retry_timeout` seconds, so `function` must have no
         other side effects. The result is COMMITTED, or DUPLICATE if `idempotency_key` was committed before
         and has not expired, which it does after `idempotency_ttl` seconds.
-        After any exception but `OutcomeUnknownError` or `KeyboardInterrupt`, nothing was written.
+        `function` must have finished when it returns, so it cannot be an `async def` or a generator.
+        After any `Exception` but `OutcomeUnknownError`, nothing was written.
         """
         deadline = None
         for attempt in itertools.count(1):

@@ -1,5 +1,6 @@
 """RESP over one socket."""
 
+import os
 import socket
 import ssl
 from collections.abc import Sequence
@@ -8,6 +9,10 @@ from typing import Any
 from ._types import Error
 
 Argument = bytes | str | int
+
+
+class ReplyError(Error):
+    """An error reply of a node."""
 
 
 def encode_argument(argument: Argument) -> bytes:
@@ -24,7 +29,7 @@ def encode_command(arguments: Sequence[Argument]) -> bytes:
 
 
 class Connection:
-    """Runs one command at a time. It raises `Error` for an error reply, and `OSError` if it is unusable."""
+    """Runs one command at a time. It raises `ReplyError` for an error reply, and `OSError` if it is unusable."""
 
     def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, timeout: float) -> None:
         self._socket = socket.create_connection((host, port), timeout)
@@ -32,16 +37,28 @@ class Connection:
         if tls is not None:
             self._socket = tls.wrap_socket(self._socket, server_hostname=host)
         self._input = self._socket.makefile("rb")
+        self._owner_pid = os.getpid()
+        self._awaits_reply = False
+
+    def is_reusable(self) -> bool:
+        """Reports whether the next reply will answer the next command. After a fork, another process may read it."""
+        return not self._awaits_reply and self._owner_pid == os.getpid()
 
     def close(self) -> None:
+        """Sends nothing, so the connection stays open for a process that shares it."""
         self._input.close()
         self._socket.close()
 
     def call(self, command: bytes, timeout: float) -> Any:
         if self._socket.gettimeout() != timeout:
             self._socket.settimeout(timeout)
+        self._awaits_reply = True
         self._socket.sendall(command)
-        return self.read_reply()
+        reply = self.read_reply()
+        self._awaits_reply = False
+        if isinstance(reply, ReplyError):
+            raise reply
+        return reply
 
     def read_reply(self) -> Any:
         line = self._input.readline()
@@ -50,7 +67,7 @@ class Connection:
         marker = line[:1]
         if marker == b"-":
             reason, _, message = line[1:-2].decode(errors="replace").partition(" ")
-            raise Error("UNAUTHENTICATED" if reason == "WRONGPASS" else reason, message)
+            return ReplyError("UNAUTHENTICATED" if reason == "WRONGPASS" else reason, message)
         if marker == b"+":
             return line[1:-2]
         if marker not in b":$*":

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import Any
 
-from ._connection import Argument, Connection, encode_command
+from ._connection import Argument, Connection, ReplyError, encode_command
 from ._types import Error
 
 CALL_TIMEOUT = 5.0
@@ -29,6 +29,10 @@ FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "O
 
 class UnansweredError(Error):
     """A node may have run the command."""
+
+
+class RefusedError(Error):
+    """No node has run the command."""
 
 
 def is_loopback(host: str) -> bool:
@@ -67,19 +71,17 @@ class Node:
 
     def take_connection(self, timeout: float) -> Connection:
         with suppress(IndexError):
-            return self._idle_connections.pop()
+            while not (connection := self._idle_connections.pop()).is_reusable():
+                connection.close()
+            return connection
         return self.connect(timeout)
 
     def call(self, connection: Connection, command: bytes, timeout: float) -> Any:
         """Runs command, and then keeps connection for another call or closes it."""
-        is_reusable = True
         try:
             return connection.call(command, timeout)
-        except BaseException as error:
-            is_reusable = isinstance(error, Error)
-            raise
         finally:
-            if is_reusable and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
+            if connection.is_reusable() and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
                 self._idle_connections.append(connection)
             else:
                 connection.close()
@@ -123,6 +125,7 @@ class NodeSet:
         command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self._select_node()
         attempt_timeout = min_attempt_timeout if len(self.nodes) > 1 else CALL_TIMEOUT
         may_have_run = False
+        error: Error
         for attempt in itertools.count():
             index = (first_index + attempt) % len(self.nodes)
             node, connection = self.nodes[index], None
@@ -135,7 +138,7 @@ class NodeSet:
                 if attempt == 0 or not isinstance(cause, TimeoutError):
                     error = Error("UNAVAILABLE", f"endpoint {node.endpoint}: {cause}")
                 may_have_run = may_have_run or connection is not None
-            except Error as answer:
+            except ReplyError as answer:
                 error = answer
                 may_have_run = may_have_run or answer.reason in ("OUTCOME_UNKNOWN", "ID_EXPIRED")
             if error.reason not in reasons:
@@ -150,6 +153,4 @@ class NodeSet:
             if attempt_timeout <= 0:
                 break
         # A refusal speaks only for the request that it answers, not for an earlier one.
-        if may_have_run:
-            raise UnansweredError(error.reason, error.message)
-        raise error
+        raise (UnansweredError if may_have_run else RefusedError)(error.reason, error.message)

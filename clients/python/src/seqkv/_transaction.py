@@ -1,11 +1,12 @@
 """One attempt of a transaction."""
 
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Future
 from typing import Any
 
 from ._connection import Argument, encode_argument
-from ._nodes import FAILOVER_REASONS, NodeSet, UnansweredError
+from ._nodes import FAILOVER_REASONS, NodeSet, RefusedError, UnansweredError
 from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
 
 # How long outcome queries follow a commit that got no answer.
@@ -24,10 +25,22 @@ def get_deadlines(reply: Any, index: int) -> Iterable[int]:
     return deadlines
 
 
+def check_finished(result: object) -> None:
+    """Raises `TypeError` if `result`, which a transaction function returned, stands for work that is not done."""
+    if result is not None and isinstance(result, Awaitable | Iterator | AsyncIterator | Future):
+        if isinstance(result, Coroutine):
+            result.close()
+        raise TypeError(
+            f"transaction function returned a {type(result).__name__}, so it has not finished; pass a synchronous "
+            "function, and in asyncio call run_transaction through asyncio.to_thread"
+        )
+
+
 class Transaction:
     """Reads see one snapshot and the transaction's own writes. Writes and conditions are buffered.
 
-    Text is encoded as UTF-8. Once a read has failed, the attempt cannot commit. Use it from one thread.
+    Text is encoded as UTF-8. Once a read has failed, the attempt cannot commit. Use it from one thread, and
+    only until the transaction function returns.
     """
 
     def __init__(self, nodes: NodeSet, idempotency_key: bytes | str | None, idempotency_ttl: float | None) -> None:
@@ -46,6 +59,8 @@ class Transaction:
         self._written_keys: set[bytes] = set()
         self._deletes_range = False
         self._error: Error | None = None
+        self._is_reading = False
+        self._has_returned = False
 
     def get(self, key: bytes | str) -> Item:
         """Reads one key."""
@@ -96,6 +111,7 @@ class Transaction:
 
     def delete_range(self, start: bytes | str, end: bytes | str) -> None:
         """Removes the keys from `start` up to but excluding `end`, which must not be empty."""
+        self._check_running()
         self._mutations += ("DELETE-RANGE", start, end)
         self._deletes_range = True
 
@@ -122,30 +138,41 @@ class Transaction:
 
     def require_version(self, key: bytes | str, version: int) -> None:
         """Fails the transaction unless key has `version` just before it. An absent key has version 0."""
-        self._conditions += ("REQUIRE-VERSION", key, version)
+        self._add_condition("REQUIRE-VERSION", key, version)
 
     def require_exists(self, key: bytes | str) -> None:
         """Fails the transaction unless key exists just before it."""
-        self._conditions += ("REQUIRE-EXISTS", key)
+        self._add_condition("REQUIRE-EXISTS", key)
 
     def require_absent(self, key: bytes | str) -> None:
         """Fails the transaction if key exists just before it."""
-        self._conditions += ("REQUIRE-ABSENT", key)
+        self._add_condition("REQUIRE-ABSENT", key)
 
     def require_value(self, key: bytes | str, value: bytes | str) -> None:
         """Fails the transaction unless key has `value` just before it."""
-        self._conditions += ("REQUIRE-VALUE", key, value)
+        self._add_condition("REQUIRE-VALUE", key, value)
+
+    def _check_running(self) -> None:
+        if self._has_returned:
+            raise RuntimeError("transaction was used after its function had returned")
+
+    def _add_condition(self, *statement: Argument) -> None:
+        self._check_running()
+        self._conditions += statement
 
     def _write(self, statement: str, key: bytes | str, *arguments: Argument) -> None:
+        self._check_running()
         encoded_key = encode_argument(key)
         self._mutations += (statement, encoded_key, *arguments)
         self._written_keys.add(encoded_key)
 
     def _read(self, command: list[Argument], sees_own_writes: bool) -> Any:
         """Sends a read. The node checks the idempotency key and lays the mutations over the snapshot."""
+        self._check_running()
         if self._error is not None:
             raise self._error
         command += self._idempotency if self.read_version is None else ("READ-VERSION", self.read_version)
+        self._is_reading = True
         try:
             reply = self._nodes.call(command + self._mutations if sees_own_writes else command)
             if not isinstance(reply[0], int):
@@ -153,6 +180,8 @@ class Transaction:
         except Error as error:
             self._error = error
             raise
+        finally:
+            self._is_reading = False
         if self.read_version is None:
             self.read_version, self.id = reply[0], reply[1].decode()
         return reply
@@ -160,10 +189,14 @@ class Transaction:
     def _run(self, function: Callable[["Transaction"], object]) -> Outcome | Error:
         """Runs `function` and commits. A failed read takes precedence over what `function` did about it."""
         try:
-            function(self)
+            check_finished(function(self))
+            if self._is_reading:
+                raise RuntimeError("transaction function returned while another thread was reading")
         except Exception:
             if self._error is None:
                 raise
+        finally:
+            self._has_returned = True
         if isinstance(self._error, OutcomeError):
             return self._error.outcome
         return self._error or self._commit()
@@ -176,15 +209,22 @@ class Transaction:
             statements += ("READ-VERSION", self.read_version, *self._read_ranges)
         for key in self._read_keys:
             statements += ("READ-KEY", key)
+        # An argument of the wrong type must raise its TypeError before the outcome can be unknown.
+        statements = list(map(encode_argument, statements))
         transaction_id = self.id or self._nodes.call(["SEQKV.NEWID"]).decode()
         try:
             return decode_outcome(self._nodes.call(["SEQKV.COMMIT", transaction_id, *statements]))
         except UnansweredError:
             return self._resolve_outcome(transaction_id)
+        except RefusedError:
+            raise
+        except Exception as error:
+            # For example, a signal handler has raised a timeout.
+            raise OutcomeUnknownError(transaction_id, error) from error
 
     def _resolve_outcome(self, transaction_id: str) -> Outcome:
         try:
             reply = self._nodes.call(["SEQKV.GETOUTCOME", transaction_id], RESOLVE_TIMEOUT, RESOLVE_RETRY_REASONS)
-        except Error as error:
+            return decode_outcome(reply)
+        except Exception as error:
             raise OutcomeUnknownError(transaction_id, error) from error
-        return decode_outcome(reply)

@@ -112,6 +112,6 @@ class OutcomeError(Error):
 class OutcomeUnknownError(Error):
     """The transaction may have committed. Repeat it with its idempotency key, or call `Client.get_outcome`."""
 
-    def __init__(self, transaction_id: str, cause: Error) -> None:
+    def __init__(self, transaction_id: str, cause: Exception) -> None:
         super().__init__("OUTCOME_UNKNOWN", f"transaction {transaction_id}: {cause}")
         self.transaction_id = transaction_id

@@ -1,0 +1,71 @@
+// Uses of the C++ client that must not give a wrong result. misuse_test.go runs them.
+#include <seqkv/client.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <iostream>
+
+namespace {
+
+using seqkv::Transaction;
+
+void Require(bool condition, const std::string& expected) {
+  if (condition) return;
+  std::cerr << "expected " << expected << std::endl;
+  std::_Exit(1);
+}
+
+std::string GetReason(const seqkv::Result& result) { return result.error ? result.error->reason : ""; }
+
+void CommitPut(const Transaction& transaction) {
+  transaction.Put("sword", "1");
+  transaction.Commit();
+}
+
+void RequireFirstCommit(seqkv::Client& client, const std::string& idempotency_key) {
+  seqkv::Result result = client.RunTransaction(CommitPut, {idempotency_key}).get();
+  Require(result && result.outcome->status == seqkv::Status::kCommitted, "the first commit of " + idempotency_key);
+}
+
+void TestUnfinishedFunctions(seqkv::Client& client) {
+  auto defer = [](const Transaction& transaction) { return std::async(std::launch::deferred, CommitPut, transaction); };
+  Require(GetReason(client.RunTransaction(defer, {"future"}).get()) == "FUNCTION_FAILED", "a failed deferred future");
+  RequireFirstCommit(client, "future");
+
+  auto commit_early = [](const Transaction& transaction) {
+    transaction.Get({"sword"}, [transaction](const auto&) { transaction.Put("sword", "2"); });
+    transaction.Commit();
+  };
+  Require(GetReason(client.RunTransaction(commit_early, {"read"}).get()) == "INVALID_ARGUMENT", "a refused commit");
+  RequireFirstCommit(client, "read");
+}
+
+void TestFork(std::optional<seqkv::Client>& client, const seqkv::ClientOptions& options) {
+  pid_t child_pid = fork();
+  if (child_pid == 0) {
+    constexpr unsigned kTimeoutSeconds = 30;
+    alarm(kTimeoutSeconds);
+    std::vector<std::string> reasons = {GetReason(client->RunTransaction(CommitPut).get())};
+    client->GetOutcome("", [&](const seqkv::Result& result) { reasons.push_back(GetReason(result)); });
+    client->Watch({}, nullptr, [&](const seqkv::Error& error) { reasons.push_back(error.reason); });
+    Require(reasons == std::vector<std::string>(3, "INVALID_ARGUMENT"), "errors from the inherited client");
+    RequireFirstCommit(client.emplace(options), "child");
+    client.reset();
+    std::_Exit(0);
+  }
+  int status = 0;
+  Require(waitpid(child_pid, &status, 0) == child_pid && status == 0, "exit status 0 of the child");
+  RequireFirstCommit(*client, "parent");
+}
+
+}  // namespace
+
+int RunMisuseTests() {
+  seqkv::ClientOptions options;
+  options.endpoints = {std::getenv("SEQKV_RESP_ENDPOINT")};
+  std::optional<seqkv::Client> client(options);
+  TestUnfinishedFunctions(*client);
+  TestFork(client, options);
+  return 0;
+}

@@ -1,0 +1,152 @@
+"""Uses of the client that must not give a wrong result. clients/conformance runs this file against a node."""
+
+import asyncio
+import os
+import threading
+import unittest
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import Future
+from typing import Any
+from unittest import mock
+
+import seqkv
+from seqkv._connection import Connection
+
+ENDPOINT = os.environ["SEQKV_RESP_ENDPOINT"]
+
+
+class MisuseTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = seqkv.Client(ENDPOINT)
+        self.addCleanup(self.client.close)
+
+    def get_value(self, key: str) -> bytes | None:
+        items: list[seqkv.Item] = []
+        self.client.run_transaction(lambda tx: items.append(tx.get(key)))
+        return items[-1].value
+
+    def put_own_name(self, key: str) -> None:
+        self.client.run_transaction(lambda tx: tx.put(key, key))
+
+    def test_forked_processes_get_their_own_replies(self) -> None:
+        keys = [f"fork/{index}" for index in range(4)]
+        for key in keys:
+            self.put_own_name(key)
+        events = self.client.watch("fork/")
+        next(events)
+
+        def check_replies(key: str) -> bool:
+            return all(self.get_value(key) == key.encode() for _ in range(200))
+
+        child_pids = []
+        for key in keys[1:]:
+            if (pid := os.fork()) == 0:
+                is_correct = False
+                try:
+                    is_correct = check_replies(key) and any(event.changes for event in events)
+                finally:
+                    os._exit(0 if is_correct else 1)
+            child_pids.append(pid)
+        try:
+            self.assertTrue(check_replies(keys[0]))
+        finally:
+            self.put_own_name("fork/last")
+            statuses = [os.waitpid(pid, 0)[1] for pid in child_pids]
+        self.assertEqual([0, 0, 0], statuses)
+        self.assertEqual(b"fork/last", next(event for event in events if event.changes).changes[0].key)
+
+    def test_interrupted_call_leaves_no_reply_for_the_next(self) -> None:
+        for key in ("first", "second"):
+            self.put_own_name(key)
+        for error in (KeyboardInterrupt(), RuntimeError(), seqkv.Error("TIMEOUT", "raised by a signal handler")):
+            with self.subTest(error=error):
+                with mock.patch.object(Connection, "read_reply", side_effect=error), self.assertRaises(type(error)):
+                    self.get_value("first")
+                self.assertEqual(b"second", self.get_value("second"))
+
+    def test_interrupted_commit_is_not_reported_as_without_effect(self) -> None:
+        for error in (RuntimeError(), seqkv.Error("TIMEOUT", "raised by a signal handler")):
+            patch = mock.patch.object(Connection, "read_reply", side_effect=error)
+
+            def increment(tx: seqkv.Transaction, patch: Any = patch) -> None:
+                tx.get("other")
+                tx.add("counter", 1)
+                patch.start()
+
+            with self.subTest(error=error), self.assertRaises(seqkv.OutcomeUnknownError):
+                try:
+                    self.client.run_transaction(increment)
+                finally:
+                    patch.stop()
+
+    def test_unfinished_function_commits_nothing(self) -> None:
+        async def run_coroutine(tx: seqkv.Transaction) -> None:
+            tx.put("sword", "1")
+
+        def run_generator(tx: seqkv.Transaction) -> Iterator[None]:
+            tx.put("sword", "1")
+            yield
+
+        async def run_async_generator(tx: seqkv.Transaction) -> AsyncIterator[None]:
+            tx.put("sword", "1")
+            yield
+
+        loop = asyncio.new_event_loop()
+        self.addCleanup(loop.close)
+        functions: dict[str, Callable[[seqkv.Transaction], object]] = {
+            "async def": run_coroutine,
+            "returned coroutine": lambda tx: run_coroutine(tx),
+            "generator": run_generator,
+            "async generator": run_async_generator,
+            "iterator": lambda tx: map(tx.delete, ["sword"]),
+            "asyncio future": lambda tx: loop.create_future(),
+            "concurrent future": lambda tx: Future(),
+        }
+        for name, function in functions.items():
+            with self.subTest(name):
+                with self.assertRaisesRegex(TypeError, "transaction function returned"):
+                    self.client.run_transaction(function, idempotency_key=name)
+                self.assertIsNone(self.get_value(name))
+
+    def test_function_that_returns_during_a_read_commits_nothing(self) -> None:
+        is_reading, may_continue = threading.Event(), threading.Event()
+        read_reply = Connection.read_reply
+
+        def read_reply_later(connection: Connection) -> Any:
+            if threading.current_thread() is not threading.main_thread():
+                is_reading.set()
+                may_continue.wait()
+            return read_reply(connection)
+
+        def start_read(tx: seqkv.Transaction) -> None:
+            thread = threading.Thread(target=tx.get, args=["sword"])
+            thread.start()
+            self.addCleanup(thread.join)
+            self.addCleanup(may_continue.set)
+            is_reading.wait()
+
+        with mock.patch.object(Connection, "read_reply", read_reply_later), self.assertRaises(RuntimeError):
+            self.client.run_transaction(start_read, idempotency_key="thread")
+        self.assertIsNone(self.get_value("thread"))
+
+    def test_use_after_the_function_has_returned_raises(self) -> None:
+        transactions: list[seqkv.Transaction] = []
+        self.client.run_transaction(transactions.append)
+        for name, *arguments in (
+            ("get", "a"),
+            ("scan", "a"),
+            ("put", "a", "1"),
+            ("delete", "a"),
+            ("delete_range", "a", "b"),
+            ("add", "a", 1),
+            ("require_version", "a", 1),
+            ("require_exists", "a"),
+            ("require_absent", "a"),
+            ("require_value", "a", "1"),
+        ):
+            with self.subTest(name), self.assertRaisesRegex(RuntimeError, "after its function"):
+                getattr(transactions[0], name)(*arguments)
+
+
+if __name__ == "__main__":
+    unittest.main()
