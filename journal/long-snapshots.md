@@ -30,3 +30,18 @@ cost is that a rolling restart ends a snapshot.
 - Each creation forces a checkpoint on every store, and a read-only token may create snapshots. So a released one
   counts toward the limit of 16 until it is 15 s old, and `seqkv scan` opens none for a single page.
 - An export keeps expired outcomes. A snapshot reads none, and releases them.
+
+## Exports that lose their snapshot
+
+`seqkv export` used to continue at a newer snapshot, warn and exit 0, so a script took a mix of versions for one.
+
+| Option | Consequence |
+|---|---|
+| Open another long snapshot and start again | The lines are already on standard output. |
+| Continue, and exit with an error at the end | `export \| import` loads a complete-looking mix, and a script cannot tell it from a failure. |
+| Fail when the snapshot expires (chosen) | A large export under load fails on PostgreSQL. `--allow-inconsistent` keeps the old behavior for that case. |
+
+Go kills a process that writes to a closed standard output, so `export | head` skipped the deferred release. Catching
+SIGPIPE fixes that case only. A command that was blocked on a full pipe also ignored SIGINT and SIGTERM, and one that
+was interrupted during `CreateSnapshot` never learned the ID to release. A backup needs none of this, because its pins
+belong to its streams.

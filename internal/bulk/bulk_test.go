@@ -179,8 +179,9 @@ func TestExportWritesEachKeyOnceAcrossSnapshots(t *testing.T) {
 		var output bytes.Buffer
 		summary, err := bulk.Export(t.Context(), db, &output, bulk.ExportOptions{
 			Range: seqkv.PrefixRange([]byte("k")), Concurrency: concurrency, OnProgress: func(int) {},
-			OpenSnapshot: func(context.Context) *seqkv.Snapshot { return nil },
-			FormatItem:   func(item seqkv.Item) string { return string(item.Key) },
+			AllowInconsistent: true,
+			OpenSnapshot:      func(context.Context) *seqkv.Snapshot { return nil },
+			FormatItem:        func(item seqkv.Item) string { return string(item.Key) },
 		})
 		require.NoError(t, err)
 		actual := strings.Fields(output.String())

@@ -21,6 +21,10 @@ type ExportOptions struct {
 	Range seqkv.Range
 	// Concurrency limits the scans in flight. It must be positive. Only 1 gives the lines in key order.
 	Concurrency int
+	// AllowInconsistent continues at the latest snapshot when one expires. That lets a large export finish under load
+	// without long snapshots, as on PostgreSQL. It is off by default because a transaction may then appear in part.
+	// See journal/long-snapshots.md.
+	AllowInconsistent bool
 	// OpenSnapshot is called if the range has more than one page. It returns nil if there is no long snapshot.
 	OpenSnapshot func(context.Context) *seqkv.Snapshot
 	// FormatItem returns a line without its end. It must be safe for concurrent use.
@@ -34,8 +38,8 @@ type ExportSummary struct {
 	KeyCount int64
 	// LastKey is the key of the last line.
 	LastKey []byte
-	// FirstVersion and LastVersion are the first and the last snapshot that were read. If they are equal, the lines
-	// are one snapshot.
+	// FirstVersion and LastVersion are the first and the last snapshot that were read. They differ only with
+	// AllowInconsistent.
 	FirstVersion, LastVersion uint64
 }
 
@@ -55,12 +59,12 @@ type exporter struct {
 	scanCount atomic.Int32
 	// version is the snapshot that scans read for as long as it lasts.
 	version atomic.Uint64
-	// snapshot is nil unless version is that of a long snapshot at first.
-	snapshot *seqkv.Snapshot
+	// snapshot is the long snapshot of version, or nil if there is none or it has expired.
+	snapshot atomic.Pointer[seqkv.Snapshot]
 }
 
-// Export writes one line per key to output. It reads one snapshot, and if that expires, the latest. Each key that
-// exists throughout appears once.
+// Export writes one line per key to output. It reads one snapshot, and returns seqkv.ErrSnapshotExpired if that
+// expires. With options.AllowInconsistent it continues instead, and each key that exists throughout appears once.
 func Export(ctx context.Context, db Database, output io.Writer, options ExportOptions) (ExportSummary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,10 +75,13 @@ func Export(ctx context.Context, db Database, output io.Writer, options ExportOp
 		return ExportSummary{}, err
 	}
 	if first.More {
-		e.snapshot = options.OpenSnapshot(ctx)
-		if e.snapshot != nil {
-			defer e.snapshot.Close()
-			e.version.Store(e.snapshot.GetID().Version)
+		if snapshot := options.OpenSnapshot(ctx); snapshot != nil {
+			defer snapshot.Close()
+			e.snapshot.Store(snapshot)
+			e.version.Store(snapshot.GetID().Version)
+		} else if _, err := e.scanPage(ctx, request, false); err != nil {
+			// This scan renews e.version, because a failed OpenSnapshot can take as long as a snapshot lasts.
+			return ExportSummary{}, err
 		}
 	}
 	summary := ExportSummary{FirstVersion: e.version.Load(), LastVersion: e.version.Load()}
@@ -99,21 +106,26 @@ func Export(ctx context.Context, db Database, output io.Writer, options ExportOp
 	return summary, scanErr
 }
 
-// scanPage reads the latest snapshot unless hasVersion is set and the current one has not expired.
+// scanPage reads at e.version if hasVersion is set. Otherwise it reads the latest snapshot, and sets e.version.
 func (e *exporter) scanPage(
 	ctx context.Context, request seqkv.ScanRequest, hasVersion bool,
 ) (*seqkv.ScanResponse, error) {
 	request.ReadVersion, request.HasReadVersion, request.SnapshotID = 0, hasVersion, ""
 	if hasVersion {
 		request.ReadVersion = e.version.Load()
-		if e.snapshot != nil && e.snapshot.GetID().Version == request.ReadVersion {
-			request.SnapshotID = e.snapshot.GetID().String()
+		if snapshot := e.snapshot.Load(); snapshot != nil {
+			request.ReadVersion, request.SnapshotID = snapshot.GetID().Version, snapshot.GetID().String()
 		}
 	}
 	response, err := RetryTransient(ctx, func() (*seqkv.ScanResponse, error) { return e.db.Scan(ctx, request) })
-	if hasVersion && errors.Is(err, seqkv.ErrSnapshotExpired) {
+	switch isExpired := errors.Is(err, seqkv.ErrSnapshotExpired); {
+	case isExpired && request.SnapshotID != "":
+		// The version is still readable without the long snapshot if no commit has superseded it.
+		e.snapshot.Store(nil)
+		return e.scanPage(ctx, request, true)
+	case isExpired && hasVersion && e.AllowInconsistent:
 		return e.scanPage(ctx, request, false)
-	} else if err == nil && !hasVersion {
+	case err == nil && !hasVersion:
 		e.version.Store(response.ReadVersion)
 	}
 	return response, err

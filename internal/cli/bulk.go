@@ -132,7 +132,7 @@ func newExportCommand(app *application) *cobra.Command {
 		Use:   "export [PREFIX]",
 		Short: "Write the keys of a prefix or a range, one JSON object per line",
 		Long: `Write the keys of a prefix or a range to standard output, in the form that 'seqkv import' reads.
-They are from one snapshot. Where that cannot last, the export continues at a newer one and says so.`,
+They are from one snapshot. The export fails if that expires, unless --allow-inconsistent is set.`,
 		Example: "  seqkv export player/ > players.jsonl",
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
@@ -141,6 +141,8 @@ They are from one snapshot. Where that cannot last, the export continues at a ne
 	client := app.addConnectionFlags(flags)
 	options := bulk.ExportOptions{FormatItem: func(item seqkv.Item) string { return formatJSON(newItemJSON(item)) }}
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; only 1 keeps the key order")
+	flags.BoolVar(&options.AllowInconsistent, "allow-inconsistent", false,
+		"continue at a newer snapshot when one expires, so that a transaction may appear in part")
 	start := flags.String("start", "", "first key")
 	end := flags.String("end", "", "key after the last one")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -154,7 +156,7 @@ They are from one snapshot. Where that cannot last, the export continues at a ne
 			return err
 		}
 		debug.SetGCPercent(importGCPercent)
-		return client.runSession(command, func(ctx context.Context, s *session) error {
+		return client.runInterruptibleSession(command, func(ctx context.Context, s *session) error {
 			return s.exportLines(ctx, options)
 		})
 	}
@@ -167,10 +169,13 @@ func (s *session) exportLines(ctx context.Context, options bulk.ExportOptions) e
 	summary, err := bulk.Export(ctx, s.db, s.stdout, options)
 	finish()
 	switch {
+	case errors.Is(err, seqkv.ErrSnapshotExpired):
+		return fmt.Errorf("%w\nThe export is incomplete after %d keys. Run it again, take a backup instead, "+
+			"or add --allow-inconsistent to continue at newer snapshots", err, summary.KeyCount)
 	case err != nil && summary.KeyCount > 0 && options.Concurrency == 1:
 		rest := seqkv.ScanRequest{Start: slices.Concat(summary.LastKey, []byte{0}), End: options.Range.End}
-		return fmt.Errorf("%w\nThe first %d lines are complete. To write the rest, run: seqkv export %s",
-			err, summary.KeyCount, formatScanFlags(rest, 0))
+		return fmt.Errorf("%w\nThe first %d lines are complete. To write the rest, from a newer snapshot, "+
+			"run: seqkv export %s", err, summary.KeyCount, formatScanFlags(rest, 0))
 	case err != nil:
 		return err
 	case summary.FirstVersion != summary.LastVersion:

@@ -20,6 +20,8 @@ const (
 	exitDenied          = 9
 	exitExpired         = 10
 	exitIDReused        = 11
+	// exitBrokenPipe is what a shell reports for a process that SIGPIPE has killed.
+	exitBrokenPipe = 141
 )
 
 // exitError selects an exit code. With a nil cause, nothing is printed.

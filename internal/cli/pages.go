@@ -58,7 +58,8 @@ func (s *session) openSnapshot(ctx context.Context) *seqkv.Snapshot {
 	if status, err := s.db.GetStatus(ctx); err == nil && status.ClusterVersion < wire.ClusterVersion4 {
 		return nil
 	}
-	snapshot, err := s.db.OpenSnapshot(ctx)
+	// A canceled call would leave a snapshot whose ID nobody has. The call ends within 5 s by itself.
+	snapshot, err := s.db.OpenSnapshot(context.WithoutCancel(ctx))
 	if err != nil && !errors.Is(err, seqkv.ErrIncompatible) {
 		slog.Warn("cannot open a long snapshot, so the snapshot lasts only 5 s under load", "error", err)
 	}

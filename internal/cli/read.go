@@ -13,6 +13,9 @@ import (
 	"github.com/seqkv/seqkv"
 )
 
+// scanBufferBytes spreads the cost of an interruptible write over many rows.
+const scanBufferBytes = 256 << 10
+
 func init() {
 	registerCommand(newGetCommand)
 	registerCommand(newScanCommand)
@@ -85,7 +88,7 @@ func newScanCommand(app *application) *cobra.Command {
 			return err
 		}
 		request.Prefix, request.Start, request.End = nil, keyRange.Start, keyRange.End
-		return client.runSession(command, func(ctx context.Context, s *session) error {
+		return client.runInterruptibleSession(command, func(ctx context.Context, s *session) error {
 			return s.printScan(ctx, request, int(min(*limit, math.MaxInt)))
 		})
 	}
@@ -107,7 +110,7 @@ func formatScanFlags(request seqkv.ScanRequest, limit int) string {
 
 // printScan prints up to limit rows, or all for 0, page by page.
 func (s *session) printScan(ctx context.Context, request seqkv.ScanRequest, limit int) error {
-	output := bufio.NewWriter(s.stdout)
+	output := bufio.NewWriterSize(s.stdout, scanBufferBytes)
 	defer output.Flush()
 	rowCount, hasMore := 0, false
 	err := s.scanPages(ctx, request, limit, func(page *seqkv.ScanResponse) error {
