@@ -45,9 +45,10 @@ type chunk struct {
 	byteCount          int64
 	getSortedKeyHashes func() []uint64
 
-	// finished is closed when commitErr is set.
-	finished  chan struct{}
-	commitErr error
+	// finished is closed when commitErr, and the number and size of the puts that were left out, are set.
+	finished                      chan struct{}
+	commitErr                     error
+	expiredKeyCount, expiredBytes int64
 }
 
 // chunkReader divides its input into chunks.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/seqkv/seqkv"
 )
 
 // ImportOptions configures Import.
@@ -24,10 +26,12 @@ type Summary struct {
 	LineCount int64
 	// KeyCount and ByteCount are the keys in the other lines, and their size with their values.
 	KeyCount, ByteCount int64
+	// ExpiredKeyCount is the number of further keys, which were left out because their deadline had passed.
+	ExpiredKeyCount int64
 }
 
-// Import puts the entry of each line of input. Of lines with the same key, the last wins. With a nil db it only checks
-// the lines.
+// Import puts the entry of each line of input, unless its deadline has passed. Of lines with the same key, the last
+// wins. With a nil db it only checks the lines.
 //
 // After an InputError, exactly the lines before it are imported. After another error, some lines beyond the summary may
 // be too. In both cases a call that skips Summary.LineCount lines gives the result of an uninterrupted one. If ctx
@@ -59,9 +63,10 @@ func Import(ctx context.Context, db Database, input io.Reader, options ImportOpt
 			if c.commitErr != nil {
 				return summary, fmt.Errorf("lines %d to %d: %w", c.firstLine, c.firstLine+c.lineCount-1, c.commitErr)
 			}
-			summary = Summary{
-				summary.LineCount + c.lineCount, summary.KeyCount + int64(len(c.puts)), summary.ByteCount + c.byteCount,
-			}
+			summary.LineCount += c.lineCount
+			summary.KeyCount += int64(len(c.puts)) - c.expiredKeyCount
+			summary.ByteCount += c.byteCount - c.expiredBytes
+			summary.ExpiredKeyCount += c.expiredKeyCount
 			options.OnProgress(summary)
 		case <-ctx.Done():
 			return summary, ctx.Err()
@@ -111,5 +116,32 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 			}
 		}
 	}
-	c.commitErr = CommitMutations(ctx, db, c.puts)
+	puts, err := c.selectUnexpired(ctx, db)
+	if len(puts) > 0 {
+		err = CommitMutations(ctx, db, puts)
+	}
+	c.commitErr = err
+}
+
+// selectUnexpired returns the puts whose deadline has not passed. Any other would delete the existing key.
+func (c *chunk) selectUnexpired(ctx context.Context, db Database) (puts []seqkv.Mutation, err error) {
+	if !slices.ContainsFunc(c.puts, func(put seqkv.Mutation) bool { return put.HasExpiry() }) {
+		return c.puts, nil
+	}
+	response, err := RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
+		return db.Read(ctx, seqkv.ReadRequest{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	expiryClock := response.GetExpiryClock()
+	for _, put := range c.puts {
+		if put.HasExpiry() && put.ExpireTime <= expiryClock {
+			c.expiredKeyCount++
+			c.expiredBytes += int64(len(put.Key) + len(put.Value))
+		} else {
+			puts = append(puts, put)
+		}
+	}
+	return puts, nil
 }

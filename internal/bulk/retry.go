@@ -21,6 +21,7 @@ const (
 type Database interface {
 	NewID() seqkv.ID
 	Commit(ctx context.Context, transaction *seqkv.Transaction) (*seqkv.Outcome, error)
+	Read(ctx context.Context, request seqkv.ReadRequest) (*seqkv.ReadResponse, error)
 	Scan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error)
 }
 

@@ -44,7 +44,8 @@ func newImportCommand(app *application) *cobra.Command {
 		Short: "Put the keys of a file with one JSON object per line",
 		Long: `Put the keys of FILE or standard input, in many transactions. Each line is a JSON object with
 "key" or "key_base64", "value" or "value_base64", and optionally "expire_time". Existing keys are overwritten,
-and of lines with the same key the last wins. The import stops before the first invalid line.`,
+and of lines with the same key the last wins. A line whose expire_time has passed is skipped. The import
+stops before the first invalid line.`,
 		Example: `  echo '{"key":"player/bob/gold","value":"100"}' | seqkv import` + "\n  seqkv import players.jsonl",
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
@@ -112,9 +113,13 @@ func (s *session) importLines(
 	}
 	result := jsonObject{
 		"line_count": summary.LineCount, "key_count": summary.KeyCount, "byte_count": summary.ByteCount,
+		"expired_key_count": summary.ExpiredKeyCount,
 	}
-	return printResult(s.stdout, s.isJSON, result,
-		fmt.Sprintf("%s %d keys, %d bytes", verb, summary.KeyCount, summary.ByteCount))
+	text := fmt.Sprintf("%s %d keys, %d bytes", verb, summary.KeyCount, summary.ByteCount)
+	if summary.ExpiredKeyCount > 0 {
+		text += fmt.Sprintf("; skipped %d keys whose expire_time has passed", summary.ExpiredKeyCount)
+	}
+	return printResult(s.stdout, s.isJSON, result, text)
 }
 
 // getFileSize returns 0 unless input is a regular file.
