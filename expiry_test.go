@@ -43,8 +43,7 @@ func TestFreshReadOmitsExpiredKeys(t *testing.T) {
 	t.Parallel()
 	db := seqkvtest.StartCluster(t).DB
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%05d", index) }
-	// A read that takes longer than the node's timeout may return them, so it does not count.
-	for timelyCount := 0; timelyCount < 5; {
+	for range 5 {
 		outcome, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
 			for index := range seqkv.MaxOperations {
 				tx.Put(formatKey(index), nil, seqkv.WithExpireTime(1))
@@ -52,17 +51,14 @@ func TestFreshReadOmitsExpiredKeys(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, err)
-		start, readVersion := time.Now(), outcome.Version
+		readVersion := outcome.Version
 		// Cluster time, as this node knows it, must have reached the deadline.
 		require.Eventually(t, func() bool { return db.NewID().Time() > outcome.CommitTime },
 			time.Minute, time.Microsecond)
 		request := seqkv.ReadRequest{Keys: [][]byte{formatKey(0), formatKey(seqkv.MaxOperations - 1)}}
 		response, err := db.Read(t.Context(), request)
 		require.NoError(t, err)
-		if time.Since(start) < time.Second {
-			require.False(t, response.Entries[0].Exists || response.Entries[1].Exists)
-			timelyCount++
-		}
+		require.False(t, response.Entries[0].Exists || response.Entries[1].Exists)
 		request.ReadVersion, request.HasReadVersion = readVersion, true
 		if response, err = db.Read(t.Context(), request); err == nil {
 			require.Equal(t, outcome.CommitTime+1, response.Entries[1].ExpireTime, "a snapshot keeps its keys")

@@ -21,6 +21,16 @@ All keys that a batch expires share one version. A version per key would halve t
 
 A fresh read could still return an expired key, and `SET NX` or a transaction function would then give up on a lock without committing anything. So the node sends a transaction that reads the key at a future version. It cannot commit, but the sequencer deletes the key first.
 
+At first the node gave up after three rounds or 1 s and returned what it had. During a backlog, an ended session then looked valid.
+
+| Option | Why not, or why |
+|---|---|
+| Leave expired keys out of the result | The node's clock may be ahead of the sequencer's. A transaction could then commit having seen a live key as absent, and another read at the same version would return it. |
+| Fail whenever the node's clock says so | After an outage, a node can be without the lag, and would fail reads of live keys. |
+| **Repeat up to 8 times, and then fail** | A key that the sequencer keeps is not expired, and neither is one with a later deadline. Only keys that had expired at the start of the call count, so steady expiry ends after one round. A read without expired keys does no more work than before. |
+
+A node does not know when a version was read, so a read at a version can be held only to the 5 s for which a snapshot outlives the deletion of a key.
+
 ## Where deadlines are stored
 
 | Option | Why not, or why |

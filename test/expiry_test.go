@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -101,6 +102,47 @@ func TestExpiryBacklog(t *testing.T) {
 	page, err := db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte("listing/")})
 	require.NoError(t, err)
 	require.Empty(t, page.Entries)
+}
+
+// TestScanDuringExpiryBacklog scans the keys that are deleted last, one per page.
+func TestScanDuringExpiryBacklog(t *testing.T) {
+	t.Parallel()
+	const keyCount, clockError = 100_000, 20 * time.Millisecond
+	for _, layout := range []string{"sharded", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			ctx, db := newTimeoutContext(t, 2*time.Minute), cluster.Clients[0].DB
+			require.NoError(t, harness.WaitForCommits(ctx, cluster.Clients))
+			putKeys := func(expireTime int64) (lastCommitTime int64) {
+				for first := 0; first < keyCount; first += seqkv.MaxOperations {
+					outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+						for index := range seqkv.MaxOperations {
+							tx.Put(fmt.Appendf(nil, "session/%06d", first+index), nil, seqkv.WithExpireTime(expireTime))
+						}
+						return nil
+					})
+					require.NoError(t, err)
+					lastCommitTime = outcome.CommitTime
+				}
+				return lastCommitTime
+			}
+			// The first pass measures how far ahead a deadline must be for all keys to share it.
+			start := db.NewID().Time()
+			end := putKeys(0)
+			expireTime := end + 2*(end-start) + time.Second.Microseconds()
+			lastDeadline := max(expireTime, putKeys(expireTime)+1)
+			require.Eventually(t, func() bool { return db.NewID().Time() > lastDeadline+clockError.Microseconds() },
+				time.Minute, time.Millisecond)
+
+			var page *seqkv.ScanResponse
+			require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) (err error) {
+				page, err = db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte("session/"), Limit: 1, Reverse: true})
+				return err
+			}))
+			require.Empty(t, page.Entries)
+		})
+	}
 }
 
 // TestRestoreKeepsDeadlines restores a key whose deadline passes later, and one that is far from it.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -11,11 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// A fresh read that finds expired keys is repeated at most maxExpiryRounds times, within expiryTimeout.
-const (
-	maxExpiryRounds = 3
-	expiryTimeout   = time.Second
-)
+// maxExpiryRounds limits the repetitions of a fresh read that finds expired keys.
+const maxExpiryRounds = 8
 
 // checkExpirySupport refuses a deadline while a process may be unable to decode it.
 func (n *Node) checkExpirySupport(transaction *txn.Transaction) error {
@@ -33,49 +31,100 @@ func hasDeadline(response *txn.ReadResponse) bool {
 	return slices.ContainsFunc(response.Entries, func(item txn.Item) bool { return item.ExpireTime != 0 })
 }
 
-// repeatWithoutExpiredKeys returns result, or, if that has expired keys, the result of read after their
-// deletion. Each result is a fresh snapshot, so after any failure it returns the last one. It keeps the
-// call, which began at start, within client.CallTimeout.
-func repeatWithoutExpiredKeys[Result any](
-	ctx context.Context, n *Node, start time.Time, result Result,
-	read func(context.Context) (Result, error), getResponse func(Result) *txn.ReadResponse,
-) Result {
-	now := n.store.GetExpiryClock()
-	request := newExpiryRequest(getResponse(result), now)
-	if request == nil {
-		return result
-	}
-	timeout := min(expiryTimeout, client.CallTimeout-time.Since(start))
-	ctx, cancel := context.WithTimeout(MarkContinuation(ctx), timeout)
-	defer cancel()
-	for round := 0; round < maxExpiryRounds && request != nil; round++ {
-		request.ID = n.NewID()
-		if _, err := n.Commit(ctx, request); err != nil {
-			break
-		}
-		next, err := read(ctx)
-		if err != nil {
-			break
-		}
-		result, request = next, newExpiryRequest(getResponse(next), now)
-	}
-	return result
+// expirer is the part of a Node that a read uses to have expired keys deleted.
+type expirer interface {
+	getExpiryClock() int64
+	// requestExpiry returns nil once the sequencer has deleted those of items that are expired by its clock.
+	requestExpiry(ctx context.Context, items []txn.Item) error
 }
 
-// newExpiryRequest returns a transaction that cannot commit and refers to the keys of response that are
-// expired at now, or nil if there are none. The sequencer deletes such keys before it decides it.
-func newExpiryRequest(response *txn.ReadResponse, now int64) *txn.Transaction {
-	var keys [][]byte
+func (n *Node) getExpiryClock() int64 { return n.store.GetExpiryClock() }
+
+// requestExpiry sends a transaction that reads items, whose expired keys the sequencer deletes first. Its read
+// version is in the future, so it conflicts, and unlike a conflict with a write reserves no key.
+func (n *Node) requestExpiry(ctx context.Context, items []txn.Item) error {
+	request := &txn.Transaction{ID: n.NewID(), HasReadVersion: true, ReadVersion: math.MaxUint64}
+	for _, item := range items {
+		request.ReadKeys = append(request.ReadKeys, item.Key)
+	}
+	outcome, err := n.Commit(ctx, request)
+	if err == nil && outcome.Status != txn.StatusConflict {
+		return txn.ErrOverloaded.Withf("expiry request has status %s", outcome.Status)
+	}
+	return err
+}
+
+// readUnexpired returns a result of read that has no key which was expired at the start of the call, or an error.
+// It repeats read after the deletion of such keys: leaving them out would show a state that no version has.
+// isFresh says that read requests no version, and snapshotID is its long snapshot, which is exempt.
+func readUnexpired[Result any](
+	ctx context.Context, node expirer, isFresh bool, snapshotID string,
+	read func(context.Context) (Result, error), getResponse func(Result) *txn.ReadResponse,
+) (none Result, _ error) {
+	start := time.Now()
+	result, err := read(ctx)
+	if err != nil || snapshotID != "" || !hasDeadline(getResponse(result)) {
+		return result, err
+	}
+	// In this order, a pause between the two readings makes cutoff later, and not earlier.
+	elapsed := time.Since(start)
+	cutoff := node.getExpiryClock() - elapsed.Microseconds()
+	if !isFresh {
+		// Without a backlog, the deletion of a key supersedes its snapshot, which lasts for txn.SnapshotAge.
+		cutoff -= txn.SnapshotAge.Microseconds()
+	}
+	expired := listExpired(getResponse(result), cutoff)
+	if expired == nil {
+		return result, nil
+	}
+	ctx, cancel := context.WithDeadline(MarkContinuation(ctx), start.Add(client.CallTimeout))
+	defer cancel()
+	for range maxExpiryRounds {
+		// After an error, the sequencer may still have deleted the keys by itself.
+		expiryErr := node.requestExpiry(ctx, expired)
+		if !isFresh {
+			return none, txn.ErrSnapshotExpired.Withf("snapshot has a key that expired more than %s ago",
+				txn.SnapshotAge)
+		} else if ctx.Err() != nil {
+			return none, txn.AsError(fmt.Errorf("read waited for the deletion of expired keys: %w", ctx.Err()))
+		}
+		if result, err = read(ctx); err != nil {
+			return none, err
+		}
+		if expiryErr == nil {
+			// The clock of the sequencer decides, and it has not reached the deadline of a key that it kept.
+			cutoff = min(cutoff, findEarliestKept(expired, getResponse(result))-1)
+		}
+		if expired = listExpired(getResponse(result), cutoff); expired == nil {
+			return result, nil
+		}
+	}
+	return none, txn.ErrOverloaded.Withf("read still has expired keys after %d rounds of deletions", maxExpiryRounds)
+}
+
+// listExpired returns the entries of response whose deadline is at or before cutoff, as far as their keys fit in
+// one transaction.
+func listExpired(response *txn.ReadResponse, cutoff int64) (expired []txn.Item) {
 	keyBytes := 0
 	for _, item := range response.Entries {
 		isFull := keyBytes+len(item.Key) > txn.MaxTransactionBytes
-		if item.ExpireTime != 0 && item.ExpireTime <= now && !isFull {
-			keys, keyBytes = append(keys, item.Key), keyBytes+len(item.Key)
+		if item.ExpireTime != 0 && item.ExpireTime <= cutoff && !isFull {
+			expired, keyBytes = append(expired, item), keyBytes+len(item.Key)
 		}
 	}
-	if keys == nil {
-		return nil
+	return expired
+}
+
+// findEarliestKept returns the earliest deadline of those items that are unchanged in response, or math.MaxInt64.
+func findEarliestKept(items []txn.Item, response *txn.ReadResponse) int64 {
+	versions, earliest := make(map[string]uint64, len(items)), int64(math.MaxInt64)
+	for _, item := range items {
+		versions[string(item.Key)] = item.Version
 	}
-	// A read version in the future conflicts, and unlike a conflict with a write reserves no key.
-	return &txn.Transaction{ReadKeys: keys, HasReadVersion: true, ReadVersion: math.MaxUint64}
+	for _, item := range response.Entries {
+		if item.ExpireTime != 0 && versions[string(item.Key)] == item.Version {
+			earliest = min(earliest, item.ExpireTime)
+		}
+	}
+	return earliest
 }

@@ -52,14 +52,9 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 
 // Read returns the requested keys from one snapshot. Each Item.Key aliases the request.
 func (n *Node) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
-	start := time.Now()
-	response, err := n.readKeys(ctx, request)
-	if err != nil || request.HasReadVersion || !hasDeadline(response) {
-		return response, err
-	}
-	return repeatWithoutExpiredKeys(ctx, n, start, response, func(ctx context.Context) (*txn.ReadResponse, error) {
-		return n.readKeys(ctx, request)
-	}, func(response *txn.ReadResponse) *txn.ReadResponse { return response }), nil
+	read := func(ctx context.Context) (*txn.ReadResponse, error) { return n.readKeys(ctx, request) }
+	return readUnexpired(ctx, n, !request.HasReadVersion, request.SnapshotID, read,
+		func(response *txn.ReadResponse) *txn.ReadResponse { return response })
 }
 
 func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
@@ -96,14 +91,9 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 
 // Scan returns one page of a range from one snapshot.
 func (n *Node) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
-	start := time.Now()
-	page, err := n.scanPage(ctx, request)
-	if err != nil || request.HasReadVersion || !hasDeadline(&page.ReadResponse) {
-		return page, err
-	}
-	return repeatWithoutExpiredKeys(ctx, n, start, page, func(ctx context.Context) (*txn.ScanResponse, error) {
-		return n.scanPage(ctx, request)
-	}, func(page *txn.ScanResponse) *txn.ReadResponse { return &page.ReadResponse }), nil
+	scan := func(ctx context.Context) (*txn.ScanResponse, error) { return n.scanPage(ctx, request) }
+	return readUnexpired(ctx, n, !request.HasReadVersion, request.SnapshotID, scan,
+		func(page *txn.ScanResponse) *txn.ReadResponse { return &page.ReadResponse })
 }
 
 func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.ScanResponse, error) {
