@@ -21,6 +21,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Lanes for large messages](lanes.md)
 - [Compression of entries](compression.md)
 - [Large outcomes in one read](large-outcomes.md)
+- [Bounded work per batch](bounded-work.md)
 
 ## Sequencer
 

@@ -38,6 +38,7 @@ type cluster struct {
 	commitLatency     time.Duration
 	readLatencyPerKey time.Duration
 	fencedCount       int
+	readKeyCount      int
 	// clockOffset is added to cluster time.
 	clockOffset atomic.Int64
 }
@@ -52,12 +53,14 @@ type node struct {
 	// isPaused holds every message from and to the node, and areCommitsHeld only its commits.
 	isPaused, areCommitsHeld bool
 	renewalLatency           time.Duration
+	areReadsHeld             bool
 }
 
 func startCluster(t *testing.T, partitionCount int) *cluster {
 	c := &cluster{
 		t: t, start: time.Now(), store: sequencertest.NewStore(partitionCount), commitLatency: time.Millisecond,
 	}
+	c.store.PrefetchTimeout = leaseDuration / 2
 	c.changed = sync.NewCond(&c.mutex)
 	go func() {
 		for t.Context().Err() == nil {
@@ -283,9 +286,12 @@ func (c *connection) Commit(batch *pb.Batch, done func(error)) {
 func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {
 		var latency time.Duration
-		c.change(func() { latency = c.readLatencyPerKey * time.Duration(len(request.Keys)) })
+		c.change(func() {
+			latency = c.readLatencyPerKey * time.Duration(len(request.Keys))
+			c.readKeyCount += len(request.Keys)
+		})
 		wakeup.Sleep(ctx, latency)
-		if err := c.waitFor(ctx, c.isRunning, func() {
+		if err := c.waitFor(ctx, func() bool { return c.isRunning() && !c.areReadsHeld }, func() {
 			results = append(results, c.store.Read(request, *request.MinSequence))
 		}); err != nil {
 			results = append(results, store.NewFailedResult(err))

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/seqkv/seqkv/internal/metrics"
@@ -18,13 +17,14 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // hotKeyInterval is the age after which the hot keys are copied again for GetHotKeys.
 const hotKeyInterval = 200 * time.Millisecond
 
 // maxConcurrentReads limits the requests of one machine.Environment.Read that are in progress.
-const maxConcurrentReads = 64
+const maxConcurrentReads = 16
 
 var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "seqkv_sequencer_busy_seconds_total",
@@ -147,27 +147,38 @@ func (d *driver) Update(update *pb.Update) {
 	})
 }
 
-func (d *driver) Read(sequence uint64, requests []*pb.ReadRequest) {
+func (d *driver) Read(sequence uint64, requests []*pb.ReadRequest, timeout time.Duration) {
 	d.requests.Go(func() {
-		d.post(machine.ReadEvent{Sequence: sequence, Results: d.readConcurrently(requests)})
+		d.post(machine.ReadEvent{Sequence: sequence, Results: d.readConcurrently(requests, timeout)})
 	})
 }
 
-// readConcurrently is Log.Read, which serves the requests of one call in turn.
-func (d *driver) readConcurrently(requests []*pb.ReadRequest) []*pb.ReadResult {
-	if len(requests) == 1 {
-		return d.log.Read(d.ctx, requests)
+// readConcurrently returns at the timeout even if requests are in progress, because a read of local storage
+// cannot be interrupted.
+func (d *driver) readConcurrently(requests []*pb.ReadRequest, timeout time.Duration) []*pb.ReadResult {
+	ctx, cancel := context.WithTimeout(d.ctx, timeout)
+	defer cancel()
+	type answer struct {
+		index  int
+		result *pb.ReadResult
 	}
-	results := make([]*pb.ReadResult, len(requests))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
-	for index := range requests {
-		group.Go(func() error {
-			results[index] = d.log.Read(d.ctx, requests[index:index+1])[0]
-			return nil
-		})
+	answers, results := make(chan answer, len(requests)), make([]*pb.ReadResult, len(requests))
+	for startedCount, finishedCount := 0, 0; finishedCount < len(requests) && ctx.Err() == nil; finishedCount++ {
+		for ; startedCount < min(len(requests), finishedCount+maxConcurrentReads); startedCount++ {
+			index := startedCount
+			d.requests.Go(func() { answers <- answer{index, d.log.Read(ctx, requests[index:index+1])[0]} })
+		}
+		select {
+		case finished := <-answers:
+			results[finished.index] = finished.result
+		case <-ctx.Done():
+		}
 	}
-	_ = group.Wait()
+	for index := range results {
+		if results[index] == nil {
+			results[index] = store.NewFailedResult(txn.AsError(ctx.Err()))
+		}
+	}
 	return results
 }
 

@@ -87,7 +87,7 @@ func TestHolderWhoseBatchesDoNotCommitStopsRenewing(t *testing.T) {
 	})
 }
 
-func TestBatchWhosePrefetchOutlastsTheLeaseIsSplit(t *testing.T) {
+func TestBatchWhosePrefetchOutlastsTheLeaseIsDecided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount = 100
 		c := startCluster(t, 1)
@@ -100,7 +100,61 @@ func TestBatchWhosePrefetchOutlastsTheLeaseIsSplit(t *testing.T) {
 			})
 		}
 		c.change(func() { holder.isPaused = false })
-		c.waitUntil(time.Minute, func() bool { return c.store.GetQueueDepth() == 0 })
+		holder.waitForVerdicts(leaseDuration, entryCount)
+		require.EqualValues(t, 1, c.getState().Epoch)
+	})
+}
+
+func newLargestConditions() (t txn.Transaction) {
+	for index := range txn.MaxOperations {
+		t.Conditions = append(t.Conditions, txn.Condition{Kind: txn.ConditionAbsent, Key: fmt.Append(nil, index)})
+	}
+	return t
+}
+
+func TestEntryWhoseReadsTimeOutIsAbortedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		holder := c.startNode(1)
+		c.startNode(1)
+		c.change(func() { c.readLatencyPerKey, holder.isPaused = 10*time.Millisecond, true })
+		c.enqueue(0, newLargestConditions())
+		c.enqueue(0, increment)
+		c.change(func() { holder.isPaused = false })
+		holder.waitForVerdicts(leaseDuration, 2)
+		require.Equal(t, txn.StatusAborted, holder.verdicts[0].Status())
+		c.requireCounter(1)
+
+		time.Sleep(2 * leaseDuration)
+		require.EqualValues(t, 1, c.getState().Epoch)
+		c.change(func() { require.Less(t, c.readKeyCount, txn.MaxOperations/2, "reads started after the timeout") })
+	})
+}
+
+// This is the queue that a holder leaves behind if an entry stops it.
+func TestSuccessorReadsNothingForOverdueEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.enqueue(0, newLargestConditions())
+		time.Sleep(txn.MaxQueueWait + time.Millisecond)
+		c.enqueue(0, increment)
+		c.startNode(1).waitForVerdicts(time.Second, 2)
+		c.requireCounter(1)
+		c.change(func() { require.Equal(t, 1, c.readKeyCount) })
+	})
+}
+
+func TestHolderWhoseReadsAllTimeOutHandsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		holder, successor := c.startNode(1), c.startNode(1)
+		c.change(func() { holder.areReadsHeld = true })
+		for range 4 {
+			c.enqueue(0, increment)
+			time.Sleep(leaseDuration / 2)
+		}
+		c.waitUntil(leaseDuration, func() bool { return successor.isHolder() && len(successor.verdicts) > 0 })
+		require.Equal(t, txn.StatusCommitted, successor.verdicts[0].Status())
 	})
 }
 

@@ -17,7 +17,8 @@ type ReadFunc func(context.Context, *pb.ReadRequest) (*pb.ReadResult, error)
 
 // ReadInParts calls read, and splits a request for outcomes alone while the store refuses its size.
 // One outcome can be as large as its transaction, and the sender of a request cannot know that. The
-// result has the version and the sequence of the oldest part.
+// result has the version and the sequence of the oldest part. If request.MaxBytes is set, the result
+// lacks the parts after those that reach that size.
 func ReadInParts(ctx context.Context, read ReadFunc, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	result, err := read(ctx, request)
 	ids := request.OutcomeIds
@@ -27,7 +28,9 @@ func ReadInParts(ctx context.Context, read ReadFunc, request *pb.ReadRequest) (*
 	}
 	var merged *pb.ReadResult
 	for part := range slices.Chunk(ids, (len(ids)+partCount-1)/partCount) {
-		partRequest := &pb.ReadRequest{OutcomeIds: part, Version: request.Version, MinSequence: request.MinSequence}
+		partRequest := &pb.ReadRequest{
+			OutcomeIds: part, Version: request.Version, MinSequence: request.MinSequence, MaxBytes: request.MaxBytes,
+		}
 		if result, err = ReadInParts(ctx, read, partRequest); err != nil {
 			return nil, err
 		}
@@ -36,6 +39,9 @@ func ReadInParts(ctx context.Context, read ReadFunc, request *pb.ReadRequest) (*
 		} else {
 			merged.Version, merged.Sequence = min(merged.Version, result.Version), min(merged.Sequence, result.Sequence)
 			merged.Outcomes = append(merged.Outcomes, result.Outcomes...)
+		}
+		if len(result.Outcomes) < len(part) || (request.MaxBytes != 0 && merged.SizeVT() >= int(request.MaxBytes)) {
+			break
 		}
 	}
 	return merged, nil

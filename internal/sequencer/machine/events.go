@@ -18,8 +18,9 @@ type Environment interface {
 	Drain(*pb.DrainRequest) Stream
 	// Follow is answered through DeliverBatch, and by a StreamErrorEvent if the stream ends.
 	Follow(*pb.FollowRequest) Stream
-	// Read is answered by one ReadEvent with the same sequence.
-	Read(sequence uint64, requests []*pb.ReadRequest)
+	// Read starts requests in order, a few at a time, and is answered by one ReadEvent with the same sequence.
+	// After timeout it starts no further one and reports the unfinished ones as failed.
+	Read(sequence uint64, requests []*pb.ReadRequest, timeout time.Duration)
 	// Commit is answered by one CommitEvent.
 	Commit(*pb.Batch)
 	// Publish pushes durable verdicts. It must not retain them.

@@ -8,6 +8,9 @@ import (
 // deadlineSequence takes the place of a batch's sequence in a read of deadlines.
 const deadlineSequence = 0
 
+// deadlineReadTimeout is long, because no batch waits for that read and its repetition starts anew.
+const deadlineReadTimeout = time.Minute
+
 // expiry is the part of a Machine that loads the deadlines of keys.
 type expiry struct {
 	isReadingDeadlines bool
@@ -23,7 +26,7 @@ func (m *Machine) advanceExpiry() {
 	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetExpiryClock())
 	m.isReadingDeadlines = requests != nil
 	if m.isReadingDeadlines {
-		m.environment.Read(deadlineSequence, requests)
+		m.environment.Read(deadlineSequence, requests, deadlineReadTimeout)
 		return
 	}
 	m.deadline = min(m.deadline, m.convertExpiryTime(nextTime))

@@ -28,9 +28,8 @@ type lease struct {
 	state *pb.State
 	// epoch is the epoch that this Machine acquired, or 0.
 	epoch uint64
-	// claimedSequence was the last batch at claimTime, when this Machine became the standby.
+	// claimedSequence was the last batch when this Machine became the standby.
 	claimedSequence uint64
-	claimTime       time.Duration
 
 	isRenewing     bool
 	lastRenewal    time.Duration
@@ -112,7 +111,7 @@ func (m *Machine) handleClaim(e UpdateEvent) {
 	case e.Err != nil:
 		m.vacate(e.Err)
 	case m.phase == PhaseClaiming:
-		m.lastRenewal, m.claimTime, m.claimedSequence = m.now.Monotonic, m.now.Monotonic, e.State.Sequence
+		m.lastRenewal, m.claimedSequence = m.now.Monotonic, e.State.Sequence
 		m.setPhase(PhaseStandby, nil)
 		m.ensureFollowing(e.State)
 	}

@@ -49,6 +49,10 @@ var (
 	prefetchFailures = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_prefetch_failures_total", Help: "Prefetches that failed and were repeated.",
 	})
+	prefetchTimeouts = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "seqkv_sequencer_prefetch_timeouts_total",
+		Help: "Batches whose reads timed out. Their entries with missing reads were aborted or deferred.",
+	})
 	malformedEntries = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_malformed_entries_total",
 		Help: "Queue entries that could not be decoded and had no effect.",

@@ -20,21 +20,14 @@ const (
 	idleBatchInterval = time.Second
 )
 
-// prefetchState is the progress of the reads of one batch.
-type prefetchState uint8
-
-const (
-	prefetchDone prefetchState = iota
-	prefetchPending
-	prefetchFailed
-)
-
 // pendingBatch is a batch that is cut and not acknowledged.
 type pendingBatch struct {
 	*resolver.Batch
 	spans    []*pb.Span
 	guard    *pb.Guard
 	prefetch prefetchState
+	// prefetchDuration is the time that the reads of the batch have taken.
+	prefetchDuration time.Duration
 	// stageStart is when the prefetch was sent or failed, or when the commit was sent.
 	stageStart time.Duration
 }
@@ -50,8 +43,8 @@ type pipeline struct {
 	lastCut      time.Duration
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
-	// maxEntries limits the next batch.
-	maxEntries int
+	// firstReadTimeout is the time of the first prefetch timeout since a prefetch had any result, or zero.
+	firstReadTimeout time.Duration
 }
 
 func (m *Machine) startPipeline(cause error) {
@@ -59,12 +52,6 @@ func (m *Machine) startPipeline(cause error) {
 	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
 	m.expiryClock.continueFrom(m.acquiredState.CommitClock, m.now)
 	m.lastCut = m.now.Monotonic
-	m.maxEntries = m.config.Limits.BatchEntries
-	if m.acquiredState.Sequence == m.claimedSequence && m.now.Monotonic-m.claimTime > idleBatchInterval {
-		// The previous holder committed nothing. Its first batch may have needed a prefetch that
-		// outlasts a lease, and a batch of the same size would fail again.
-		m.maxEntries = 1
-	}
 	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
@@ -87,14 +74,15 @@ func (m *Machine) advancePipeline() {
 	if m.phase == PhaseHolding {
 		m.advanceExpiry()
 	}
-	m.resolver.ObserveTime(m.now.GetExpiryClock())
+	m.resolver.ObserveTime(m.now)
 	if m.phase == PhaseHolding && m.shouldCut() {
 		m.cutBatch()
 		m.requestStep()
 	}
 	for index := m.resolvedCount; index < len(m.batches); index++ {
 		if b := &m.batches[index]; b.prefetch == prefetchFailed && m.hasReached(b.stageStart+retryDelay) {
-			m.startPrefetch(index, m.resolver.PlanPrefetch(b.Batch))
+			b.prefetchDuration += m.now.Monotonic - b.stageStart
+			m.continuePrefetch(index)
 		}
 	}
 	if m.resolvedCount < len(m.batches) && m.batches[m.resolvedCount].prefetch == prefetchDone {
@@ -134,7 +122,7 @@ func (m *Machine) cutBatch() {
 	}
 	m.lastCut = m.now.Monotonic
 	b := m.resolver.NewBatch()
-	spans, oldestTime := m.queue.fill(b, m.maxEntries, m.now.Cluster)
+	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
 	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans})
 	m.startPrefetch(len(m.batches)-1, m.resolver.Prepare(b))
@@ -148,38 +136,10 @@ func (m *Machine) cutBatch() {
 	}
 }
 
-func (m *Machine) startPrefetch(index int, requests []*pb.ReadRequest) {
-	b := &m.batches[index]
-	b.prefetch, b.stageStart = prefetchDone, m.now.Monotonic
-	if requests != nil {
-		b.prefetch = prefetchPending
-		m.environment.Read(m.acknowledgedSequence+1+uint64(index), requests)
-	}
-}
-
-func (e ReadEvent) applyTo(m *Machine) {
-	if e.Sequence == deadlineSequence {
-		m.supplyDeadlines(e)
-		return
-	}
-	index := e.Sequence - m.acknowledgedSequence - 1
-	if index >= uint64(len(m.batches)) || m.batches[index].prefetch != prefetchPending {
-		return
-	}
-	b := &m.batches[index]
-	prefetchSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
-	b.prefetch, b.stageStart = prefetchDone, m.now.Monotonic
-	if err := m.resolver.Supply(b.Batch, e.Results); err != nil {
-		b.prefetch = prefetchFailed
-		prefetchFailures.Inc()
-		slog.Debug("prefetch failed", "sequence", e.Sequence, "error", err)
-	}
-}
-
 func (m *Machine) resolveBatch() {
 	b := &m.batches[m.resolvedCount]
 	if m.resolver.IsStale(b.Batch) {
-		m.startPrefetch(m.resolvedCount, m.resolver.PlanPrefetch(b.Batch))
+		m.continuePrefetch(m.resolvedCount)
 		return
 	}
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
@@ -222,6 +182,5 @@ func (e CommitEvent) applyTo(m *Machine) {
 		m.resolvedCount--
 		m.acknowledgedSequence++
 	}
-	m.maxEntries = min(2*m.maxEntries, m.config.Limits.BatchEntries)
 	m.lastProgress = m.now.Monotonic
 }

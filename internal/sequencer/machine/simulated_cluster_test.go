@@ -85,6 +85,7 @@ func newSimulation(seed uint64) *simulation {
 	}
 	s.config = machine.Config{Limits: sequencertest.DrawLimits(random, false), Depth: 1 + random.IntN(4), Seed: seed}
 	s.store = sequencertest.NewStore(s.partitionCount)
+	s.store.PrefetchTimeout = simulatedLease / 2
 	s.arbiter.Observe(0, s.getView())
 	for range 3 + random.IntN(3) {
 		n := &node{simulation: s, priority: 1 + uint32(random.IntN(5)/4)}

@@ -220,7 +220,7 @@ func (s *session) Commit(batch *pb.Batch) {
 }
 
 // Read answers from any snapshot that a request allows.
-func (s *session) Read(sequence uint64, requests []*pb.ReadRequest) {
+func (s *session) Read(sequence uint64, requests []*pb.ReadRequest, _ time.Duration) {
 	s.send(nil, func() {
 		var results []*pb.ReadResult
 		for _, request := range requests {

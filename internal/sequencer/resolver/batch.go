@@ -33,12 +33,17 @@ type Batch struct {
 	// HasExpiryChecks, the other keys of all items follow.
 	operands    []operand
 	rangeChecks []rangeCheck
+	// rangeCheckBytes is the size of the rows that the scans of rangeChecks have returned.
+	rangeCheckBytes int
 	// earlierOutcomes has an element for each ID that is not known to be new: its outcome, or nil.
 	earlierOutcomes map[txn.ID]txn.Record
+	// unknownIDs has, in order, the IDs whose outcome only the store can tell.
+	unknownIDs            [][]byte
+	isOutcomeReadFinished bool
+	// repeatedOutcomeBytes is the size of the earlier outcomes in Verdicts.
+	repeatedOutcomeBytes int
 	// requests is the outstanding prefetch.
 	requests []*pb.ReadRequest
-	// isSupplied is set while every operand has a value.
-	isSupplied bool
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte
@@ -55,11 +60,12 @@ func (b *Batch) reset() {
 	clear(b.items)
 	clear(b.winners)
 	clear(b.earlierOutcomes)
-	b.items, b.finishedSegments, b.operands = b.items[:0], b.finishedSegments[:0], b.operands[:0]
-	b.records, b.Verdicts, b.winners = b.records[:0], b.Verdicts[:0], b.winners[:0]
-	b.size, b.MalformedCount, b.Counts, b.requests = 0, 0, [txn.StatusExpired]int{}, nil
-	b.outcomes, b.isSupplied = b.outcomes[:0], false
-	b.ExpiredKeys, b.HasExpiryChecks, b.rangeChecks = nil, false, nil
+	*b = Batch{
+		maxEntries: b.maxEntries, maxBytes: b.maxBytes, earlierOutcomes: b.earlierOutcomes,
+		items: b.items[:0], finishedSegments: b.finishedSegments[:0], operands: b.operands[:0],
+		fetchedOperands: b.fetchedOperands[:0], records: b.records[:0], Verdicts: b.Verdicts[:0],
+		winners: b.winners[:0], outcomes: b.outcomes[:0],
+	}
 }
 
 // Len returns the number of entries.
@@ -90,16 +96,21 @@ func (b *Batch) addOperands(it *item) {
 	t := &it.transaction
 	it.firstOperand = len(b.operands)
 	if key := t.IdempotencyKey; len(key) > 0 {
-		b.operands = append(b.operands, operand{key: key, hash: hashKey(key), isIdempotencyKey: true})
+		b.addOperand(it, operand{key: key, hash: hashKey(key), isIdempotencyKey: true})
 	}
 	for index := range t.Conditions {
 		key := t.Conditions[index].Key
-		b.operands = append(b.operands, operand{key: key, hash: hashKey(key), isCacheable: true})
+		b.addOperand(it, operand{key: key, hash: hashKey(key), isCacheable: true})
 	}
 	_, hashes := it.getHashes()
 	for index := range t.Mutations {
 		if mutation := &t.Mutations[index]; mutation.Kind == txn.MutationAdd {
-			b.operands = append(b.operands, operand{key: mutation.Key, hash: hashes[index], isCacheable: true})
+			b.addOperand(it, operand{key: mutation.Key, hash: hashes[index], isCacheable: true})
 		}
 	}
+}
+
+func (b *Batch) addOperand(owner *item, o operand) {
+	o.owner, o.source = owner, len(b.operands)
+	b.operands = append(b.operands, o)
 }

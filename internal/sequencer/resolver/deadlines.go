@@ -19,8 +19,6 @@ import (
 
 const (
 	expiryLookahead = time.Second
-	// maxVerifiedKeys limits one read of the keys of a page. The reads of a page run concurrently.
-	maxVerifiedKeys = 256
 	// deadlineBytes is the size that a deadline counts for in addition to its key.
 	deadlineBytes = 64
 )
@@ -154,7 +152,7 @@ func (r *Resolver) PlanDeadlineRead(now int64) (requests []*pb.ReadRequest, next
 		}}}
 		return q.requests, 0
 	}
-	for entries := range slices.Chunk(q.page.ExpiryEntries, maxVerifiedKeys) {
+	for entries := range slices.Chunk(q.page.ExpiryEntries, maxRequestKeys) {
 		request := &pb.ReadRequest{MinSequence: &acknowledged, Summarize: true, Keys: make([][]byte, len(entries))}
 		for index, entry := range entries {
 			_, request.Keys[index] = store.SplitExpiryEntry(entry)

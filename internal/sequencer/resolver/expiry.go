@@ -2,6 +2,8 @@ package resolver
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -13,9 +15,13 @@ import (
 // transactions, and also deletes the expired keys among those. See journal/expiry.md.
 
 const (
-	// maxCheckedRanges and maxCheckedRows limit the scans of one batch while expiry is behind.
+	// maxCheckedRanges, maxCheckedRows and maxCheckedBytes limit the scans of one batch while expiry is behind.
 	maxCheckedRanges = 1024
 	maxCheckedRows   = 64 << 10
+	maxCheckedBytes  = 16 << 20
+	// maxRoundScans limits the scans that are planned together. Each may exceed its share of maxCheckedBytes by
+	// one row.
+	maxRoundScans = 64
 	// rangeExpiryFactor times Limits.ExpiryKeys is the size after which a batch deletes no key for a range.
 	rangeExpiryFactor = 4
 )
@@ -29,14 +35,19 @@ type rangeCheck struct {
 	// deadlines has those of the rows of keyRange at the version asOf, or a part if isCut is set.
 	deadlines []deadline
 	asOf      uint64
+	isScanned bool
 	isCut     bool
 }
 
-// ObserveTime sets the expiry clock for which Prepare, PlanPrefetch and IsStale plan. It must be called
+// ObserveTime sets the time for which Prepare, PlanPrefetch and IsStale plan. It must be called
 // between any other change of r and the IsStale that precedes Resolve, with the time of that Resolve.
-func (r *Resolver) ObserveTime(now int64) {
+func (r *Resolver) ObserveTime(now Time) {
+	r.clusterTime = now.Cluster
+	r.observeBatchTime(r.getBatchTime(now.GetExpiryClock()))
+}
+
+func (r *Resolver) observeBatchTime(now int64) {
 	q := &r.deadlines
-	now = r.getBatchTime(now)
 	r.isExpiryBehind = q.mayHaveDeadlines() &&
 		(q.cursorTime <= now || q.subtractDue(r.limits.ExpiryKeys, 0, now, r.window.floor) < 0)
 }
@@ -64,57 +75,99 @@ func (r *Resolver) needsExpiryChecks(b *Batch) bool {
 	return r.isExpiryBehind && !b.HasExpiryChecks && len(b.items) > 0
 }
 
-// addExpiryChecks makes every key of b an operand, and lists its ranges.
+// addExpiryChecks makes every key of b an operand, and lists its ranges: first the reads of the entries that have
+// the fewest, so that one entry cannot use up the limits of the others, and last the range deletes.
 func (b *Batch) addExpiryChecks() {
-	b.HasExpiryChecks, b.isSupplied = true, false
-	addRange := func(keyRange txn.Range, reader *item) {
-		switch {
-		case !keyRange.Contains(keyRange.Start):
-		case len(b.rangeChecks) < maxCheckedRanges:
-			b.rangeChecks = append(b.rangeChecks, rangeCheck{keyRange: keyRange, reader: reader})
-		case reader != nil:
-			reader.hasUncheckedRange = true
-		}
-	}
+	b.HasExpiryChecks = true
+	var readers, deleters []*item
 	for _, it := range b.items {
 		if it.entry == nil || it.isAborted {
 			continue
 		}
-		t := &it.transaction
+		t, hasRangeDelete := &it.transaction, false
 		readHashes, mutationHashes := it.getHashes()
 		for index, key := range t.ReadKeys {
-			b.operands = append(b.operands, operand{key: key, hash: readHashes[index]})
-		}
-		for _, keyRange := range t.ReadRanges {
-			addRange(keyRange, it)
+			b.addOperand(it, operand{key: key, hash: readHashes[index]})
 		}
 		for index := range t.Mutations {
 			if mutation := &t.Mutations[index]; mutation.Kind == txn.MutationDeleteRange {
-				addRange(txn.Range{Start: mutation.Key, End: mutation.End}, nil)
+				hasRangeDelete = true
 			} else if mutation.Kind != txn.MutationAdd {
-				b.operands = append(b.operands, operand{key: mutation.Key, hash: mutationHashes[index]})
+				b.addOperand(it, operand{key: mutation.Key, hash: mutationHashes[index]})
+			}
+		}
+		if len(t.ReadRanges) > 0 {
+			readers = append(readers, it)
+		}
+		if hasRangeDelete {
+			deleters = append(deleters, it)
+		}
+	}
+	slices.SortStableFunc(readers, func(a, b *item) int {
+		return cmp.Compare(len(a.transaction.ReadRanges), len(b.transaction.ReadRanges))
+	})
+	for _, it := range readers {
+		for _, keyRange := range it.transaction.ReadRanges {
+			b.addRangeCheck(keyRange, it)
+		}
+	}
+	for _, it := range deleters {
+		for index := range it.transaction.Mutations {
+			if mutation := &it.transaction.Mutations[index]; mutation.Kind == txn.MutationDeleteRange {
+				b.addRangeCheck(txn.Range{Start: mutation.Key, End: mutation.End}, nil)
 			}
 		}
 	}
 }
 
-// planRangeChecks returns one scan for each of b.rangeChecks.
-func (b *Batch) planRangeChecks(minSequence uint64) (requests []*pb.ReadRequest) {
-	for _, check := range b.rangeChecks {
-		requests = append(requests, &pb.ReadRequest{MinSequence: &minSequence, Scan: &pb.ScanRange{
-			Start: bytes.Clone(check.keyRange.Start), End: bytes.Clone(check.keyRange.End),
-			Limit: uint32(min(maxCheckedRows/len(b.rangeChecks), txn.MaxScanRows)),
-		}})
+func (b *Batch) addRangeCheck(keyRange txn.Range, reader *item) {
+	switch {
+	case !keyRange.Contains(keyRange.Start):
+	case len(b.rangeChecks) < maxCheckedRanges:
+		b.rangeChecks = append(b.rangeChecks, rangeCheck{keyRange: keyRange, reader: reader})
+	case reader != nil:
+		reader.hasUncheckedRange = true
 	}
-	return requests
 }
 
-func (c *rangeCheck) supply(result *pb.ReadResult) {
-	c.deadlines, c.asOf, c.isCut = nil, result.Version, result.More
+// findUnscannedRange returns the first index in b.rangeChecks from start whose range has no result, or their count.
+func (b *Batch) findUnscannedRange(start int) int {
+	for start < len(b.rangeChecks) && b.rangeChecks[start].isScanned {
+		start++
+	}
+	return start
+}
+
+func (b *Batch) needsRangeScans() bool {
+	return b.rangeCheckBytes < maxCheckedBytes && b.findUnscannedRange(0) < len(b.rangeChecks)
+}
+
+// planRangeChecks appends the next round of scans, which share the rest of maxCheckedBytes.
+func (b *Batch) planRangeChecks() {
+	if !b.needsRangeScans() {
+		return
+	}
+	first := len(b.requests)
+	for index := range b.rangeChecks {
+		if check := &b.rangeChecks[index]; !check.isScanned && len(b.requests)-first < maxRoundScans {
+			b.requests = append(b.requests, &pb.ReadRequest{Scan: &pb.ScanRange{
+				Start: bytes.Clone(check.keyRange.Start), End: bytes.Clone(check.keyRange.End),
+				Limit: uint32(min(maxCheckedRows/len(b.rangeChecks), txn.MaxScanRows)),
+			}})
+		}
+	}
+	for _, request := range b.requests[first:] {
+		request.MaxBytes = uint32(max((maxCheckedBytes-b.rangeCheckBytes)/(len(b.requests)-first), 1))
+	}
+}
+
+func (b *Batch) supplyRangeCheck(check *rangeCheck, result *pb.ReadResult) {
+	check.asOf, check.isScanned, check.isCut = result.Version, true, result.More
 	for _, row := range result.Rows {
+		b.rangeCheckBytes += len(row.Key) + len(row.Value)
 		if row.ExpireTime != 0 {
-			d := deadline{key: bytes.Clone(row.Key), expireTime: row.ExpireTime, asOf: c.asOf}
-			c.deadlines = append(c.deadlines, d)
+			d := deadline{key: bytes.Clone(row.Key), expireTime: row.ExpireTime, asOf: check.asOf}
+			check.deadlines = append(check.deadlines, d)
 		}
 	}
 }
@@ -127,7 +180,7 @@ func (r *Resolver) expireKeys(b *Batch) {
 		write.ExpiredThrough = q.expiredThrough
 		return
 	}
-	r.ObserveTime(write.Time)
+	r.observeBatchTime(write.Time)
 	if r.needsExpiryChecks(b) {
 		panic("resolver: Resolve was called for a stale batch")
 	}
@@ -154,7 +207,7 @@ func (r *Resolver) expireCheckedKeys(b *Batch) {
 	for index := range b.rangeChecks {
 		check := &b.rangeChecks[index]
 		// A later write may have a deadline that has passed too.
-		isComplete := !check.isCut && check.asOf >= w.floor &&
+		isComplete := check.isScanned && !check.isCut && check.asOf >= w.floor &&
 			w.findWriteInRange(check.keyRange, w.getPositionAfter(check.asOf)) == 0
 		for _, d := range check.deadlines {
 			if d.asOf >= w.floor && len(r.write.ExpiredKeys) < rangeExpiryFactor*r.limits.ExpiryKeys {
@@ -168,7 +221,7 @@ func (r *Resolver) expireCheckedKeys(b *Batch) {
 		}
 	}
 	for index := range b.operands {
-		if o := &b.operands[index]; o.source == index {
+		if o := &b.operands[index]; o.source == index && r.hasValue(o) {
 			r.expireIfDue(o.hash, o.key, r.getCurrentValue(b, index).expireTime)
 		}
 	}

@@ -19,7 +19,7 @@ func failOverAndCommit(t *testing.T, s *sequencertest.Store, now int64, mutation
 	cursor, b := s.State.Sequence, r.NewBatch()
 	s.Enqueue(0, encode(txn.Transaction{Mutations: mutations}), now)
 	addEntry(b, s.GetChunk(0, cursor, 1).Entries[0], now)
-	r.ObserveTime(now)
+	r.ObserveTime(resolver.Time{Cluster: now})
 	var results []*pb.ReadResult
 	for _, request := range r.Prepare(b) {
 		results = append(results, s.Read(request, s.State.Sequence))

@@ -13,7 +13,7 @@ import (
 // the result in r.outcome and changes the window only if the transaction commits.
 func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	outcome, t := &r.outcome, &it.transaction
-	if it.isAborted || clusterTime-it.enqueueTime > txn.MaxQueueWait.Microseconds() {
+	if it.isAborted || it.isOverdue(clusterTime) {
 		outcome.Status = txn.StatusAborted
 		return
 	}
@@ -25,6 +25,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		operandIndex++
 	}
 	readHashes, mutationHashes := it.getHashes()
+	r.window.searchSteps = max(r.window.searchSteps, r.limits.SearchSteps/r.limits.BatchEntries)
 	if r.window.findConflict(t, readHashes, outcome.Conflict) {
 		outcome.Status = txn.StatusConflict
 		if conflict := outcome.Conflict; conflict.Version != 0 && r.clusterVersion >= txn.WinnerIDVersion {

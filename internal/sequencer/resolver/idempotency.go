@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -30,22 +31,25 @@ func classifyValue(fullValue []byte) valueClass {
 	return classData
 }
 
-// needsFullValue reports whether only the full value tells if o holds a transaction ID.
-func (o *operand) needsFullValue() bool {
-	return o.isIdempotencyKey && o.class == classUnknown && o.value.length == maxSummaryBytes
+// needsFullValue reports whether o is an idempotency key, and only its full value tells if it holds a transaction ID.
+func (b *Batch) needsFullValue(o *operand) bool {
+	source := &b.operands[o.source]
+	return o.isIdempotencyKey && source.isLoaded && source.class == classUnknown &&
+		source.value.length == maxSummaryBytes
 }
 
-// planFullValueRead returns the read of the next operands of the supplied batch b that need one.
-func (b *Batch) planFullValueRead(minSequence uint64) *pb.ReadRequest {
-	request := &pb.ReadRequest{MinSequence: new(minSequence)}
-	b.fetchedOperands = b.fetchedOperands[:0]
-	for index := range b.operands {
-		if o := &b.operands[index]; o.source == index && o.needsFullValue() && len(request.Keys) < maxFullValueKeys {
-			b.fetchedOperands = append(b.fetchedOperands, index)
-			request.Keys = append(request.Keys, bytes.Clone(o.key))
+// planFullValueRead appends the read of the next operands of b that need one.
+func (b *Batch) planFullValueRead() {
+	first := len(b.fetchedOperands)
+	for index := 0; index < len(b.operands) && len(b.fetchedOperands)-first < maxFullValueKeys; index++ {
+		o := &b.operands[index]
+		if !o.owner.isAborted && b.needsFullValue(o) && !slices.Contains(b.fetchedOperands[first:], o.source) {
+			b.fetchedOperands = append(b.fetchedOperands, o.source)
 		}
 	}
-	return request
+	if len(b.fetchedOperands) > first {
+		b.requests = append(b.requests, &pb.ReadRequest{Keys: b.cloneKeys(b.fetchedOperands[first:])})
+	}
 }
 
 // isWinnerID reports whether v is the ID of the commit that wrote it, as far as w still knows that commit.

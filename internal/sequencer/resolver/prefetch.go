@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -10,27 +11,31 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// maxRequestElements limits the keys or the IDs of one prefetch request.
-const maxRequestElements = 4096
+const (
+	// maxRequestKeys limits the keys of one read, for whose summaries a store may hash 64 MiB.
+	maxRequestKeys = 256
+	// largeEntryBytes is the size from which the keys of an entry are read after those of the others.
+	largeEntryBytes = 8 << 10
+)
 
 // operand is a key whose value a transaction needs.
 type operand struct {
-	key  []byte
-	hash uint64
-	// value is the state of key at the version asOf. Later writes are in the window.
-	value value
-	asOf  uint64
+	key   []byte
+	hash  uint64
+	owner *item
 	// source is the index of the operand that holds the value. Operands of a batch that need the
 	// same key from the store share one.
-	source      int
-	isCacheable bool
-	// isIdempotencyKey is also set for the source of an idempotency key. class describes value.
-	isIdempotencyKey bool
+	source int
+	// If isLoaded is set, value is the state of key at the version asOf. Later writes are in the window.
+	isLoaded         bool
+	value            value
+	asOf             uint64
 	class            valueClass
+	isCacheable      bool
+	isIdempotencyKey bool
 }
 
-// Prepare ends the addition of entries to b and queues it for Resolve. It returns the reads whose
-// results must be passed to Supply first, or nil.
+// Prepare ends the addition of entries to b and queues it for Resolve. It returns the first PlanPrefetch.
 func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 	r.loadIDBuckets(b)
 	for _, it := range b.items {
@@ -40,58 +45,87 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 		if it.isNew = r.ids.insert(it.transaction.ID, it.idHash); !it.isNew {
 			b.earlierOutcomes[it.transaction.ID] = nil
 		}
+		// The entry may be the one that stopped the previous holder, so nothing is read for it.
+		it.isAborted = it.isAborted || it.isOverdue(r.clusterTime)
 	}
 	r.prepared = append(r.prepared, b)
+	r.listUnknownIDs(b)
 	return r.PlanPrefetch(b)
 }
 
-// PlanPrefetch returns the reads that the prepared batch b needs, or nil. It is called again after
-// a failed read and when IsStale reports true.
+// PlanPrefetch returns the next reads that the prepared batch b needs, most urgent first, or nil. Their results
+// must be passed to Supply. It is called again after that, and when IsStale reports true.
 //
 // The reads include every acknowledged batch. The writes of later batches are in the window, and
-// their outcomes are copied to b here or when they are resolved.
+// their outcomes are copied to b in Prepare or when they are resolved.
 func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
-	minSequence := r.sequence - uint64(len(r.unacknowledged))
 	if r.needsExpiryChecks(b) {
 		b.addExpiryChecks()
 	}
-	if b.isSupplied && !r.hasExpiredOperand(b) {
-		b.requests = []*pb.ReadRequest{b.planFullValueRead(minSequence)}
-		return b.requests
+	b.requests, b.fetchedOperands = nil, b.fetchedOperands[:0]
+	clear(r.operandByHash)
+	b.planOutcomeRead()
+	r.planValueReads(b, false)
+	b.planFullValueRead()
+	b.planRangeChecks()
+	r.planValueReads(b, true)
+	for _, request := range b.requests {
+		request.MinSequence = new(r.sequence - uint64(len(r.unacknowledged)))
 	}
-	b.requests = b.planRangeChecks(minSequence)
-	for keys := range slices.Chunk(r.listMissingKeys(b), maxRequestElements) {
-		b.requests = append(b.requests, &pb.ReadRequest{Keys: keys, MinSequence: new(minSequence), Summarize: true})
-	}
-	for ids := range slices.Chunk(r.listMissingIDs(b), maxRequestElements) {
-		b.requests = append(b.requests, &pb.ReadRequest{OutcomeIds: ids, MinSequence: new(minSequence)})
-	}
-	b.isSupplied = b.requests == nil
 	return b.requests
 }
 
-func (r *Resolver) listMissingKeys(b *Batch) [][]byte {
-	b.fetchedOperands = b.fetchedOperands[:0]
-	clear(r.operandByHash)
-	size := 0
+// AbandonPrefetch takes the place of PlanPrefetch when the reads of b have taken too long. It aborts the entries
+// whose keys or read ranges are missing. Those whose earlier outcome is unknown will be deferred.
+func (r *Resolver) AbandonPrefetch(b *Batch) {
+	r.PlanPrefetch(b)
+	b.requests, b.isOutcomeReadFinished, b.rangeCheckBytes = nil, true, maxCheckedBytes
+	for index := range b.operands {
+		if o := &b.operands[index]; r.needsRead(b, o) {
+			o.owner.isAborted = true
+		}
+	}
+}
+
+// hasValue reports whether the window and o determine the current state of the key of o.
+func (r *Resolver) hasValue(o *operand) bool { return o.isLoaded && o.asOf >= r.window.floor }
+
+func (r *Resolver) needsRead(b *Batch, o *operand) bool {
+	return !o.owner.isAborted && (!r.hasValue(&b.operands[o.source]) || b.needsFullValue(o))
+}
+
+// planValueReads appends the reads of the missing operands of either the large entries or the others.
+func (r *Resolver) planValueReads(b *Batch, isLarge bool) {
+	first := len(b.fetchedOperands)
 	for index := range b.operands {
 		o := &b.operands[index]
+		if o.owner.isAborted || (o.owner.size >= largeEntryBytes) != isLarge || r.hasValue(&b.operands[o.source]) {
+			continue
+		}
 		o.source, o.class = index, classUnknown
-		if r.loadFromMemory(o) {
+		if o.isLoaded = r.loadFromMemory(o); o.isLoaded {
 			continue
 		}
 		if source, ok := r.operandByHash[o.hash]; ok && bytes.Equal(b.operands[source].key, o.key) {
 			o.source = source
-			b.operands[source].isIdempotencyKey = b.operands[source].isIdempotencyKey || o.isIdempotencyKey
 			continue
 		}
 		r.operandByHash[o.hash] = index
 		b.fetchedOperands = append(b.fetchedOperands, index)
-		size += len(o.key)
 	}
-	// The store may retain a request, so it cannot refer to the memory of b.
-	keys, buffer := make([][]byte, len(b.fetchedOperands)), make([]byte, 0, size)
-	for index, operandIndex := range b.fetchedOperands {
+	for indexes := range slices.Chunk(b.fetchedOperands[first:], maxRequestKeys) {
+		b.requests = append(b.requests, &pb.ReadRequest{Keys: b.cloneKeys(indexes), Summarize: true})
+	}
+}
+
+// cloneKeys copies the keys of operands, because the store may retain a request.
+func (b *Batch) cloneKeys(operandIndexes []int) [][]byte {
+	size := 0
+	for _, operandIndex := range operandIndexes {
+		size += len(b.operands[operandIndex].key)
+	}
+	keys, buffer := make([][]byte, len(operandIndexes)), make([]byte, 0, size)
+	for index, operandIndex := range operandIndexes {
 		start := len(buffer)
 		buffer = append(buffer, b.operands[operandIndex].key...)
 		keys[index] = buffer[start:len(buffer):len(buffer)]
@@ -137,69 +171,37 @@ func (r *Resolver) addToCache(o *operand) {
 	}
 }
 
-func (r *Resolver) listMissingIDs(b *Batch) [][]byte {
-	if len(b.earlierOutcomes) == 0 {
-		return nil
+// Supply passes the results of the reads that Prepare or PlanPrefetch returned for b. It keeps those that have
+// succeeded, and returns the error of another one.
+func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) (err error) {
+	requests, fetched, checkIndex := b.requests, b.fetchedOperands, -1
+	b.requests = nil
+	if len(results) != len(requests) {
+		return checkResults(requests, results)
 	}
-	for _, earlier := range r.unacknowledged {
-		b.copyOutcomes(earlier)
-	}
-	var ids [][]byte
-	for _, it := range b.items {
-		id := it.transaction.ID
-		if it.entry == nil || it.isNew || b.earlierOutcomes[id] != nil || id.Time() < r.horizon {
-			continue
-		}
-		if _, isDeferred := r.deferredIDs[id]; !isDeferred {
-			ids = append(ids, bytes.Clone(id[:]))
-		}
-	}
-	// An ID that was resent needs its outcome, which may be large, only once.
-	slices.SortFunc(ids, bytes.Compare)
-	return slices.CompactFunc(ids, bytes.Equal)
-}
-
-// copyOutcomes copies the outcomes that b needs from the resolved batch earlier.
-func (b *Batch) copyOutcomes(earlier *Batch) {
-	if len(b.earlierOutcomes) == 0 {
-		return
-	}
-	for _, record := range earlier.outcomes {
-		b.rememberOutcome(record)
-	}
-}
-
-func (b *Batch) rememberOutcome(record txn.Record) {
-	if existing, isNeeded := b.earlierOutcomes[record.ID()]; isNeeded && existing == nil {
-		b.earlierOutcomes[record.ID()] = bytes.Clone(record)
-	}
-}
-
-// Supply passes the results of the reads that Prepare or PlanPrefetch returned for b. After an
-// error the caller calls PlanPrefetch again.
-func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) error {
-	if err := checkResults(b.requests, results); err != nil {
-		return err
-	}
-	fetched := b.fetchedOperands
-	for index, request := range b.requests {
-		result := results[index]
+	for index, request := range requests {
+		result, resultErr := results[index], checkResults(requests[index:index+1], results[index:index+1])
 		if request.Scan != nil {
-			b.rangeChecks[index].supply(result)
+			checkIndex = b.findUnscannedRange(checkIndex + 1)
 		}
-		if err := r.supplyValues(b, fetched[:len(request.Keys)], result, request.Summarize); err != nil {
-			return err
+		switch {
+		case resultErr != nil:
+		case request.Scan != nil:
+			b.supplyRangeCheck(&b.rangeChecks[checkIndex], result)
+		case len(request.OutcomeIds) > 0:
+			resultErr = b.supplyOutcomes(result.Outcomes)
+		default:
+			resultErr = r.supplyValues(b, fetched[:len(request.Keys)], result, request.Summarize)
 		}
-		if err := b.supplyOutcomes(request.OutcomeIds, result.Outcomes); err != nil {
-			return err
-		}
-		fetched = fetched[len(request.Keys):]
+		fetched, err = fetched[len(request.Keys):], cmp.Or(err, resultErr)
 	}
-	b.requests, b.isSupplied = nil, true
-	return nil
+	return err
 }
 
 func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadResult, isSummarized bool) error {
+	if len(result.Outcomes) > 0 {
+		return txn.ErrMalformed.Withf("prefetch result has %d outcomes, expected 0", len(result.Outcomes))
+	}
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
 		version, summary, expireTime := store.UnpackValue(store.ReadValue(&reader))
@@ -212,7 +214,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 		}
 		o := &b.operands[operandIndex]
 		o.value, o.asOf, o.class = newValue(version, summary), result.Version, class
-		o.value.expireTime = expireTime
+		o.value.expireTime, o.isLoaded = expireTime, true
 		if o.isCacheable {
 			r.addToCache(o)
 		}
@@ -220,41 +222,15 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 	return nil
 }
 
-func (b *Batch) supplyOutcomes(ids, outcomes [][]byte) error {
-	if len(outcomes) != len(ids) {
-		return txn.ErrMalformed.Withf("prefetch result has %d outcomes, expected %d", len(outcomes), len(ids))
-	}
-	for index, outcome := range outcomes {
-		if len(outcome) == 0 {
-			continue
-		}
-		if len(outcome) < txn.RecordHeaderBytes || txn.Record(outcome).ID() != txn.ID(ids[index]) {
-			return txn.ErrMalformed.Withf("prefetched outcome %d is not a record of transaction %s", index,
-				txn.ID(ids[index]))
-		}
-		b.rememberOutcome(outcome)
-	}
-	return nil
-}
-
-// IsStale reports whether the supplied batch b must be prefetched again: the window has dropped
-// writes that follow one of its values, an idempotency key must be read in full, or expiry has fallen behind.
+// IsStale reports whether b needs further reads. That can become true while b waits: the window has dropped
+// writes that follow one of its values, or expiry has fallen behind.
 func (r *Resolver) IsStale(b *Batch) bool {
 	for index := range b.operands {
-		if o := &b.operands[index]; o.source == index && o.needsFullValue() {
+		if r.needsRead(b, &b.operands[index]) {
 			return true
 		}
 	}
-	return r.hasExpiredOperand(b) || r.needsExpiryChecks(b)
-}
-
-func (r *Resolver) hasExpiredOperand(b *Batch) bool {
-	for index := range b.operands {
-		if o := &b.operands[index]; o.source == index && o.asOf < r.window.floor {
-			return true
-		}
-	}
-	return false
+	return r.needsExpiryChecks(b) || b.needsOutcomeRead() || b.needsRangeScans()
 }
 
 // getCurrentValue returns the state of the key of b.operands[index] at the last version.

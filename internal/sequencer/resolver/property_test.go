@@ -73,7 +73,7 @@ func (r *propertyRun) prepare() error {
 		}
 	}
 	r.cursor += uint64(b.Len())
-	r.holder.ObserveTime(r.getClusterTime())
+	r.holder.ObserveTime(resolver.Time{Cluster: r.getClusterTime()})
 	b.requests = r.holder.Prepare(b.Batch)
 	r.prepared = append(r.prepared, b)
 	return nil
@@ -122,12 +122,37 @@ func (r *propertyRun) prefetch() error {
 	return nil
 }
 
+// abandon ends a prefetch as its timeout does, after a part of its reads.
+func (r *propertyRun) abandon() error {
+	if len(r.prepared) == 0 {
+		return nil
+	}
+	b := r.prepared[r.random.IntN(len(r.prepared))]
+	if b.requests == nil || b.Len() == 0 ||
+		r.getClusterTime()-b.chunk.Times[b.Len()-1] < r.store.PrefetchTimeout.Microseconds() {
+		return nil
+	}
+	results := r.read(b.requests)
+	for index := range results {
+		if r.random.IntN(2) == 0 {
+			results[index] = store.NewFailedResult(txn.ErrDeadlineExceeded)
+		}
+	}
+	_ = r.holder.Supply(b.Batch, results)
+	r.holder.AbandonPrefetch(b.Batch)
+	b.requests, b.results = nil, nil
+	if r.holder.IsStale(b.Batch) {
+		return fmt.Errorf("batch needs reads after AbandonPrefetch")
+	}
+	return nil
+}
+
 func (r *propertyRun) resolve() error {
 	if len(r.prepared) == 0 || r.prepared[0].requests != nil {
 		return nil
 	}
 	b := r.prepared[0]
-	r.holder.ObserveTime(r.getClusterTime())
+	r.holder.ObserveTime(resolver.Time{Cluster: r.getClusterTime()})
 	if r.holder.IsStale(b.Batch) {
 		b.requests = r.holder.PlanPrefetch(b.Batch)
 		if len(b.requests) == 1 && len(b.requests[0].Keys) > 0 && !b.requests[0].Summarize {
@@ -222,7 +247,7 @@ func (r *propertyRun) failOver() {
 	clear(r.unanswered)
 }
 
-func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
+func runProperty(seed uint64, hasDeadlines, hasTimeouts bool) (map[string]int, error) {
 	random := sequencertest.NewRandom(seed)
 	isWindowSmall := seed%3 == 0
 	r := &propertyRun{
@@ -246,6 +271,10 @@ func runProperty(seed uint64, hasDeadlines bool) (map[string]int, error) {
 	r.generator.HasDeadlines = hasDeadlines
 	if hasDeadlines {
 		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
+	}
+	if hasTimeouts {
+		r.store.PrefetchTimeout, r.store.State.ClusterVersion = time.Millisecond, wire.MaxVersion
+		steps = append(steps, r.abandon)
 	}
 	for range 115 * len(steps) {
 		switch draw := random.IntN(1000); {
@@ -280,7 +309,7 @@ func TestPipelineEqualsSerialExecution(t *testing.T) {
 		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
 	}
 	sequencertest.RunSeeds(t, 200, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, false)
+		return runProperty(seed, false, false)
 	})
 }
 
@@ -291,6 +320,14 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 		"expired key", "add keeps deadline", "outcome during expiry backlog", "range checked for expired keys",
 	}
 	sequencertest.RunSeeds(t, 300, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, true)
+		return runProperty(seed, true, false)
+	})
+}
+
+// An entry whose reads time out is aborted or deferred, and the others still equal one-at-a-time execution.
+func TestPipelineEqualsSerialExecutionWithPrefetchTimeouts(t *testing.T) {
+	expectedCases := []string{"aborted after prefetch timeout", "outcome during expiry backlog"}
+	sequencertest.RunSeeds(t, 150, expectedCases, func(seed uint64) (map[string]int, error) {
+		return runProperty(seed, seed%2 == 0, true)
 	})
 }

@@ -2,6 +2,8 @@ package resolver
 
 import (
 	"bytes"
+	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -11,6 +13,8 @@ const (
 	// recordsPerVisit sets when a run is sorted: after one visit per this many records, which is
 	// when the visits have cost about as much as sorting does.
 	recordsPerVisit = 16
+	// positionUnknown is the result of a search that has used up its steps.
+	positionUnknown = math.MaxUint64
 )
 
 // run is consecutive records of a rangeIndex.
@@ -39,6 +43,8 @@ type rangeIndex struct {
 	leafRecords  int
 	// roots are in position order. The last one is the leaf that receives new records.
 	roots []*run
+	// recordCount is the sum of those of roots.
+	recordCount int
 }
 
 // query is a search for a record at or after from that overlaps the keys from start to end.
@@ -48,6 +54,20 @@ type query struct {
 	// end is exclusive, and empty for no upper bound. isPoint means the single key start.
 	start, end []byte
 	isPoint    bool
+	// steps, unless it is nil, is the number of records that the search may still visit or sort.
+	steps *int
+}
+
+// takeSteps reports whether q may do count more steps, and if so counts them.
+func (q *query) takeSteps(count int) bool {
+	if q.steps == nil {
+		return true
+	}
+	if *q.steps < count {
+		return false
+	}
+	*q.steps -= count
+	return true
 }
 
 func (q *query) isBeforeEnd(key []byte) bool {
@@ -68,6 +88,7 @@ func (x *rangeIndex) add(log *recordLog, position uint64) {
 	leaf := x.roots[last]
 	leaf.positions, leaf.last = append(leaf.positions, uint32(position)), position
 	leaf.recordCount++
+	x.recordCount++
 }
 
 func (x *rangeIndex) groupRoots() {
@@ -90,9 +111,18 @@ func (x *rangeIndex) groupRoots() {
 // truncate discards the runs that end before position.
 func (x *rangeIndex) truncate(position uint64) {
 	for len(x.roots) > 0 && x.roots[0].last < position {
+		x.recordCount -= x.roots[0].recordCount
 		x.roots[0] = nil
 		x.roots = x.roots[1:]
 	}
+}
+
+// findStartWithin returns the lowest position from which x has whole runs of at most maxRecords records in all.
+func (x *rangeIndex) findStartWithin(maxRecords int) (position uint64) {
+	for index, count := 0, x.recordCount; count > maxRecords; index++ {
+		position, count = x.roots[index].last+1, count-x.roots[index].recordCount
+	}
+	return position
 }
 
 // hasRecordsFrom reports whether any record is at or after position.
@@ -100,7 +130,7 @@ func (x *rangeIndex) hasRecordsFrom(position uint64) bool {
 	return len(x.roots) > 0 && x.roots[len(x.roots)-1].last >= position
 }
 
-// find returns the position of a record that matches q, or 0.
+// find returns the position of a record that matches q, 0 or positionUnknown.
 func (x *rangeIndex) find(q *query) uint64 { return x.searchRuns(x.roots, q) }
 
 func (x *rangeIndex) searchRuns(runs []*run, q *query) uint64 {
@@ -115,11 +145,14 @@ func (x *rangeIndex) searchRuns(runs []*run, q *query) uint64 {
 func (x *rangeIndex) searchRun(r *run, q *query) uint64 {
 	if !r.isSorted && r.first >= q.from && r.recordCount >= x.leafRecords {
 		r.visitCount++
-		if r.visitCount*recordsPerVisit >= r.recordCount {
+		if r.visitCount*recordsPerVisit >= r.recordCount && q.takeSteps(r.countSortSteps()) {
 			x.sortRun(r, q.log)
 		}
 	}
 	if r.isSorted && r.first >= q.log.start {
+		if !q.takeSteps(bits.Len(uint(r.recordCount))) {
+			return positionUnknown
+		}
 		// A match that is too old says nothing about the newer records, which are searched below.
 		if position := x.searchSorted(r, q); position == 0 || position >= q.from {
 			return position
@@ -127,6 +160,9 @@ func (x *rangeIndex) searchRun(r *run, q *query) uint64 {
 	}
 	if len(r.children) > 0 {
 		return x.searchRuns(r.children, q)
+	}
+	if !q.takeSteps(len(r.positions)) {
+		return positionUnknown
 	}
 	for _, low := range r.positions {
 		if position := q.log.widen(low); position >= q.from && x.isMatch(q.log.getRecord(position), q) {
@@ -165,6 +201,20 @@ func (x *rangeIndex) searchSorted(r *run, q *query) uint64 {
 		return position
 	}
 	return 0
+}
+
+// countSortSteps returns about the number of comparisons of sortRun.
+func (r *run) countSortSteps() (count int) {
+	if r.isSorted {
+		return 0
+	}
+	if len(r.children) == 0 {
+		return r.recordCount * bits.Len(uint(r.recordCount))
+	}
+	for _, child := range r.children {
+		count += child.countSortSteps()
+	}
+	return count + r.recordCount*bits.Len(runFanout-1)
 }
 
 func (x *rangeIndex) sortRun(r *run, log *recordLog) {

@@ -1,10 +1,10 @@
 // Package resolver decides queue entries: it detects duplicates and conflicts, evaluates conditions
 // and adds, and assigns versions. It does no I/O and reads no clock.
 //
-// DecodeSegment decodes entries. A batch of them passes through NewBatch, Add, Prepare, Supply (if
-// Prepare returned reads), Resolve and Acknowledge. Any number of batches may be between Prepare and
-// Acknowledge, and each step takes them in the same order. The verdicts equal those of running the
-// entries one at a time.
+// DecodeSegment decodes entries. A batch of them passes through NewBatch, Add, Prepare, Supply and
+// PlanPrefetch (while there are reads), Resolve and Acknowledge. Any number of batches may be between
+// Prepare and Acknowledge, and Resolve and Acknowledge take them in that order. The verdicts equal those
+// of running the entries one at a time. journal/bounded-work.md lists the limits of the work for a batch.
 package resolver
 
 import (
@@ -39,6 +39,11 @@ type Limits struct {
 	ExpiryKeys int
 	// DeadlineBytes bounds the loaded deadlines.
 	DeadlineBytes int
+	// RangeDeletes bounds the range deletes in the window, among which each key of an entry is searched.
+	RangeDeletes int
+	// SearchSteps is the number of records that the range reads of one batch may visit or sort. Each entry
+	// may also use SearchSteps/BatchEntries that no other can take.
+	SearchSteps int
 }
 
 // DefaultLimits covers txn.SnapshotAge at 400,000 transactions or 1.8 million writes per second.
@@ -46,6 +51,7 @@ var DefaultLimits = Limits{
 	BatchEntries: 2048, BatchBytes: 2 << 20,
 	WindowBytes: 512 << 20, VersionBits: 22, BucketBits: 22, PageBits: 21, LeafRecords: 64,
 	IDBits: 21, CacheBytes: 8 << 20, ExpiryKeys: 8192, DeadlineBytes: 32 << 20,
+	RangeDeletes: 1 << 18, SearchSteps: 4 << 20,
 }
 
 const (
@@ -86,7 +92,8 @@ type Resolver struct {
 	hotKeys hotKeys
 
 	deadlines deadlineQueue
-	// isExpiryBehind is set by ObserveTime.
+	// clusterTime and isExpiryBehind are set by ObserveTime.
+	clusterTime    int64
 	isExpiryBehind bool
 	// write is the batch that is being resolved, and addExpiries belongs to the entry that is being decided.
 	write       *pb.Batch
@@ -190,6 +197,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		write.CommitTime = write.Time + now.Lag
 	}
 	r.write = write
+	r.window.searchSteps = r.limits.SearchSteps
 	r.expireKeys(b)
 	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
@@ -222,14 +230,11 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 		return store.StatusSkipped
 	}
 	id := it.transaction.ID
-	var record txn.Record
-	if !it.isNew {
-		record = b.earlierOutcomes[id]
-		delete(r.deferredIDs, id)
-	}
-	record = store.SelectOutcome(id, record, r.horizon, r.restoreTime)
+	record := r.findEarlierOutcome(b, it)
 	if record != nil {
-		b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
+		if record.Status() != txn.StatusDeferred || r.canRequestResend() {
+			b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
+		}
 		return store.StatusSkipped
 	}
 	r.findReservation(it)

@@ -183,6 +183,7 @@ func FuzzResolveAndReplay(f *testing.F) {
 	}
 	limits := resolver.Limits{
 		BatchEntries: 2, WindowBytes: 1 << 20, VersionBits: 4, BucketBits: 4, PageBits: 12, LeafRecords: 2, IDBits: 3,
+		RangeDeletes: 100, SearchSteps: 100,
 	}
 	f.Fuzz(func(t *testing.T, entry, values, results []byte) {
 		standby := newResolver(t, limits)

@@ -29,10 +29,12 @@ func (r *Resolver) findReservation(it *item) {
 	r.reservation = r.reservations.Find(&r.attempt, r.now)
 }
 
-// deferAttempt reports whether r.attempt, which would commit, is deferred. Nodes of protocol
-// version 3 do not know the verdict that asks for a resend.
+// canRequestResend reports whether every node knows the verdict that asks for a resend.
+func (r *Resolver) canRequestResend() bool { return r.clusterVersion >= wire.ClusterVersion4 }
+
+// deferAttempt reports whether r.attempt, which would commit, is deferred.
 func (r *Resolver) deferAttempt() bool {
-	return r.clusterVersion >= wire.ClusterVersion4 && r.reservations.Defer(r.reservation, &r.attempt, r.now)
+	return r.canRequestResend() && r.reservations.Defer(r.reservation, &r.attempt, r.now)
 }
 
 // rememberDeferral spares the resend of id an outcome lookup, for which its whole batch would wait.
@@ -72,7 +74,7 @@ func (r *Resolver) rememberSkip(it *item, now time.Duration) {
 func (r *Resolver) TakeResendRequests() (verdicts []store.Verdict) {
 	for _, skip := range r.replayedSkips {
 		// The second MaxDelay covers the commit of the batch that would have carried the request.
-		if r.clusterVersion >= wire.ClusterVersion4 && r.now-skip.time <= 2*reservation.MaxDelay {
+		if r.canRequestResend() && r.now-skip.time <= 2*reservation.MaxDelay {
 			verdicts = append(verdicts, store.Verdict{Origin: skip.origin, Record: txn.NewDeferredRecord(skip.id)})
 		}
 	}

@@ -29,7 +29,7 @@ type item struct {
 	firstOperand int
 	// isNew says that the ID has no outcome from any earlier entry.
 	isNew bool
-	// isAborted is set for an outcome query and for a malformed body.
+	// isAborted is set for an outcome query, for a malformed body, and if the prefetch omits the entry.
 	isAborted   bool
 	isMalformed bool
 	// hasOperands says that the transaction has an idempotency key, a condition or an add.
@@ -44,6 +44,10 @@ type item struct {
 func (it *item) getHashes() (readHashes, mutationHashes []uint64) {
 	readCount := len(it.transaction.ReadKeys)
 	return it.hashes[:readCount], it.hashes[readCount:]
+}
+
+func (it *item) isOverdue(clusterTime int64) bool {
+	return clusterTime-it.enqueueTime > txn.MaxQueueWait.Microseconds()
 }
 
 // Segment is consecutive queue entries in decoded form. Decoding needs no Resolver, so it runs

@@ -35,7 +35,10 @@ type window struct {
 	marks          []mark
 	maxBytes       uint64
 	// maxVersions leaves room in ends for one more batch.
-	maxVersions uint64
+	maxVersions     uint64
+	maxRangeDeletes int
+	// searchSteps is the rest of Limits.SearchSteps.
+	searchSteps int
 }
 
 func newWindow(limits Limits, version uint64) window {
@@ -49,6 +52,8 @@ func newWindow(limits Limits, version uint64) window {
 		version:     version,
 		maxBytes:    uint64(limits.WindowBytes),
 		maxVersions: 1 << (limits.VersionBits - 1),
+
+		maxRangeDeletes: limits.RangeDeletes,
 	}
 	*w.ends.getSlot(version) = w.end
 	return w
@@ -137,7 +142,10 @@ func (w *window) findConflict(t *txn.Transaction, hashes []uint64, conflict *txn
 		}
 	}
 	for _, keyRange := range t.ReadRanges {
-		if position := w.findWriteInRange(keyRange, from); position != 0 {
+		if position := w.findWriteInRange(keyRange, from); position == positionUnknown {
+			*conflict = txn.Conflict{Reason: txn.ConflictTooOld}
+			return true
+		} else if position != 0 {
 			*conflict = txn.Conflict{
 				Reason: txn.ConflictRange, Range: keyRange, Version: w.getRecord(position).getVersion(),
 			}
@@ -147,11 +155,12 @@ func (w *window) findConflict(t *txn.Transaction, hashes []uint64, conflict *txn
 	return false
 }
 
+// findWriteInRange returns the position of a write to keyRange at or after from, 0 or positionUnknown.
 func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
 	if len(keyRange.End) > 0 && bytes.Compare(keyRange.Start, keyRange.End) >= 0 {
 		return 0
 	}
-	q := query{log: &w.recordLog, from: from, start: keyRange.Start, end: keyRange.End}
+	q := query{log: &w.recordLog, from: from, start: keyRange.Start, end: keyRange.End, steps: &w.searchSteps}
 	if position := w.findPointInRange(&q); position != 0 {
 		return position
 	}
@@ -180,7 +189,8 @@ func (w *window) expire(now time.Duration) {
 	for ; now-w.marks[0].time > txn.SnapshotAge; w.marks = w.marks[1:] {
 		w.floor = max(w.floor, w.marks[0].version)
 	}
-	for w.version-w.floor > w.maxVersions || w.end-w.getPositionAfter(w.floor) > w.maxBytes {
+	minStart := max(w.end-min(w.end, w.maxBytes), w.rangeDeletes.findStartWithin(w.maxRangeDeletes))
+	for w.version-w.floor > w.maxVersions || w.getPositionAfter(w.floor) < minStart {
 		w.floor++
 	}
 	w.truncate(w.getPositionAfter(w.floor))

@@ -33,8 +33,10 @@ func DrawLimits(random *rand.Rand, isWindowSmall bool) resolver.Limits {
 		LeafRecords: 1 + random.IntN(6), IDBits: 3 + random.IntN(9), CacheBytes: random.IntN(2000),
 	}
 	limits.ExpiryKeys, limits.DeadlineBytes = 1+limits.BatchEntries/3, 300+4*limits.CacheBytes
+	limits.RangeDeletes, limits.SearchSteps = 1<<30, 1<<30
 	if isWindowSmall {
 		limits.WindowBytes, limits.VersionBits = random.IntN(3000), 6
+		limits.RangeDeletes, limits.SearchSteps = limits.BatchBytes/200, limits.CacheBytes
 	}
 	return limits
 }

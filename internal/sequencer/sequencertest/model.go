@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -189,15 +188,15 @@ func (m *model) applyMutations(
 	return rows, written
 }
 
-// check runs entry, whose ID has no outcome, and compares the result with record.
-func (m *model) check(entry txn.Entry, enqueueTime int64, batch *pb.Batch, record txn.Record, maxFloor uint64) error {
+// check runs entry, whose ID has no outcome, unless isAborted is set, and compares the result with record.
+func (m *model) check(entry txn.Entry, isAborted bool, batch *pb.Batch, record txn.Record, maxFloor uint64) error {
 	actual, err := record.Decode()
 	if err != nil {
 		return err
 	}
 	expected := &txn.Outcome{ID: entry.ID(), Status: txn.StatusAborted}
 	var t txn.Transaction
-	if !entry.IsQuery() && store.GetClusterTime(batch)-enqueueTime <= txn.MaxQueueWait.Microseconds() {
+	if !entry.IsQuery() && !isAborted {
 		if err := new(txn.Decoder).Decode(entry, &t); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -29,6 +30,8 @@ type Store struct {
 	Batches []*pb.Batch
 	// MaxFloor is the version below which a read may be refused as too old. The test raises it.
 	MaxFloor uint64
+	// PrefetchTimeout, unless it is zero, is the wait after which an entry may be aborted or deferred.
+	PrefetchTimeout time.Duration
 	// Coverage counts the kinds of outcome, so that a test can assert which ones it reached.
 	Coverage map[string]int
 
@@ -211,7 +214,9 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		_, isResend := s.outcomes[id]
 		isExpired := id.Time() < max(batch.Horizon, s.State.RestoreTime)
 		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && !element.entry.IsQuery()
-		if status == store.StatusSkipped && !isResend && !isExpired && mayDefer {
+		queueWait := time.Duration(store.GetClusterTime(batch)-element.time) * time.Microsecond
+		mayTimeOut := s.PrefetchTimeout != 0 && queueWait >= s.PrefetchTimeout
+		if status == store.StatusSkipped && !isResend && !isExpired && (mayDefer || mayTimeOut) {
 			s.Coverage["deferred"]++
 			continue
 		}
@@ -228,7 +233,12 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		if id.Time() > s.State.MaxIdTime {
 			return fmt.Errorf("transaction %s is dated after max_id_time %d", id, s.State.MaxIdTime)
 		}
-		if err := s.model.check(element.entry, element.time, batch, record, s.MaxFloor); err != nil {
+		isAborted := queueWait > txn.MaxQueueWait
+		if !isAborted && mayTimeOut && status == txn.StatusAborted && !element.entry.IsQuery() {
+			isAborted = true
+			s.Coverage["aborted after prefetch timeout"]++
+		}
+		if err := s.model.check(element.entry, isAborted, batch, record, s.MaxFloor); err != nil {
 			return err
 		}
 		s.outcomes[id] = storedOutcome{record: record, sequence: batch.Sequence}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,6 +35,10 @@ const (
 		SELECT *, sum(octet_length(value)) OVER (ORDER BY key DESC ROWS UNBOUNDED PRECEDING) - octet_length(value) AS preceding_bytes
 		FROM rows WHERE key >= $1 AND key < $2 ORDER BY key DESC LIMIT $3) AS page WHERE preceding_bytes <= $4 ORDER BY key DESC`
 )
+
+// outcomeQuery returns NULL in place of each row if the rows together exceed $2 bytes.
+const outcomeQuery = `SELECT CASE WHEN sum(octet_length(records)) OVER () <= $2 THEN records END
+	FROM outcomes WHERE id_time = ANY($1)`
 
 // tableRange says that the tables have every batch up to flushed and none after target.
 type tableRange struct{ flushed, target uint64 }
@@ -69,6 +74,8 @@ type lookup struct {
 	expiries  *expiryPage
 	// valueBytes is the size of the fetched values. Those beyond txn.MaxReadBytes are not stored.
 	valueBytes int
+	// hasTooManyOutcomeBytes says that outcomes were not fetched because of their size.
+	hasTooManyOutcomeBytes bool
 }
 
 func (l *lookup) getCost() int {
@@ -163,8 +170,10 @@ func (g *Gateway) runFetcher() {
 func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables tableRange, err error) {
 	batch := &pgx.Batch{}
 	queueKeyQuery(batch, lookups)
-	queueOutcomeQuery(batch, lookups)
 	for _, current := range lookups {
+		if len(current.outcomes) > 0 {
+			current.queueOutcomeQuery(batch)
+		}
 		if current.page != nil {
 			current.page.queueQuery(batch)
 		}
@@ -223,27 +232,33 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 	})
 }
 
-func queueOutcomeQuery(batch *pgx.Batch, lookups []*lookup) {
+func (l *lookup) queueOutcomeQuery(batch *pgx.Batch) {
 	var times []int64
 	destinations := map[txn.ID][]*[]byte{}
-	for _, current := range lookups {
-		for _, item := range current.outcomes {
-			times, destinations[item.id] = append(times, item.id.Time()), append(destinations[item.id],
-				item.destination)
-		}
+	for _, item := range l.outcomes {
+		times, destinations[item.id] = append(times, item.id.Time()), append(destinations[item.id], item.destination)
 	}
-	if len(times) == 0 {
-		return
+	// The caller splits a request that is too large, which it cannot do with a single ID.
+	maxBytes := int64(txn.MaxReadBytes)
+	if len(l.outcomes) == 1 {
+		maxBytes = math.MaxInt64
 	}
-	batch.Queue(`SELECT records FROM outcomes WHERE id_time = ANY($1)`, times).Query(func(rows pgx.Rows) error {
+	batch.Queue(outcomeQuery, times, maxBytes).Query(func(rows pgx.Rows) error {
 		for rows.Next() {
+			if rows.RawValues()[0] == nil {
+				l.hasTooManyOutcomeBytes = true
+				continue
+			}
 			records, err := splitRecords(rows.RawValues()[0])
 			if err != nil {
 				return err
 			}
 			for _, record := range records {
-				for _, destination := range destinations[txn.Record(record).ID()] {
-					*destination = bytes.Clone(record)
+				if matches := destinations[txn.Record(record).ID()]; matches != nil {
+					record = bytes.Clone(record)
+					for _, destination := range matches {
+						*destination = record
+					}
 				}
 			}
 		}

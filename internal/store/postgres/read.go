@@ -192,7 +192,8 @@ func (r *read) buildResult() *pb.ReadResult {
 	for _, outcome := range r.outcomes {
 		outcomeBytes += len(outcome)
 	}
-	if max(valueBytes, r.lookup.valueBytes) > txn.MaxReadBytes || outcomeBytes > store.MaxOutcomeBytes {
+	if max(valueBytes, r.lookup.valueBytes) > txn.MaxReadBytes || outcomeBytes > store.MaxOutcomeBytes ||
+		r.lookup.hasTooManyOutcomeBytes {
 		return store.NewFailedResult(store.ErrReadTooLarge)
 	}
 	state := r.snapshot.state

@@ -173,13 +173,13 @@ func (r *shardedRead) findPart(shardIndex int, hasVersion bool) int {
 
 // advanceScan merges the result of scanPart, and reports whether it has set a further one.
 func (r *shardedRead) advanceScan(table *routingTable) bool {
-	scan, result := r.request.Scan, r.result
+	scan, result, maxBytes := r.request.Scan, r.result, store.GetByteLimit(r.request, txn.MaxScanBytes)
 	if r.scanPart != nil {
 		partResult := r.scanPart.result
 		r.scanPart, result.Error, result.More = nil, partResult.Error, partResult.More
 		for _, row := range partResult.Rows {
 			r.scanBytes += len(row.Key) + len(row.Value)
-			if len(result.Rows) > 0 && (r.scanBytes > txn.MaxScanBytes || len(result.Rows) >= int(scan.Limit)) {
+			if len(result.Rows) > 0 && (r.scanBytes > maxBytes || len(result.Rows) >= int(scan.Limit)) {
 				result.More = true
 				break
 			}

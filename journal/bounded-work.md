@@ -1,0 +1,44 @@
+# Bounded work per batch
+
+## Problem
+
+One request of 41 KB stopped all commits, also after a restart: 1,000 range deletes or range reads over 1 MB while 100,000 keys expired. Expiry was behind, so the batch scanned each range with its values, outlasted the lease, and each successor did the same. `TestManyRangesDuringExpiryBacklogKeepTheEpoch` reproduces it on three stores. On PostgreSQL the same gigabyte of scans finished within the lease on a 32-core VM. `seqkv status --check` passed throughout, because a sequencer existed.
+
+The earlier remedy for slow prefetches, batches of one entry after a holder that committed nothing ([large outcomes](large-outcomes.md)), cannot help when one entry is the cause. It is deleted.
+
+## Audit
+
+The figures are upper bounds from the limits of the API, for one batch.
+
+| Work | Before | Now |
+|---|---|---|
+| Scans while expiry is behind | 1,024 scans of 4 MiB, all held until the last one ends | Rounds of 64 that share 16 MiB. A scan always returns one row, so a round can add 16 MiB. |
+| Summaries for conditions, adds and expiry checks | 10,000 values of 256 KiB per entry, in requests that each hash 1 GiB | 256 keys per request, 16 at a time, and none starts after the timeout |
+| Full values of idempotency keys | 16 MiB per round, 32 rounds | The same, within the timeout |
+| Outcomes of resent IDs | 2,048 of 4 MiB, merged in the sequencer. A PostgreSQL gateway fetched them all before it refused. | 8 MiB and the part that crosses it. PostgreSQL adds the sizes first and sends at most 32 MiB. |
+| Verdicts that repeat an outcome | 2,048 copies of 4 MiB | 8 MiB |
+| Range reads without a prefix index | A sort of the whole window, 13 million writes, and 10,000 searches in each of its 200 runs per entry | 4 million steps, and 2,048 per entry |
+| Keys against range deletes | Each of 60,000 keys in 200 runs | The window has at most 262,144 range deletes, which is 4 runs |
+| Entries that waited 4 s | Prefetched, then aborted | Aborted without a read |
+| Deadlines | 8,192 per page, and no batch waits for them | Unchanged |
+| Replay and rewind | Linear in the entries of 8 MiB per partition, and ended after 200 ms in a takeover | Unchanged |
+
+## Options for reads
+
+| Option | Why not, or why |
+|---|---|
+| Refuse such a transaction at the node | It is valid, and cheap unless expiry is behind or its values are large. The node knows neither. |
+| Scans without values | The store still reads the values from disk, and a store of the previous release would send them. |
+| The store refuses to summarize more than some bytes | A transaction with conditions on many large values commits today and would then never commit. A scan over millions of tombstones returns no byte and takes long too. |
+| Limit the bytes of each scan to an equal share | One row of 256 KiB always fits, which leaves 256 MiB per batch. |
+| **Byte limits where the result shows the size, and one timeout for the rest** | The holder decides every batch within its lease, whatever the cause. The price is that a stall of the stores' reads for 1 s now aborts entries that would have waited up to 4 s. |
+
+An entry whose earlier outcome is unknown cannot be aborted, because its ID may have committed. It is deferred.
+
+With the timeout, a holder whose own reads are broken would keep its lease and abort everything that needs one. So it hands over once no prefetch has had a result for a lease duration.
+
+A transaction with conditions on gigabytes of values can still delay the others by the timeout, each time it is sent.
+
+## Status
+
+An idle sequencer commits an empty batch per second, so a sequence number that stands for 4 s with a queue is a stall. Empty batches can also commit while a drain is broken. That looks like the first entry after an idle period, so a status request then waits up to 1.5 s for a decision.
