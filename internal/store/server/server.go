@@ -48,6 +48,7 @@ type Server struct {
 	// requestGate admits large requests, and readGate reads with large results.
 	requestGate, readGate *lane.Gate
 
+	progress  progressTracker
 	relay     *verdict.Relay
 	hub       *changefeed.Hub
 	loops     []*receiveLoop
@@ -222,6 +223,7 @@ func (s *Server) observeView(ctx context.Context, view *pb.View) {
 		return
 	}
 	batchSequence.Set(float64(view.State.Sequence))
+	s.progress.observeState(view.State)
 	s.mutex.Lock()
 	s.arbiter.Observe(time.Since(s.start), view)
 	if previous := s.view.Swap(view); previous == nil || !store.IsEquivalentView(previous, view) {

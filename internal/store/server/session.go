@@ -164,7 +164,7 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return nil
 	case store.TypeStatus:
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
-			status := backend.GetStatus(ctx)
+			status := s.server.getStatus(ctx)
 			status.Sequencer = s.server.relay.GetSequencerStatus()
 			return status, nil
 		})
