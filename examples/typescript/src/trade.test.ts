@@ -1,10 +1,11 @@
 // Needs a running node at SEQKV_ENDPOINT; test.sh starts one.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, type TestContext, test } from "node:test";
 import { promisify } from "node:util";
 import { Metadata, Server, ServerCredentials, credentials, status } from "@grpc/grpc-js";
 import { Client, OutcomeUnknownError, getReason } from "./client.js";
-import { KVServiceClient, type KVServiceServer, KVServiceService } from "./gen/seqkv/v1/kv.js";
+import { KVServiceClient, type KVServiceServer, KVServiceService, ReadResponse } from "./gen/seqkv/v1/kv.js";
 import { createTrade, getGold, prepareTrade, runTrade } from "./trade.js";
 
 const endpoint = process.env.SEQKV_ENDPOINT;
@@ -33,6 +34,12 @@ async function startProxy(t: TestContext, getFault: (commitIndex: number) => Fau
       }
     },
   };
+  t.after(() => upstream.close());
+  return startServer(t, handlers, resendTimeoutMs);
+}
+
+/** Returns a client of a new server with handlers. */
+async function startServer(t: TestContext, handlers: Partial<KVServiceServer>, resendTimeoutMs?: number): Promise<Client> {
   const server = new Server();
   server.addService(KVServiceService, handlers as KVServiceServer);
   const port = await promisify(server.bindAsync).call(server, "127.0.0.1:0", ServerCredentials.createInsecure());
@@ -40,7 +47,6 @@ async function startProxy(t: TestContext, getFault: (commitIndex: number) => Fau
   t.after(() => {
     proxied.close();
     server.forceShutdown();
-    upstream.close();
   });
   return proxied;
 }
@@ -73,6 +79,27 @@ for (const faults of [["lose request"], ["lose response"], ["lose response", "re
     assert.equal(await getGold(client, trade.buyer), 50n);
   });
 }
+
+test("a late response does not answer a later request", async (t) => {
+  // The server answers its first request only after the second one.
+  const firstArrival = new EventTarget();
+  let answerFirst: (() => void) | undefined;
+  const read: KVServiceServer["read"] = (call, callback) => {
+    const answer = () => callback(null, ReadResponse.fromPartial({ entries: [{ value: call.request.keys[0] }] }));
+    if (answerFirst) {
+      answer();
+    } else {
+      answerFirst = answer;
+      firstArrival.dispatchEvent(new Event("request"));
+    }
+  };
+  const delayed = await startServer(t, { read });
+  const first = delayed.read([Buffer.from("first")]);
+  await once(firstArrival, "request");
+  assert.equal((await delayed.read([Buffer.from("second")])).entries[0]!.value.toString(), "second");
+  answerFirst!();
+  assert.equal((await first).entries[0]!.value.toString(), "first");
+});
 
 test("refused resends leave the outcome unknown, and the idempotency key resolves it", async (t) => {
   const trade = createTrade();
