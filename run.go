@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -192,7 +193,7 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 		return outcome, err
 	}
 	tx.mayBeInUse = true
-	if outcome, err = tx.db.resolveOutcome(ctx, request.ID, err); err != nil {
+	if outcome, err = tx.db.resolveOutcome(ctx, request, err); err != nil {
 		return nil, err
 	}
 	return tx.db.checkIdempotencyOutcome(ctx, request, outcome)
@@ -200,21 +201,31 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 
 // resolveOutcome queries the outcome of a commit that failed with unknownErr. A query is used
 // instead of a resend because it is small and is admitted even under overload.
-func (db *DB) resolveOutcome(ctx context.Context, id ID, unknownErr error) (*Outcome, error) {
+func (db *DB) resolveOutcome(ctx context.Context, request *Transaction, unknownErr error) (*Outcome, error) {
 	if ctx.Err() != nil {
 		return nil, unknownErr
 	}
 	queryCtx, cancel := context.WithTimeout(ctx, outcomeQueryTimeout)
 	defer cancel()
 	for retryCount := 0; ; retryCount++ {
-		outcome, err := db.backend.GetOutcome(queryCtx, id)
+		outcome, err := db.backend.GetOutcome(queryCtx, request.ID)
+		if err == nil && lacksAddResults(request, outcome) {
+			outcome, err = db.backend.Commit(queryCtx, request)
+		}
 		if err == nil {
 			return outcome, nil
 		}
 		isTransient := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDeadlineExceeded) ||
 			errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull)
 		if !isTransient || db.isClosed.Load() || waitFor(queryCtx, getBackoff(retryCount)) != nil {
-			return nil, newUnknownOutcomeError(id, cmp.Or(ctx.Err(), err))
+			return nil, newUnknownOutcomeError(request.ID, cmp.Or(ctx.Err(), err))
 		}
 	}
+}
+
+// lacksAddResults reports whether a query has omitted the add results of request, as it does for a token with
+// prefixes. A resend gets them.
+func lacksAddResults(request *Transaction, outcome *Outcome) bool {
+	return outcome.Status == StatusCommitted && len(outcome.AddResults) == 0 &&
+		slices.ContainsFunc(request.Mutations, func(mutation Mutation) bool { return mutation.Kind == MutationAdd })
 }

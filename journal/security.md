@@ -47,3 +47,21 @@ Services refuse node certificates unless they are registered with `HandleNodes`,
 by default. A node can still scan every key and, as sequencer, write any: the certificate protects
 membership and operations, not data. The first refusal of `finalize` was an error frame, which the store
 client retried for ever; it is now a result.
+
+## Add results and tokens with prefixes
+
+A token for `shop/` saw a transaction's ID in a watch, and its outcome query returned the sum of an add to
+`player/bob/gold`. A stored outcome has the index and the number of each add, but not its key.
+
+| Option | Consequence |
+|---|---|
+| Store the keys in each outcome | A new stored format, larger outcomes for everyone, and existing outcomes still leak. |
+| Look the keys up in the change feed | One query starts the feed on a store, and without a feed the log keeps 64 MiB, while outcomes last 72 hours. |
+| Omit add results from the queries of such tokens (chosen) | After a lost reply, a client resends its commit to get them. That request has the keys, and its SHA-256 content hash must match. |
+
+## Invalid token files
+
+An invalid file used to leave all previous tokens in effect, so a typo on one line cancelled a revocation on another.
+Refusing every token turns a typo into an outage. Applying the valid lines grants too much when the invalid one is a
+new token's `prefix=` after a line break. So an invalid file only revokes. A `prefix=` after the comment is refused
+instead of applied, because the previous release would ignore it and give that token every key.

@@ -229,7 +229,7 @@ var plantedBugs = map[string]struct {
 }{
 	"a lost reply counts as an abort": {[]string{
 		"transaction_id, *statements])", "transaction_id, *statements], reasons=frozenset())",
-		"return self._resolve_outcome(transaction_id)", "return Outcome(Status.ABORTED, transaction_id)",
+		"return self._resolve_outcome(transaction_id, statements)", "return Outcome(Status.ABORTED, transaction_id)",
 	}, "history: "},
 	"scans are not validated": {[]string{", *self._read_ranges)", ")"}, "history: "},
 	"scans miss own writes":   {[]string{"sees_own_writes=True", "sees_own_writes=False"}, "own writes: "},

@@ -103,11 +103,15 @@ func addErrors(target chan error, errors ...error) {
 	}
 }
 
-func startScripted(t *testing.T, tested library) (planRunner, *scriptedDatabase) {
-	database := &scriptedDatabase{
+func newScriptedDatabase(t *testing.T) *scriptedDatabase {
+	return &scriptedDatabase{
 		DB:           seqkvtest.StartCluster(t).DB,
 		commitErrors: make(chan error, 4), queryErrors: make(chan error, 4), readErrors: make(chan error, 4),
 	}
+}
+
+func startScripted(t *testing.T, tested library) (planRunner, *scriptedDatabase) {
+	database := newScriptedDatabase(t)
 	return tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}}), database
 }
 

@@ -111,3 +111,16 @@ func TestNodeCertificateAndScopedTokenHaveLeastPrivilege(t *testing.T) {
 	require.Regexp(t, `action refused" principal="game `, logs)
 	require.NotRegexp(t, `action requested" principal="game `, logs)
 }
+
+func TestLostRestrictionGivesNoCredential(t *testing.T) {
+	tokenPath, tlsDirectory := filepath.Join(t.TempDir(), "tokens"), t.TempDir()
+	message := newRunner(t, "SEQKV_PREFIX=").requireExit(2, "token", "read-write", "--tokens", tokenPath)
+	require.Contains(t, message, "SEQKV_PREFIX is empty")
+	newRunner(t).requireExit(2, "token", "read-write", "--tokens", tokenPath, "--comment", "shop prefix=shop/")
+	require.NoFileExists(t, tokenPath)
+
+	newRunner(t).requireExit(0, "certs", "--tls-dir", tlsDirectory)
+	arguments := []string{"certs", "--tls-dir", tlsDirectory, "--output-dir", filepath.Join(t.TempDir(), "node")}
+	require.Contains(t, newRunner(t, "SEQKV_ROLE=").requireExit(2, arguments...), "SEQKV_ROLE is empty")
+	require.Contains(t, newRunner(t).requireExit(2, append(arguments, "--role", "")...), "--role is empty")
+}

@@ -50,7 +50,11 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 		"cluster or node (default: that of the certificate being replaced, or cluster)",
 	)
 	command.Flags().StringVar(&request.Name, "holder", "", "name of the certificate's holder in logs")
+	_ = command.Flags().SetAnnotation("role", guardAnnotation, nil)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if request.Role == "" && command.Flags().Changed("role") {
+			return newUsageError("--role is empty, expected cluster or node")
+		}
 		if request.Role == security.CertificateRoleNode && request.OutputDirectory == "" {
 			return newUsageError("--role node requires --output-dir, because stores need the certificate in --tls-dir")
 		}
@@ -122,6 +126,7 @@ one of the prefixes. To revoke a token, delete its line.`,
 		"limit the token to the keys with this prefix; repeatable",
 	)
 	_ = command.MarkFlagRequired("tokens")
+	_ = command.Flags().SetAnnotation("prefix", guardAnnotation, nil)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		role, err := security.ParseRole(arguments[0])
 		if err != nil {
@@ -133,6 +138,9 @@ one of the prefixes. To revoke a token, delete its line.`,
 		prefixes := append(*prefixFlags, arguments[1:]...)
 		if err := security.ValidatePrefixes(role, prefixes); err != nil {
 			return newUsageError("--prefix: %w", err)
+		}
+		if security.ValidateComment(*comment) != nil {
+			return newUsageError("--comment contains prefix=, which would restrict nothing; use --prefix")
 		}
 		if err := checkAppendable(*path); err != nil {
 			return err

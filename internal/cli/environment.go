@@ -18,6 +18,8 @@ const (
 	startsClusterAnnotation = "seqkv_starts_cluster"
 	// fromEnvironmentAnnotation marks a flag whose value came from its variable.
 	fromEnvironmentAnnotation = "seqkv_from_environment"
+	// guardAnnotation marks a flag that is treated like guardFlagNames in its own command only.
+	guardAnnotation = "seqkv_guard"
 )
 
 var (
@@ -40,7 +42,7 @@ func applyEnvironmentVariables(command *cobra.Command) (err error) {
 		switch value, isSet := os.LookupEnv(variable); {
 		case !isSet || flag.Changed:
 		case value == "":
-			if slices.Contains(guardFlagNames, flag.Name) {
+			if _, isGuard := flag.Annotations[guardAnnotation]; isGuard || slices.Contains(guardFlagNames, flag.Name) {
 				err = errors.Join(err, fmt.Errorf("%s is empty; give it a value or unset it", variable))
 			}
 		case startsCluster && slices.Contains(clusterFlagNames, flag.Name):

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -64,12 +65,14 @@ func checkTransaction(principal *security.Principal, transaction *txn.Transactio
 }
 
 // redactOutcome returns outcome without the conflict and the failures of keys that principal may not use.
-// They occur in the outcome of another client's transaction.
+// They occur in the outcome of another client's transaction. It omits all add results, because an outcome does
+// not have their keys. A resend of the commit gets them, since it has the keys and must match the content hash.
 func redactOutcome(principal *security.Principal, outcome *txn.Outcome) *txn.Outcome {
 	if outcome == nil || !principal.IsScoped() {
 		return outcome
 	}
 	redacted := *outcome
+	redacted.AddResults = nil
 	redacted.Failures = slices.DeleteFunc(slices.Clone(outcome.Failures), func(failure txn.Failure) bool {
 		return !principal.AllowsKey(failure.Key)
 	})
@@ -80,6 +83,14 @@ func redactOutcome(principal *security.Principal, outcome *txn.Outcome) *txn.Out
 		}
 	}
 	return &redacted
+}
+
+// GetOwnOutcome is GetOutcome without redaction. id must be that of a transaction that s.Commit has accepted,
+// and the node must have generated it, so that it cannot name the transaction of another client.
+func (s *Session) GetOwnOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
+	return s.getOutcome(MethodGetOutcome, false, id, func(database Database, _ *security.Principal) (*txn.Outcome, error) {
+		return database.GetOutcome(ctx, id)
+	})
 }
 
 // logRangeDeletes writes one line for all range deletes of transaction, with bounds that include them

@@ -11,18 +11,28 @@ import (
 	"time"
 )
 
-// reloadInterval is the minimum time between two reads of the same files.
-const reloadInterval = time.Second
+const (
+	// reloadInterval is the minimum time between two reads of the same files.
+	reloadInterval = time.Second
+	// unreadableTimeout lets an editor or a deployment replace a file by deleting it first.
+	unreadableTimeout = 10 * time.Second
+)
 
 // reloader is a value parsed from files. It rereads them on use, so an idle process never polls.
 type reloader[T any] struct {
 	paths []string
 	parse func(contents [][]byte) (*T, error)
-	value atomic.Pointer[T]
+	// restrict, if set, returns the value to use while the files are invalid. lastValid is that of their last valid
+	// state. contents is nil if they have been unreadable for unreadableTimeout.
+	restrict func(lastValid *T, contents [][]byte) *T
+	value    atomic.Pointer[T]
 
-	mutex    sync.Mutex
-	readTime time.Time
-	contents [][]byte
+	mutex sync.Mutex
+	// readTime is the time of the last attempt to read the files, and readableTime that of the last success.
+	readTime, readableTime time.Time
+	// lastValid was parsed from contents.
+	lastValid *T
+	contents  [][]byte
 }
 
 func newReloader[T any](parse func([][]byte) (*T, error), paths ...string) (*reloader[T], error) {
@@ -36,30 +46,38 @@ func (r *reloader[T]) readFiles() error {
 	for index, path := range r.paths {
 		var err error
 		if contents[index], err = os.ReadFile(path); err != nil {
+			if r.restrict != nil && time.Since(r.readableTime) >= unreadableTimeout {
+				r.value.Store(r.restrict(r.lastValid, nil))
+			}
 			return err
 		}
 		contents[index] = bytes.TrimPrefix(contents[index], []byte("\ufeff"))
 	}
-	if slices.EqualFunc(contents, r.contents, bytes.Equal) {
-		return nil
+	r.readableTime = r.readTime
+	if !slices.EqualFunc(contents, r.contents, bytes.Equal) {
+		value, err := r.parse(contents)
+		if err != nil {
+			if r.restrict != nil {
+				r.value.Store(r.restrict(r.lastValid, contents))
+			}
+			return err
+		}
+		r.lastValid, r.contents = value, contents
 	}
-	value, err := r.parse(contents)
-	if err != nil {
-		return err
-	}
-	if r.value.Swap(value) != nil {
+	if previous := r.value.Swap(r.lastValid); previous != nil && previous != r.lastValid {
 		slog.Info("reloaded credentials", "paths", r.paths)
 	}
-	r.contents = contents
 	return nil
 }
 
 // getValue returns the current value. Files that cannot be parsed, such as a certificate whose key
-// has not been replaced yet, leave the previous value in effect.
+// has not been replaced yet, leave the previous value in effect unless r.restrict is set.
 func (r *reloader[T]) getValue() *T {
 	if r.mutex.TryLock() {
 		if time.Since(r.readTime) >= reloadInterval {
-			if err := r.readFiles(); err != nil {
+			if err := r.readFiles(); err != nil && r.restrict != nil {
+				slog.Error("cannot reload credentials; only the unchanged ones stay valid", "paths", r.paths, "error", err)
+			} else if err != nil {
 				slog.Error("cannot reload credentials; keeping the previous ones", "paths", r.paths, "error", err)
 			}
 		}

@@ -7,8 +7,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,6 +47,8 @@ const (
 	minTokenBytes = 16
 )
 
+var commentedPrefixPattern = regexp.MustCompile(`(?i)prefix\s*=`)
+
 // principalTable is keyed by digest, so the duration of a lookup reveals nothing about a token.
 type principalTable map[[sha256.Size]byte]*Principal
 
@@ -54,24 +58,57 @@ type Tokens struct{ principals *reloader[principalTable] }
 // LoadTokens reads a token file. Each line is a role, either "sha256:" with the hexadecimal digest of
 // a token or the token itself, and any number of "prefix=" with a percent-encoded key prefix. Text
 // after "#" is a comment. A comment in double quotes names the token in logs.
+// A file that becomes invalid later still revokes tokens, but grants nothing.
 func LoadTokens(path string) (*Tokens, error) {
 	principals, err := newReloader(func(contents [][]byte) (*principalTable, error) {
-		text, err := textfile.Decode(contents[0])
+		table, err := parseTokenFile(contents[0])
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		table := principalTable{}
-		for index, line := range strings.Split(text, "\n") {
-			if err := table.parseLine(line); err != nil {
-				return nil, fmt.Errorf("%s line %d: %w", path, index+1, err)
-			}
+			return nil, fmt.Errorf("%s %w", path, err)
 		}
 		return &table, nil
 	}, path)
 	if err != nil {
 		return nil, err
 	}
+	principals.restrict = selectUnchangedTokens
 	return &Tokens{principals: principals}, nil
+}
+
+// parseTokenFile returns the first error, and in any case the tokens that occur on valid lines only.
+func parseTokenFile(content []byte) (principalTable, error) {
+	text, err := textfile.Decode(content)
+	table, invalidFields := principalTable{}, []string(nil)
+	for index, line := range strings.Split(text, "\n") {
+		if lineErr := table.parseLine(line); lineErr != nil {
+			err = cmp.Or(err, fmt.Errorf("line %d: %w", index+1, lineErr))
+			invalidFields = append(invalidFields, strings.Fields(line)...)
+		}
+	}
+	for _, field := range invalidFields {
+		if digest, digestErr := parseDigest(field); digestErr == nil {
+			delete(table, digest)
+		}
+	}
+	return table, err
+}
+
+// selectUnchangedTokens returns the tokens of lastValid to which the invalid file in contents gives the same rights.
+// It adds none, because the invalid line may be the restriction of a new token.
+func selectUnchangedTokens(lastValid *principalTable, contents [][]byte) *principalTable {
+	table, _ := parseTokenFile(slices.Concat(contents...))
+	maps.DeleteFunc(table, func(digest [sha256.Size]byte, principal *Principal) bool {
+		previous := (*lastValid)[digest]
+		return previous == nil || previous.Role != principal.Role || !reflect.DeepEqual(previous.ranges, principal.ranges)
+	})
+	return &table
+}
+
+// ValidateComment returns an error if the comment of a token looks like a prefix, which would restrict nothing.
+func ValidateComment(comment string) error {
+	if commentedPrefixPattern.MatchString(comment) {
+		return fmt.Errorf("comment contains %s, which has no effect there; a prefix must precede the #", prefixField)
+	}
+	return nil
 }
 
 // parseLine quotes nothing from line in its errors, because any field may be a misplaced secret.
@@ -95,7 +132,7 @@ func (t principalTable) parseLine(line string) error {
 		return err
 	}
 	prefixes, err := parsePrefixes(fields[2:])
-	if err = cmp.Or(err, ValidatePrefixes(role, prefixes)); err != nil {
+	if err = cmp.Or(err, ValidatePrefixes(role, prefixes), ValidateComment(comment)); err != nil {
 		return err
 	}
 	name := fmt.Sprintf("%s%x", digestPrefix, digest[:4])

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -40,4 +42,81 @@ func TestTokenWithTwoRolesIsRefused(t *testing.T) {
 	token, line := GenerateToken(RoleReadOnly)
 	_, err := loadTokenText(t, line+"\nadmin "+token)
 	require.ErrorContains(t, err, "line 2: token has role admin, but role read-only on an earlier line")
+}
+
+func TestPrefixInCommentIsRefused(t *testing.T) {
+	_, line := GenerateToken(RoleReadWrite)
+	for _, comment := range []string{`# "shop" prefix=shop/`, `# ""prefix=shop/`, "#prefix=a", "# shop Prefix = a"} {
+		_, err := loadTokenText(t, line+" "+comment)
+		require.ErrorContains(t, err, "line 1: comment contains prefix=", comment)
+	}
+	_, err := loadTokenText(t, "# "+line+" prefix=a/\n"+line+" prefix=a/ # the prefix of the shop")
+	require.NoError(t, err)
+}
+
+// reloadedTokens is a token file that a test in a synctest bubble changes.
+type reloadedTokens struct {
+	t      *testing.T
+	path   string
+	tokens *Tokens
+}
+
+func newReloadedTokens(t *testing.T, lines ...string) *reloadedTokens {
+	r := &reloadedTokens{t: t, path: filepath.Join(t.TempDir(), "tokens")}
+	r.writeLines(lines...)
+	var err error
+	r.tokens, err = LoadTokens(r.path)
+	require.NoError(t, err)
+	return r
+}
+
+func (r *reloadedTokens) writeLines(lines ...string) {
+	require.NoError(r.t, os.WriteFile(r.path, []byte(strings.Join(lines, "\n")), 0o600))
+	time.Sleep(reloadInterval)
+}
+
+func (r *reloadedTokens) isAccepted(token string) bool {
+	_, refusal := Policy{Tokens: r.tokens}.NewCredential(token).GetPrincipal()
+	return refusal == nil
+}
+
+func TestInvalidTokenFileRevokesAndGrantsNothing(t *testing.T) {
+	keptToken, keptLine := GenerateToken(RoleReadWrite)
+	token, line := GenerateToken(RoleReadWrite)
+	newToken, newLine := GenerateToken(RoleReadWrite)
+	for name, lines := range map[string][]string{
+		"deleted line":        {"invalid"},
+		"invalid role":        {"revoked-" + line},
+		"prefix in comment":   {line + ` # "shop" prefix=shop/`},
+		"added prefix":        {"invalid", line + " prefix=shop/"},
+		"lower role":          {"invalid", "read-only " + token},
+		"contradicting lines": {line, line + " prefix=shop/"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			file := newReloadedTokens(t, keptLine, line)
+			file.writeLines(append(lines, keptLine, newLine)...)
+			require.False(t, file.isAccepted(token), name)
+			require.False(t, file.isAccepted(newToken), name)
+			time.Sleep(time.Hour)
+			require.True(t, file.isAccepted(keptToken), name)
+			file.writeLines(keptLine, line)
+			require.True(t, file.isAccepted(token), name)
+		})
+	}
+}
+
+func TestUnreadableTokenFileRevokesEveryToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		token, line := GenerateToken(RoleReadWrite)
+		file := newReloadedTokens(t, line)
+		time.Sleep(time.Hour)
+		require.True(t, file.isAccepted(token))
+		require.NoError(t, os.Remove(file.path))
+		time.Sleep(reloadInterval)
+		require.True(t, file.isAccepted(token), "an editor may be replacing the file")
+		time.Sleep(10 * time.Second)
+		require.False(t, file.isAccepted(token))
+		file.writeLines(line)
+		require.True(t, file.isAccepted(token))
+	})
 }

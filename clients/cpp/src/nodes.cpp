@@ -70,8 +70,8 @@ void NodeSet::Poll(Command command, ResponseCallback on_response) {
   Start(std::move(command), false, kFirstPollTimeout, std::move(on_response));
 }
 
-void NodeSet::Resolve(const std::string& transaction_id, ResponseCallback on_response) {
-  Start(Command().Add("SEQKV.GETOUTCOME", transaction_id), true, kFirstAttemptTimeout, std::move(on_response));
+void NodeSet::Resolve(Command command, ResponseCallback on_response) {
+  Start(std::move(command), true, kFirstAttemptTimeout, std::move(on_response));
 }
 
 Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {

@@ -17,8 +17,8 @@ class NodeSet {
   Transport& GetTransport() { return *transport_; }
   // Repeats command for up to 5 s, which is safe because an ID has one outcome. Any thread may call it.
   void Call(Command command, ResponseCallback on_response);
-  // Is like Call for the outcome query after an unanswered commit, but lasts 30 s and also retries refusals.
-  void Resolve(const std::string& transaction_id, ResponseCallback on_response);
+  // Is like Call for a command that resolves an unanswered commit, but lasts 30 s and also retries refusals.
+  void Resolve(Command command, ResponseCallback on_response);
   // Is like Call for a command that a node answers only after up to 1.5 s.
   void Poll(Command command, ResponseCallback on_response);
 

@@ -66,18 +66,30 @@ void Attempt::Commit() {
   });
 }
 
-void Attempt::SendCommit() {
+Command Attempt::BuildCommit() const {
   Command command;
   command.Add("SEQKV.COMMIT", id_, idempotency_, reads_, conditions_, mutations_);
   if (read_version_) command.Add("READ-VERSION", *read_version_);
-  nodes_->Call(std::move(command), [this, self = shared_from_this()](const Response& response) {
+  return command;
+}
+
+void Attempt::SendCommit() {
+  nodes_->Call(BuildCommit(), [this, self = shared_from_this()](const Response& response) {
     Result result = DecodeResult(response);
     if (result.outcome || (response.error && !response.may_have_run)) return on_end_(std::move(result));
-    nodes_->Resolve(id_, [this, self](const Response& query_response) {
-      Result resolved = DecodeResult(query_response);
-      if (resolved.error) resolved.error = {"OUTCOME_UNKNOWN", resolved.error->message, id_};
-      on_end_(std::move(resolved));
-    });
+    ResolveOutcome(Command().Add("SEQKV.GETOUTCOME", id_), false);
+  });
+}
+
+void Attempt::ResolveOutcome(Command command, bool is_resend) {
+  nodes_->Resolve(std::move(command), [this, self = shared_from_this(), is_resend](const Response& response) {
+    Result result = DecodeResult(response);
+    if (result.error) result.error = {"OUTCOME_UNKNOWN", result.error->message, id_};
+    // A query omits the add results for a token with prefixes. A resend gets them.
+    bool lacks_add_results = has_add_ && result.outcome && result.outcome->status == Status::kCommitted &&
+                             result.outcome->add_results.empty();
+    if (lacks_add_results && !is_resend) return ResolveOutcome(BuildCommit(), true);
+    on_end_(std::move(result));
   });
 }
 
@@ -162,6 +174,7 @@ void Transaction::DeleteRange(std::string_view start, std::string_view end) cons
 void Transaction::Add(std::string_view key, std::int64_t delta, const AddOptions& options) const {
   if (!attempt_->CheckUsable()) return;
   Command& mutations = attempt_->mutations_.Add("ADD", key, delta);
+  attempt_->has_add_ = true;
   if (options.minimum) mutations.Add("MIN", *options.minimum);
   if (options.maximum) mutations.Add("MAX", *options.maximum);
   if (options.clamp) mutations.Add("CLAMP");

@@ -25,7 +25,10 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void End(Result result);
   void Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields);
   void Commit();
+  Command BuildCommit() const;
   void SendCommit();
+  // Ends the attempt with the outcome that command gets, which is a query or, with is_resend, the commit.
+  void ResolveOutcome(Command command, bool is_resend);
 
   std::shared_ptr<NodeSet> nodes_;
   Client::ResultCallback on_end_;
@@ -35,7 +38,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<std::int64_t> read_version_;
   Command idempotency_, reads_, conditions_, mutations_;
   std::unordered_set<std::string> read_keys_, written_keys_;
-  bool deletes_range_ = false;
+  bool deletes_range_ = false, has_add_ = false;
 };
 
 }  // namespace seqkv::internal

@@ -18,7 +18,7 @@ namespace Seqkv
         private readonly CancellationToken cancellation;
         private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
         private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
-        private bool deletesRange, isReading;
+        private bool deletesRange, hasAdd, isReading;
         private volatile bool hasReturned;
         private SeqkvException? readError;
 
@@ -96,6 +96,7 @@ namespace Seqkv
         public void Add(Bytes key, long delta, long? minimum = null, long? maximum = null, bool clamp = false)
         {
             AddWrite("ADD", key).Add(delta);
+            hasAdd = true;
             if (minimum != null) mutations.Add("MIN").Add(minimum.Value);
             if (maximum != null) mutations.Add("MAX").Add(maximum.Value);
             if (clamp) mutations.Add("CLAMP");
@@ -185,10 +186,19 @@ namespace Seqkv
             if (response.Error != null && response.MayHaveRun)
             {
                 var query = new Command().Add("SEQKV.GETOUTCOME").Add(Id);
-                response = await nodes.CallAsync(query, cancellation, isResolving: true).ConfigureAwait(false);
-                if (response.Error != null) throw new OutcomeUnknownException(Id, response.Error);
+                Outcome outcome = await ResolveAsync(query).ConfigureAwait(false);
+                // A query omits the add results for a token with prefixes. A resend gets them.
+                bool lacksAddResults = outcome.Status == Status.Committed && hasAdd && outcome.AddResults.Count == 0;
+                return lacksAddResults ? await ResolveAsync(commit).ConfigureAwait(false) : outcome;
             }
             return new Outcome(response.GetReplyOrThrow());
+        }
+
+        private async Task<Outcome> ResolveAsync(Command command)
+        {
+            Response response = await nodes.CallAsync(command, cancellation, isResolving: true).ConfigureAwait(false);
+            if (response.Error != null) throw new OutcomeUnknownException(Id!, response.Error);
+            return new Outcome(response.Reply);
         }
     }
 }

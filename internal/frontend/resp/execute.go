@@ -121,7 +121,7 @@ func (c *connection) commitAndResolve(transaction *txn.Transaction) (*txn.Outcom
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.resolveTimeout)
 	defer cancel()
 	for {
-		outcome, queryErr := c.session.GetOutcome(ctx, *id)
+		outcome, queryErr := c.session.GetOwnOutcome(ctx, *id)
 		if queryErr == nil {
 			return outcome, nil
 		}

@@ -160,6 +160,16 @@ func TestUnknownOutcome(t *testing.T) {
 	require.Contains(t, client.call("SEQKV.GETOUTCOME "+strings.Fields(replies[3])[2][:36]), "$COMMITTED")
 }
 
+func TestScopedTokenGetsResolvedIncrement(t *testing.T) {
+	token, line := security.GenerateToken(security.RoleReadWrite, "n")
+	policy, _ := frontendtest.NewPolicy(t, line)
+	database := &faultyDatabase{Database: seqkvtest.StartCluster(t).DB}
+	client := connect(t, startServer(t, policy, database).address)
+	require.Equal(t, "+OK", client.call("AUTH "+token))
+	database.losesCommits.Store(true)
+	require.Equal(t, ":1", client.call("INCR n"))
+}
+
 func TestWatch(t *testing.T) {
 	database := &faultyDatabase{Database: seqkvtest.StartCluster(t).DB}
 	client := connect(t, startServer(t, security.Policy{}, database).address)

@@ -58,6 +58,7 @@ class Transaction:
         self._mutations: list[Argument] = []
         self._written_keys: set[bytes] = set()
         self._deletes_range = False
+        self._has_add = False
         self._error: Error | None = None
         self._is_reading = False
         self._has_returned = False
@@ -129,6 +130,7 @@ class Transaction:
         A sum outside the bounds fails the transaction, or with `clamp` stops at the bound.
         """
         self._write("ADD", key, delta)
+        self._has_add = True
         if minimum is not None:
             self._mutations += ("MIN", minimum)
         if maximum is not None:
@@ -215,16 +217,23 @@ class Transaction:
         try:
             return decode_outcome(self._nodes.call(["SEQKV.COMMIT", transaction_id, *statements]))
         except UnansweredError:
-            return self._resolve_outcome(transaction_id)
+            return self._resolve_outcome(transaction_id, statements)
         except RefusedError:
             raise
         except Exception as error:
             # For example, a signal handler has raised a timeout.
             raise OutcomeUnknownError(transaction_id, error) from error
 
-    def _resolve_outcome(self, transaction_id: str) -> Outcome:
+    def _resolve_outcome(self, transaction_id: str, statements: list[Argument]) -> Outcome:
+        def call(name: str, *arguments: Argument) -> Outcome:
+            command = [name, transaction_id, *arguments]
+            return decode_outcome(self._nodes.call(command, RESOLVE_TIMEOUT, RESOLVE_RETRY_REASONS))
+
         try:
-            reply = self._nodes.call(["SEQKV.GETOUTCOME", transaction_id], RESOLVE_TIMEOUT, RESOLVE_RETRY_REASONS)
-            return decode_outcome(reply)
+            outcome = call("SEQKV.GETOUTCOME")
+            if outcome.status is Status.COMMITTED and self._has_add and not outcome.add_results:
+                # A query omits the add results for a token with prefixes. A resend gets them.
+                return call("SEQKV.COMMIT", *statements)
+            return outcome
         except Exception as error:
             raise OutcomeUnknownError(transaction_id, error) from error
