@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
-	"slices"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,14 +36,12 @@ const (
 	// pollInterval separates two checks of how far the log has been archived.
 	pollInterval = 50 * time.Millisecond
 	retryDelay   = time.Second
-	// maxMaintenanceInterval separates two listings of the archive.
-	maxMaintenanceInterval = 10 * time.Minute
 )
 
 var (
 	writtenBytes = metrics.NewCounter("seqkv_archive_written_bytes_total", "Compressed bytes written to the archive.")
 	gapCount     = metrics.NewCounter("seqkv_archive_gaps_total",
-		"Times that the archiver fell behind the retained log.")
+		"Times that the archiver fell behind the retained log, or the archive lost objects that a restore needs.")
 	lagSeconds = metrics.NewGauge("seqkv_archive_lag_seconds",
 		"Time since the last moment whose acknowledged commits are all in the archive.")
 	hasBase = metrics.NewGauge("seqkv_archive_has_base", "1 if a complete base and the log reach the present.")
@@ -79,52 +77,65 @@ type Archiver struct {
 	cluster Cluster
 	// archived is the end of the last segment.
 	archived atomic.Pointer[Position]
-	// coveredTime is the last time whose acknowledged commits are all archived.
+	// coveredTime is the last time whose acknowledged commits are all archived, or nil if that is unknown.
 	coveredTime atomic.Pointer[time.Time]
-	hasBase     atomic.Bool
+	// inventory is nil before the first listing, and after the loss of an object.
+	inventory atomic.Pointer[inventory]
+	// listingError is set while inventory cannot be confirmed.
+	listingError  atomic.Pointer[error]
+	listingSignal chan struct{}
+	catalogs      chan *catalog
+
+	// trackInventory owns these fields while it runs.
+	hadBase bool
+	// minRetainedSequence is a batch before which the stores are known to have no log.
+	minRetainedSequence uint64
 }
 
 // NewArchiver returns an Archiver that does nothing until Run.
 func NewArchiver(cluster Cluster, objects objectstore.Store, config Config) *Archiver {
 	config.partBytes = cmp.Or(config.partBytes, defaultPartBytes)
-	a := &Archiver{repository: repository{objects: objects}, config: config, cluster: cluster}
-	a.coveredTime.Store(new(time.Now()))
-	return a
+	return &Archiver{
+		repository: repository{objects: objects}, config: config, cluster: cluster,
+		listingSignal: make(chan struct{}, 1), catalogs: make(chan *catalog),
+	}
 }
 
-func (a *Archiver) getLag() time.Duration { return time.Since(*a.coveredTime.Load()) }
+// getLagSeconds returns infinity while the lag is unknown.
+func (a *Archiver) getLagSeconds() float64 {
+	if coveredTime := a.coveredTime.Load(); coveredTime != nil {
+		return time.Since(*coveredTime).Seconds()
+	}
+	return math.Inf(1)
+}
 
 // CheckReady returns nil if the archive can restore a state that is at most MaxLag old.
 func (a *Archiver) CheckReady() error {
-	if !a.hasBase.Load() {
-		return errors.New("the archive has no complete base that its log continues")
-	} else if lag := a.getLag(); lag > MaxLag {
-		return fmt.Errorf("the archive is %s behind, limit is %s", lag.Round(time.Second), MaxLag)
+	if err := a.checkRestorable(); err != nil {
+		return err
+	} else if lag := a.getLagSeconds(); lag > MaxLag.Seconds() {
+		return fmt.Errorf("the archive is %.0fs behind, limit is %s", lag, MaxLag)
 	}
 	return nil
 }
 
 // Run archives until ctx ends, and then returns nil. Once it has started, it retries every failure that can pass.
 func (a *Archiver) Run(ctx context.Context) error {
-	start, err := a.claimDestination(ctx)
-	if err != nil {
+	reportContext, stopReporting := context.WithCancel(ctx)
+	var reporting sync.WaitGroup
+	reporting.Go(func() { a.reportMetrics(reportContext) })
+	defer func() { stopReporting(); reporting.Wait() }()
+	if err := a.findStart(ctx); err != nil {
 		return err
 	}
 	for {
-		a.archived.Store(&start)
-		a.setHasBase(false)
-		group, groupContext := errgroup.WithContext(ctx)
-		for _, task := range []func(context.Context) error{a.archiveLog, a.maintainBases, a.trackHead, a.reportLag} {
-			group.Go(func() error { return task(groupContext) })
-		}
-		if err = group.Wait(); errors.Is(err, txn.ErrHistoryTruncated) {
-			gapCount.Inc()
-			slog.Error("THE ARCHIVE HAS A GAP: the stores no longer have its next batch. "+
-				"Nothing later can be restored until a new base is complete", "last", *a.archived.Load(), "cause", err)
-			err = retry(ctx, "read the version", func() (err error) {
-				start, err = a.fetchHead(ctx)
-				return err
-			})
+		err := a.runTasks(ctx)
+		if errors.Is(err, errObjectLost) {
+			// The tasks restart, since a base in progress may have lost parts too.
+			slog.Error("archiver will check and repair the archive", "error", err)
+			err = nil
+		} else if errors.Is(err, txn.ErrHistoryTruncated) {
+			err = a.skipTruncatedLog(ctx, err)
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -134,15 +145,55 @@ func (a *Archiver) Run(ctx context.Context) error {
 	}
 }
 
-// retry repeats attempt until it succeeds, ctx ends, or the cluster refuses it for good.
+func (a *Archiver) runTasks(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.archiveLog(ctx, *a.archived.Load(), math.MaxUint64, a.setArchived) })
+	for _, task := range []func(context.Context) error{
+		a.trackHead, a.trackInventory, a.maintainBases, a.enforceRetention,
+	} {
+		group.Go(func() error { return task(ctx) })
+	}
+	defer a.inventory.Store(nil)
+	return group.Wait()
+}
+
+func (a *Archiver) setArchived(end Position) { a.archived.Store(&end) }
+
+// skipTruncatedLog continues after the last segment, which another archiver may have written, or else after a gap.
+func (a *Archiver) skipTruncatedLog(ctx context.Context, cause error) error {
+	last := *a.archived.Load()
+	a.minRetainedSequence = last.Sequence + 1
+	segments, err := a.listSegments(ctx, last.Sequence+1)
+	if err == nil && len(segments) > 0 {
+		a.setArchived(segments[len(segments)-1].end)
+		return nil
+	}
+	a.hadBase = false
+	reportGap("the stores no longer have its next batch after "+last.String(), errors.Join(cause, err))
+	return retry(ctx, "read the version", func() error {
+		head, err := a.fetchHead(ctx)
+		if err == nil {
+			a.setArchived(head)
+		}
+		return err
+	})
+}
+
+func reportGap(reason string, cause error) {
+	gapCount.Inc()
+	slog.Error("THE ARCHIVE HAS A GAP: nothing later can be restored until a new base is complete",
+		"reason", reason, "cause", cause)
+}
+
+// retry repeats attempt until it succeeds, ctx ends, or it fails in a way that Run must handle.
 func retry(ctx context.Context, action string, attempt func() error) error {
 	for {
 		err := attempt()
 		if err == nil || ctx.Err() != nil || errors.Is(err, txn.ErrPermissionDenied) ||
-			errors.Is(err, txn.ErrIncompatible) {
+			errors.Is(err, txn.ErrIncompatible) || errors.Is(err, errForeignDestination) || errors.Is(err, errObjectLost) {
 			return err
 		}
-		slog.Warn("archiver will try again to "+action, "error", err)
+		slog.Warn("will try again to "+action, "error", err)
 		if !wakeup.Sleep(ctx, retryDelay) {
 			return ctx.Err()
 		}
@@ -155,47 +206,43 @@ func (a *Archiver) fetchHead(ctx context.Context) (Position, error) {
 	return Position{Sequence: result.GetSequence(), Version: result.GetVersion(), Time: now}, err
 }
 
-// claimDestination reserves the object store for this cluster, and returns where its log continues.
-func (a *Archiver) claimDestination(ctx context.Context) (Position, error) {
+// findStart sets the position at which the log continues, and the lag. It lists nothing if the
+// destination has a head of this cluster, because the listing of a large archive takes minutes.
+func (a *Archiver) findStart(ctx context.Context) error {
 	status, err := a.cluster.GetStatus(ctx)
 	if err != nil {
-		return Position{}, err
+		return err
 	} else if status.GetState().GetRestoring() {
-		return Position{}, errRestoring
+		return errRestoring
 	}
 	a.clusterID = status.ClusterId
-	marker := path.Join(clusterDirectory, a.clusterID)
-	names, err := a.objects.List(ctx, clusterDirectory)
-	if err == nil && len(names) == 0 {
-		// Of two clusters that claim at once, at least one sees the other's marker.
-		if err = a.objects.Put(ctx, marker, nil); err == nil {
-			names, err = a.objects.List(ctx, clusterDirectory)
-		}
-		if len(names) > 1 {
-			err = a.objects.Delete(ctx, marker)
-		}
+	var start Position
+	if err = a.getJSON(ctx, headName, &start); errors.Is(err, ErrDamaged) {
+		start, err = a.findStartWithoutHead(ctx)
 	}
 	if err != nil {
-		return Position{}, fmt.Errorf("cannot use the destination: %w", err)
-	} else if !slices.Equal(names, []string{marker}) {
-		return Position{}, fmt.Errorf("the destination has %q, and this is cluster %s; use a new one",
-			names, a.clusterID)
+		return err
+	}
+	a.setArchived(start)
+	age := time.Duration(max(a.cluster.Now()-start.Time, 0)) * time.Microsecond
+	a.coveredTime.Store(new(time.Now().Add(-age)))
+	return nil
+}
+
+func (a *Archiver) findStartWithoutHead(ctx context.Context) (Position, error) {
+	if err := a.claimDestination(ctx); err != nil {
+		return Position{}, err
 	}
 	c, err := a.loadCatalog(ctx)
 	if err != nil {
 		return Position{}, err
+	} else if len(c.segments) > 0 {
+		return c.segments[len(c.segments)-1].end, nil
+	} else if len(c.bases) > 0 {
+		// The base of an idle cluster may have no segment after it.
+		return c.bases[len(c.bases)-1].Start, nil
 	}
-	// The base of an idle cluster may have no segment after it.
-	var ends []Position
-	for _, base := range slices.Concat(c.bases, c.unfinished) {
-		ends = append(ends, base.Start)
-	}
-	if len(c.segments) > 0 {
-		ends = append(ends, c.segments[len(c.segments)-1].end)
-	} else if len(ends) == 0 {
-		return a.fetchHead(ctx)
-	}
-	return slices.MaxFunc(ends, func(a, b Position) int { return cmp.Compare(a.Sequence, b.Sequence) }), nil
+	return a.fetchHead(ctx)
 }
 
 func (a *Archiver) waitUntilArchived(ctx context.Context, sequence uint64) error {
@@ -215,6 +262,8 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 			head, err := a.fetchHead(ctx)
 			if err != nil {
 				return err
+			} else if err := a.probeObjects(ctx); err != nil {
+				return err
 			} else if err := a.waitUntilArchived(ctx, head.Sequence); err != nil {
 				return err
 			}
@@ -230,17 +279,13 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 	}
 }
 
-func (a *Archiver) reportLag(ctx context.Context) error {
-	for wakeup.Sleep(ctx, segmentInterval/4) {
-		lagSeconds.Set(a.getLag().Seconds())
-	}
-	return ctx.Err()
-}
-
-func (a *Archiver) setHasBase(isComplete bool) {
-	a.hasBase.Store(isComplete)
-	hasBase.Set(0)
-	if isComplete {
-		hasBase.Set(1)
+func (a *Archiver) reportMetrics(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, segmentInterval/4) {
+		lagSeconds.Set(a.getLagSeconds())
+		if a.checkRestorable() == nil {
+			hasBase.Set(1)
+		} else {
+			hasBase.Set(0)
+		}
 	}
 }

@@ -31,9 +31,13 @@ func openDirectory(t *testing.T) objectstore.Store {
 }
 
 func startArchiver(t *testing.T, cluster Cluster, objects objectstore.Store, config Config) (stop func()) {
+	return runArchiver(t, NewArchiver(cluster, objects, config))
+}
+
+func runArchiver(t *testing.T, archiver *Archiver) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var task sync.WaitGroup
-	task.Go(func() { assert.NoError(t, NewArchiver(cluster, objects, config).Run(ctx)) })
+	task.Go(func() { assert.NoError(t, archiver.Run(ctx)) })
 	stop = func() {
 		cancel()
 		task.Wait()
@@ -159,8 +163,9 @@ func TestLosersOfCutBatchAreDropped(t *testing.T) {
 // hookedCluster lets a test intercept the requests of an archiver.
 type hookedCluster struct {
 	Cluster
-	beforePages  func(ctx context.Context, request *pb.PageRequest)
-	beforeFollow func() error
+	beforePages func(ctx context.Context, request *pb.PageRequest)
+	// minSequence is the first batch after which the stores can be followed.
+	minSequence atomic.Uint64
 }
 
 func (c *hookedCluster) ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error {
@@ -171,12 +176,18 @@ func (c *hookedCluster) ReadPages(ctx context.Context, request *pb.PageRequest, 
 }
 
 func (c *hookedCluster) FollowChanges(ctx context.Context, sequence uint64, emit func(*pb.ChangeBatch) error) error {
-	if c.beforeFollow != nil {
-		if err := c.beforeFollow(); err != nil {
-			return err
-		}
+	if sequence < c.minSequence.Load() {
+		return txn.ErrHistoryTruncated
 	}
 	return c.Cluster.FollowChanges(ctx, sequence, emit)
+}
+
+// truncateLog makes c refuse to follow from any batch before the current one.
+func (c *hookedCluster) truncateLog(t *testing.T) *hookedCluster {
+	result, err := c.Read(t.Context(), &pb.ReadRequest{})
+	require.NoError(t, err)
+	c.minSequence.Store(result.Sequence)
+	return c
 }
 
 func TestBaseResumesWhileKeysChange(t *testing.T) {
@@ -314,13 +325,7 @@ func TestGapStartsNewBase(t *testing.T) {
 	stop()
 	lost := source.put("key", "lost")
 	source.put("other", "lost")
-	var callCount atomic.Int32
-	startArchiver(t, &hookedCluster{Cluster: source.client, beforeFollow: func() error {
-		if callCount.Add(1) == 1 {
-			return txn.ErrHistoryTruncated
-		}
-		return nil
-	}}, objects, testConfig)
+	startArchiver(t, (&hookedCluster{Cluster: source.client}).truncateLog(t), objects, testConfig)
 	waitForVersion(t, objects, lost.Version+1)
 	waitForVersion(t, objects, source.put("key", "after").Version)
 	require.Equal(t, state{"key": "4:after", "other": "3:lost"}, replayState(t, objects, RestorePoint{}, 1))
@@ -379,7 +384,7 @@ func TestOutageOfDestinationShowsAsLag(t *testing.T) {
 
 	objects.isFailing.Store(true)
 	outcome := source.put("key", "value")
-	require.Eventually(t, func() bool { return archiver.getLag() > MaxLag }, time.Minute, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return archiver.getLagSeconds() > MaxLag.Seconds() }, time.Minute, 20*time.Millisecond)
 	require.ErrorContains(t, archiver.CheckReady(), "behind")
 	objects.isFailing.Store(false)
 	require.Eventually(t, isReady, time.Minute, 20*time.Millisecond)

@@ -82,7 +82,7 @@ func TestBucketRestoresByTimeAndRefusesDamage(t *testing.T) {
 	options.SecretAccessKey = "wrong"
 	objects, err = objectstore.Open("s3://archive/game", options)
 	require.NoError(t, err)
-	_, err = objects.List(t.Context(), logDirectory)
+	_, err = objects.List(t.Context(), logDirectory, "")
 	require.ErrorContains(t, err, "signature")
 	options.SecretAccessKey = ""
 	_, err = objectstore.Open("s3://archive/game", options)

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -29,7 +28,8 @@ const (
 	manifestName = "manifest"
 	progressName = "progress"
 
-	segmentNameFormat = logDirectory + "/%020d-%d-%d-%d-%d-%d"
+	segmentPrefixFormat = logDirectory + "/%020d"
+	segmentNameFormat   = segmentPrefixFormat + "-%d-%d-%d-%d-%d"
 )
 
 // Position is the state after one batch.
@@ -89,19 +89,6 @@ type catalog struct {
 	damage error
 }
 
-// openRepository returns the repository of the one cluster that is archived in objects.
-func openRepository(ctx context.Context, objects objectstore.Store) (*repository, error) {
-	names, err := objects.List(ctx, clusterDirectory)
-	if err != nil {
-		return nil, err
-	}
-	if len(names) != 1 {
-		return nil, fmt.Errorf("location is not an archive: it has %d objects in %s/, expected 1",
-			len(names), clusterDirectory)
-	}
-	return &repository{objects: objects, clusterID: path.Base(names[0])}, nil
-}
-
 func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	c := &catalog{baseObjects: map[string][]string{}}
 	// The head and the manifests are written after the segments that they rely on, so they are read before.
@@ -111,18 +98,33 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	if err := r.loadBases(ctx, c); err != nil {
 		return nil, err
 	}
-	names, err := r.objects.List(ctx, logDirectory)
-	if err != nil {
+	var err error
+	if c.segments, err = r.listSegments(ctx, 0); err != nil {
 		return nil, err
+	} else if len(c.segments) > 0 {
+		c.raiseHead(c.segments[len(c.segments)-1].end)
 	}
+	return c, nil
+}
+
+// listSegments returns the segments that end at minSequence or later, ordered by their end.
+func (r *repository) listSegments(ctx context.Context, minSequence uint64) (segments []segment, err error) {
+	names, err := r.objects.List(ctx, logDirectory, fmt.Sprintf(segmentPrefixFormat, minSequence))
 	slices.Sort(names)
 	for _, name := range names {
 		if s, isValid := parseSegmentName(name); isValid {
-			c.segments = append(c.segments, s)
-			c.raiseHead(s.end)
+			segments = append(segments, s)
 		}
 	}
-	return c, nil
+	return segments, err
+}
+
+func (c *catalog) countObjects() int {
+	count := len(c.segments)
+	for _, names := range c.baseObjects {
+		count += len(names)
+	}
+	return count
 }
 
 func (c *catalog) raiseHead(position Position) {
@@ -132,7 +134,7 @@ func (c *catalog) raiseHead(position Position) {
 }
 
 func (r *repository) loadBases(ctx context.Context, c *catalog) error {
-	names, err := r.objects.List(ctx, baseDirectory)
+	names, err := r.objects.List(ctx, baseDirectory, "")
 	if err != nil {
 		return err
 	}

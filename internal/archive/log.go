@@ -19,15 +19,17 @@ const (
 	maxQueuedSegments = 4
 )
 
+var errLastBatch = errors.New("last batch is received")
+
 // queuedSegment is a segment whose object arrives on data.
 type queuedSegment struct {
 	segment
 	data chan []byte
 }
 
-func (a *Archiver) archiveLog(ctx context.Context) error {
+// archiveLog writes the batches after start through lastSequence, and passes the end of each segment to onWritten.
+func (a *Archiver) archiveLog(ctx context.Context, start Position, lastSequence uint64, onWritten func(Position)) error {
 	batches, segments := make(chan *pb.ChangeBatch, maxQueuedBatches), make(chan queuedSegment, maxQueuedSegments)
-	start := *a.archived.Load()
 	group, ctx := errgroup.WithContext(ctx)
 	// An error of these two stages leaves the later ones running, so what was received is written.
 	followContext, stopFollowing := context.WithCancel(ctx)
@@ -37,11 +39,17 @@ func (a *Archiver) archiveLog(ctx context.Context) error {
 		followErr = a.cluster.FollowChanges(followContext, start.Sequence, func(batch *pb.ChangeBatch) error {
 			select {
 			case batches <- batch:
-				return nil
 			case <-followContext.Done():
 				return followContext.Err()
 			}
+			if batch.Sequence >= lastSequence {
+				return errLastBatch
+			}
+			return nil
 		})
+		if errors.Is(followErr, errLastBatch) {
+			followErr = nil
+		}
 		return nil
 	})
 	group.Go(func() error {
@@ -50,7 +58,7 @@ func (a *Archiver) archiveLog(ctx context.Context) error {
 		cutErr = a.cutSegments(start, batches, segments)
 		return nil
 	})
-	group.Go(func() error { return a.writeSegments(ctx, segments, stopFollowing) })
+	group.Go(func() error { return a.writeSegments(ctx, segments, onWritten, stopFollowing) })
 	err := group.Wait()
 	return errors.Join(err, cutErr, followErr)
 }
@@ -91,7 +99,9 @@ func (a *Archiver) cutSegments(
 }
 
 // writeSegments writes segments until that closes. After a failure it calls stop and discards the rest.
-func (a *Archiver) writeSegments(ctx context.Context, segments <-chan queuedSegment, stop func()) (err error) {
+func (a *Archiver) writeSegments(
+	ctx context.Context, segments <-chan queuedSegment, onWritten func(Position), stop func(),
+) (err error) {
 	for queued := range segments {
 		if err != nil {
 			continue
@@ -104,7 +114,7 @@ func (a *Archiver) writeSegments(ctx context.Context, segments <-chan queuedSegm
 		if err != nil {
 			stop()
 		} else {
-			a.archived.Store(&queued.end)
+			onWritten(queued.end)
 		}
 	}
 	return err

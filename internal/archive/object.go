@@ -27,6 +27,9 @@ const (
 	maxObjectBytes = 1 << 30
 	// prefetchCount is the number of objects that are fetched and decoded at a time.
 	prefetchCount = 6
+	// maxReadAttempts limits the reads of an object that fails its checksum. A response without a length
+	// can be truncated without an error.
+	maxReadAttempts = 3
 )
 
 // The constructors fail only for invalid options.
@@ -68,7 +71,11 @@ func (r *repository) putRecords(ctx context.Context, name string, records []byte
 }
 
 func (r *repository) putObject(ctx context.Context, name string, data []byte) error {
-	if err := r.objects.Put(ctx, name, data); err != nil {
+	put := r.objects.Put
+	if name == headName {
+		put = r.objects.Overwrite
+	}
+	if err := put(ctx, name, data); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	writtenBytes.Add(float64(len(data)))
@@ -79,26 +86,41 @@ func newDamageError(name string, cause error) error {
 	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, cause)
 }
 
+// loadObject returns the first record of an object and the encoding of the others.
+func loadObject(ctx context.Context, objects objectstore.Store, name string) (label, records []byte, err error) {
+	for range maxReadAttempts {
+		var data, content []byte
+		if data, err = objects.Get(ctx, name); errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, newDamageError(name, fs.ErrNotExist)
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		if content, err = decompressObject(data); err == nil {
+			reader := txn.NewReader(content)
+			label = reader.ReadBytes()
+			return label, content[len(content)-reader.Len():], nil
+		}
+	}
+	return nil, nil, newDamageError(name, err)
+}
+
+func decompressObject(data []byte) ([]byte, error) {
+	compressed, hasPreamble := bytes.CutPrefix(data, []byte(objectPreamble))
+	if !hasPreamble || len(compressed) == 0 {
+		return nil, fmt.Errorf("it starts with %.9q, expected %q and a frame", data, objectPreamble)
+	}
+	return getDecompressor().DecodeAll(compressed, nil)
+}
+
 // getRecords passes each record of an object to visit, whose error counts as damage.
 func (r *repository) getRecords(ctx context.Context, name string, visit func(record []byte) error) error {
-	data, err := r.objects.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return newDamageError(name, fs.ErrNotExist)
-	} else if err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
-	compressed, hasPreamble := bytes.CutPrefix(data, []byte(objectPreamble))
-	if !hasPreamble {
-		return newDamageError(name, fmt.Errorf("it starts with %.9q, expected %q", data, objectPreamble))
-	}
-	content, err := getDecompressor().DecodeAll(compressed, nil)
+	label, records, err := loadObject(ctx, r.objects, name)
 	if err != nil {
-		return newDamageError(name, err)
-	}
-	reader := txn.NewReader(content)
-	if label := reader.ReadBytes(); !bytes.Equal(label, r.getLabel(name)) {
+		return err
+	} else if !bytes.Equal(label, r.getLabel(name)) {
 		return newDamageError(name, fmt.Errorf("it was written as %.200q", label))
 	}
+	reader := txn.NewReader(records)
 	for reader.Len() > 0 {
 		record := reader.ReadBytes()
 		if reader.Failed() {

@@ -2,24 +2,49 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+// maxRestoreOutage is how long a restore repeats the read of an object.
+const maxRestoreOutage = 10 * time.Minute
+
+// retryingStore repeats reads whatever their error. The plan has shown that its objects are readable,
+// and a restore that is interrupted must start again with a new cluster.
+type retryingStore struct{ objectstore.Store }
+
+func (s retryingStore) Get(ctx context.Context, name string) (data []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxRestoreOutage)
+	defer cancel()
+	_ = retry(ctx, "read "+name, func() error {
+		if data, err = s.Store.Get(ctx, name); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	return data, err
+}
+
 // Restore writes the state of p into the new cluster behind log, like the function Restore. It folds
 // the log in two buffers of about foldBytes, so that it writes a key once for many changes.
 // The cluster must have version 4, below which stores ignore Dump.Deletions.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
+	retrying := *p
+	retrying.repository = &repository{objects: retryingStore{p.repository.objects}, clusterID: p.ClusterID}
 	source := Summary{Version: p.head.Version, Time: p.head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
 	return runRestore(ctx, log, source, func(r *restorer) error {
-		return p.replay(ctx, foldBytes, progressOutput, r.addChunk)
+		return retrying.replay(ctx, foldBytes, progressOutput, r.addChunk)
 	})
 }
 

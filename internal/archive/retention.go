@@ -3,59 +3,56 @@ package archive
 import (
 	"context"
 	"log/slog"
-	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// maintainBases takes a base whenever one is due, and deletes what the retention period no longer needs.
+// deletionRetryDelay follows a failure to delete, which may be a policy of the destination.
+const deletionRetryDelay = 10 * time.Second
+
+// maintainBases takes a base whenever one is due. Listings that fail or stall do not stop it.
 func (a *Archiver) maintainBases(ctx context.Context) error {
-	for {
-		isTaken := false
-		err := retry(ctx, "maintain the bases", func() (err error) {
-			isTaken, err = a.takeBaseIfDue(ctx)
-			return err
-		})
-		if err != nil {
+	// lastEndTime is the end of the last known base, and at first the start of this function.
+	lastEndTime, completionTime := a.cluster.Now(), time.Time{}
+	for wakeup.Sleep(ctx, pollInterval) {
+		current := a.inventory.Load()
+		// An earlier listing lacks the base that was just taken.
+		isCurrent := current != nil && current.startTime.After(completionTime)
+		if isCurrent && current.base != nil {
+			lastEndTime = current.base.End.Time
+		}
+		now := a.cluster.Now()
+		if (!isCurrent || current.base != nil) && now-lastEndTime < a.config.BaseInterval.Microseconds() {
+			continue
+		}
+		base := newManifest(*a.archived.Load(), now)
+		if isCurrent && current.unfinished != nil &&
+			(current.base == nil || current.unfinished.Directory > current.base.Directory) {
+			base = current.unfinished
+		}
+		if err := retry(ctx, "take a base", func() error { return a.takeBase(ctx, base) }); err != nil {
 			return err
 		}
-		if !isTaken && !wakeup.Sleep(ctx, min(maxMaintenanceInterval, a.config.BaseInterval/4, a.config.Retention/4)) {
+		lastEndTime, completionTime = base.End.Time, time.Now()
+		wakeup.Notify(a.listingSignal)
+	}
+	return ctx.Err()
+}
+
+// enforceRetention deletes from the catalogs of trackInventory. That can take hours, so it delays no other task.
+func (a *Archiver) enforceRetention(ctx context.Context) error {
+	for {
+		select {
+		case c := <-a.catalogs:
+			if err := a.deleteExpired(ctx, c); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot delete expired objects of the archive", "error", err)
+				wakeup.Sleep(ctx, deletionRetryDelay)
+			}
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-}
-
-func (a *Archiver) takeBaseIfDue(ctx context.Context) (isTaken bool, err error) {
-	archived := *a.archived.Load()
-	c, err := a.loadCatalog(ctx)
-	if err != nil {
-		return false, err
-	}
-	if c.damage != nil {
-		slog.Error("the archive has a damaged base", "error", c.damage)
-	}
-	findNewest := func(bases []*manifest) *manifest {
-		for _, base := range slices.Backward(bases) {
-			if c.reaches(base, max(archived.Sequence, base.End.Sequence)) {
-				return base
-			}
-		}
-		return nil
-	}
-	newest := findNewest(c.bases)
-	a.setHasBase(newest != nil)
-	// A destination that refuses deletions must still get its bases.
-	if err := a.deleteExpired(ctx, c); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot delete expired objects of the archive", "error", err)
-	}
-	if newest != nil && a.cluster.Now()-newest.End.Time < a.config.BaseInterval.Microseconds() {
-		return false, nil
-	}
-	base := findNewest(c.unfinished)
-	if base == nil || (newest != nil && base.Directory < newest.Directory) {
-		base = newManifest(archived, a.cluster.Now())
-	}
-	return true, a.takeBase(ctx, base)
 }
 
 // deleteExpired keeps the last base that can restore the start of the retention period, and all that follows it.

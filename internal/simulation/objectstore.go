@@ -43,6 +43,15 @@ func (s *objectStore) Put(_ context.Context, name string, data []byte) error {
 	})
 }
 
+func (s *objectStore) Overwrite(ctx context.Context, name string, data []byte) error {
+	return s.Put(ctx, name, data)
+}
+
+func (s *objectStore) CheckExists(ctx context.Context, name string) error {
+	_, err := s.Get(ctx, name)
+	return err
+}
+
 func (s *objectStore) Get(_ context.Context, name string) (data []byte, err error) {
 	err = s.runCall(func() error {
 		stored, exists := s.objects[name]
@@ -55,9 +64,9 @@ func (s *objectStore) Get(_ context.Context, name string) (data []byte, err erro
 	return data, err
 }
 
-func (s *objectStore) List(_ context.Context, directory string) (names []string, err error) {
+func (s *objectStore) List(_ context.Context, directory, startAfter string) (names []string, err error) {
 	err = s.runCall(func() error {
-		isInDirectory := func(name string) bool { return strings.HasPrefix(name, directory+"/") }
+		isInDirectory := func(name string) bool { return strings.HasPrefix(name, directory+"/") && name > startAfter }
 		names = selectElements(slices.Sorted(maps.Keys(s.objects)), isInDirectory)
 		return nil
 	})

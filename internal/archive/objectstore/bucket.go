@@ -7,16 +7,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
+	"net/http"
 	"net/url"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// requestTimeout limits the transfer of one object, with the client's retries.
-const requestTimeout = 2 * time.Minute
+// clientAttempts lets the client repeat a request in the region that a response names. Other retries are
+// those of runAttempts.
+const clientAttempts = 2
 
 // BucketOptions locate and authenticate to an S3-compatible server. There is no other source of
 // credentials, and in particular no instance metadata service.
@@ -31,10 +34,15 @@ type BucketOptions struct {
 }
 
 type bucket struct {
-	client *minio.Client
-	name   string
+	client    *minio.Client
+	transport *http.Transport
+	timing    retryTiming
+	name      string
 	// prefix is empty or ends with a slash.
 	prefix string
+	// versionIDs maps a name to the version that Overwrite last wrote.
+	versionIDs     sync.Map
+	versionWarning sync.Once
 }
 
 func openBucket(location string, options BucketOptions) (Store, error) {
@@ -53,53 +61,118 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 	} else if options.AccessKeyID == "" || options.SecretAccessKey == "" {
 		return nil, fmt.Errorf("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a credentials file")
 	}
-	client, err := minio.New(endpoint.Host,
-		&minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region})
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport,
+		MaxRetries: clientAttempts,
+	})
 	prefix = strings.Trim(prefix, "/")
 	if prefix != "" {
 		prefix += "/"
 	}
-	return &bucket{client: client, name: name, prefix: prefix}, err
+	return &bucket{client: client, transport: transport, timing: defaultRetryTiming, name: name, prefix: prefix}, err
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	_, err := b.putVersion(ctx, name, data)
 	return err
 }
 
-func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	object, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, err
-	}
-	defer object.Close()
-	data, err := io.ReadAll(object)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
-	}
-	return data, err
+// putVersion returns an empty versionID unless the bucket is versioned.
+func (b *bucket) putVersion(ctx context.Context, name string, data []byte) (versionID string, err error) {
+	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
+		info, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: reportProgress})
+		versionID = info.VersionID
+		return err
+	})
+	return versionID, err
 }
 
-func (b *bucket) List(ctx context.Context, directory string) (names []string, err error) {
-	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}
-	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return nil, object.Err
-		}
-		if !strings.HasSuffix(object.Key, "/") {
-			names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+func (b *bucket) Overwrite(ctx context.Context, name string, data []byte) error {
+	versionID, err := b.putVersion(ctx, name, data)
+	// While versioning is suspended, each write replaces the version "null".
+	if err != nil || versionID == "" || versionID == "null" {
+		return err
+	}
+	if previous, exists := b.versionIDs.Swap(name, versionID); exists && previous != versionID {
+		if err := b.deleteVersion(ctx, name, previous.(string)); err != nil && ctx.Err() == nil {
+			b.versionWarning.Do(func() {
+				slog.Warn("cannot delete old versions; the bucket needs a lifecycle rule for them", "name", name, "error", err)
+			})
 		}
 	}
-	return names, ctx.Err()
+	return nil
+}
+
+func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	var data bytes.Buffer
+	err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data.Reset()
+		_, err = data.ReadFrom(io.TeeReader(body, reportProgress))
+		return err
+	})
+	return data.Bytes(), convertNoSuchKey(name, err)
+}
+
+func (b *bucket) CheckExists(ctx context.Context, name string) error {
+	return convertNoSuchKey(name, b.runAttempts(ctx, func(ctx context.Context, _ progressFunc) error {
+		_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+		return err
+	}))
+}
+
+func convertNoSuchKey(name string, err error) error {
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	return err
+}
+
+// List continues a failed listing after its last name. Attempts that get further do not count as failed,
+// because a listing can have thousands of pages.
+func (b *bucket) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}
+	if startAfter != "" {
+		options.StartAfter = b.prefix + startAfter
+	}
+	for {
+		initialKey := options.StartAfter
+		err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
+			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+				if object.Err != nil {
+					return object.Err
+				}
+				reportProgress()
+				options.StartAfter = max(options.StartAfter, object.Key)
+				if !strings.HasSuffix(object.Key, "/") {
+					names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+				}
+			}
+			return ctx.Err()
+		})
+		if err == nil {
+			return names, nil
+		} else if options.StartAfter == initialKey {
+			return nil, err
+		}
+	}
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	return b.deleteVersion(ctx, name, "")
+}
+
+func (b *bucket) deleteVersion(ctx context.Context, name, versionID string) error {
+	return b.runAttempts(ctx, func(ctx context.Context, _ progressFunc) error {
+		return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: versionID})
+	})
 }

@@ -50,6 +50,10 @@ func (d *directory) Put(ctx context.Context, name string, data []byte) error {
 	return dirsync.Sync(vfs.Default, filepath.Dir(path))
 }
 
+func (d *directory) Overwrite(ctx context.Context, name string, data []byte) error {
+	return d.Put(ctx, name, data)
+}
+
 // writePaced writes data to the empty file at path, and syncs it.
 func writePaced(ctx context.Context, path string, data []byte) (err error) {
 	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -76,7 +80,12 @@ func (d *directory) Get(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(d.getPath(name))
 }
 
-func (d *directory) List(_ context.Context, directory string) (names []string, err error) {
+func (d *directory) CheckExists(_ context.Context, name string) error {
+	_, err := os.Stat(d.getPath(name))
+	return err
+}
+
+func (d *directory) List(_ context.Context, directory, startAfter string) (names []string, err error) {
 	err = fs.WalkDir(os.DirFS(d.root), directory, func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -84,7 +93,9 @@ func (d *directory) List(_ context.Context, directory string) (names []string, e
 		case err != nil || entry.IsDir():
 			return err
 		case !strings.HasPrefix(entry.Name(), temporaryPrefix):
-			names = append(names, name)
+			if name > startAfter {
+				names = append(names, name)
+			}
 		default:
 			if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > maxTemporaryAge {
 				_ = os.Remove(d.getPath(name))

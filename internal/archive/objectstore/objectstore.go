@@ -10,10 +10,14 @@ import (
 type Store interface {
 	// Put creates or replaces an object, atomically and durably.
 	Put(ctx context.Context, name string, data []byte) error
+	// Overwrite is Put for an object that changes often. A versioned bucket does not keep its earlier versions.
+	Overwrite(ctx context.Context, name string, data []byte) error
 	// Get returns an error that matches fs.ErrNotExist for an absent object.
 	Get(ctx context.Context, name string) ([]byte, error)
-	// List returns the names of all objects in directory and below it, in any order.
-	List(ctx context.Context, directory string) ([]string, error)
+	// CheckExists returns an error that matches fs.ErrNotExist for an absent object.
+	CheckExists(ctx context.Context, name string) error
+	// List returns the names of the objects in directory and below it that sort after startAfter, in any order.
+	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	// Delete succeeds also if the object is absent.
 	Delete(ctx context.Context, name string) error
 }

@@ -1,0 +1,171 @@
+// Package s3test has an S3 server in memory whose requests a test can make fail.
+package s3test
+
+import (
+	"bytes"
+	"encoding/xml"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// pageSize is the number of names in one page of a listing.
+const pageSize = 4
+
+// Fault is how the server answers one request.
+type Fault int
+
+const (
+	None Fault = iota
+	// Stall never responds.
+	Stall
+	// StallBody sends half of the body, and then nothing.
+	StallBody
+	// Truncate closes the connection after half of the body.
+	Truncate
+	// TruncateWithoutLength is Truncate for a response without Content-Length, which looks complete.
+	TruncateWithoutLength
+	// Unavailable responds with status 503.
+	Unavailable
+	// Deny responds with status 403.
+	Deny
+)
+
+// MethodList stands for a GET of the bucket.
+const MethodList = "LIST"
+
+// FaultSelector chooses the fault of a request. For MethodList, key is the prefix.
+type FaultSelector func(method, key string) Fault
+
+type version struct {
+	id   string
+	data []byte
+}
+
+// Server has one versioned bucket of any name. It checks no signature.
+type Server struct {
+	URL string
+
+	selectFault atomic.Pointer[FaultSelector]
+	mutex       sync.Mutex
+	objects     map[string][]version
+	putCount    int
+}
+
+// StartServer returns a server on loopback that stops when t ends.
+func StartServer(t testing.TB) *Server {
+	s := &Server{objects: map[string][]version{}}
+	s.SetFaults(func(string, string) Fault { return None })
+	server := httptest.NewServer(http.HandlerFunc(s.serveRequest))
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	s.URL = server.URL
+	return s
+}
+
+// SetFaults applies selectFault to all further requests.
+func (s *Server) SetFaults(selectFault FaultSelector) { s.selectFault.Store(&selectFault) }
+
+// CountVersions returns the number of stored versions of key.
+func (s *Server) CountVersions(key string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.objects[key])
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	method := request.Method
+	_, key, _ := strings.Cut(request.URL.Path[1:], "/")
+	if key == "" {
+		method, key = MethodList, request.URL.Query().Get("prefix")
+	}
+	content, err := io.ReadAll(request.Body)
+	if err == nil && request.Header.Get("X-Amz-Decoded-Content-Length") != "" {
+		content, err = io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(content)))
+	}
+	fault := (*s.selectFault.Load())(method, key)
+	switch {
+	case err != nil || fault == Unavailable:
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	case fault == Deny:
+		writer.WriteHeader(http.StatusForbidden)
+	case fault == Stall:
+		<-request.Context().Done()
+	default:
+		status, body := s.applyRequest(writer.Header(), request, method, key, content)
+		writeResponse(writer, request, fault, status, body)
+	}
+}
+
+func writeResponse(writer http.ResponseWriter, request *http.Request, fault Fault, status int, body []byte) {
+	writer.Header().Set("Last-Modified", "Fri, 08 Jan 2027 00:00:00 GMT")
+	if fault != TruncateWithoutLength {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	if fault != None {
+		body = body[:len(body)/2]
+	}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body)
+	if fault == StallBody && len(body) > 0 && request.Method != http.MethodHead {
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}
+}
+
+func (s *Server) applyRequest(
+	header http.Header, request *http.Request, method, key string, content []byte,
+) (status int, body []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	query, versions := request.URL.Query(), s.objects[key]
+	switch method {
+	case MethodList:
+		return http.StatusOK, s.formatPage(key, max(query.Get("start-after"), query.Get("continuation-token")))
+	case http.MethodPut:
+		s.putCount++
+		s.objects[key] = append(versions, version{id: strconv.Itoa(s.putCount), data: content})
+		header.Set("X-Amz-Version-Id", strconv.Itoa(s.putCount))
+		return http.StatusOK, nil
+	case http.MethodDelete:
+		id := query.Get("versionId")
+		s.objects[key] = slices.DeleteFunc(versions, func(v version) bool { return id == "" || v.id == id })
+		return http.StatusNoContent, nil
+	}
+	if len(versions) == 0 {
+		return http.StatusNotFound, []byte("<Error><Code>NoSuchKey</Code></Error>")
+	}
+	return http.StatusOK, versions[len(versions)-1].data
+}
+
+func (s *Server) formatPage(prefix, startAfter string) []byte {
+	type entry struct{ Key string }
+	var page struct {
+		XMLName               xml.Name `xml:"ListBucketResult"`
+		Contents              []entry
+		IsTruncated           bool
+		NextContinuationToken string
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
+		if key <= startAfter || !strings.HasPrefix(key, prefix) || len(s.objects[key]) == 0 {
+			continue
+		} else if len(page.Contents) == pageSize {
+			page.IsTruncated, page.NextContinuationToken = true, page.Contents[pageSize-1].Key
+			break
+		}
+		page.Contents = append(page.Contents, entry{key})
+	}
+	// The type has no field that fails to marshal.
+	encoded, _ := xml.Marshal(page)
+	return encoded
+}
