@@ -29,6 +29,8 @@ kept apart, which a marker written before a listing does.
 
 Without `head`, an archive that had lost its last segments looked like a complete, shorter one.
 
+[archive-readiness.md](archive-readiness.md) covers faults of the destination.
+
 ## Outcomes at the restore point
 
 Commits after the point must not be reported as committed, and must not be reported as without effect, so they are

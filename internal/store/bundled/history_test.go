@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -40,4 +41,39 @@ func TestLogIsKeptForFeedsWithinLimits(t *testing.T) {
 			require.Greater(t, time.Since(start), test.minAge)
 		})
 	}
+}
+
+func TestLogIsKeptForFeedsAfterAllStoresRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		config.minLogAge, config.FeedRetention = time.Millisecond, time.Hour
+	}))
+	w := c.startWorkload()
+	endFeed := c.processes[0].retention.BeginFeed()
+	c.waitUntil(func() error {
+		for _, process := range c.processes {
+			if !process.directory.HasFeedMarker() {
+				return errors.New("a store has not recorded the feed")
+			}
+		}
+		return nil
+	})
+	endFeed()
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+	for _, process := range c.processes {
+		c.start(process)
+	}
+	c.waitUntilSettled(1)
+	w.Backends = c.getBackends()
+	w.ExceedIdleFeedBytes()
+	for _, process := range c.processes {
+		require.NoError(t, process.Checkpoint(t.Context()))
+	}
+	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
+	time.Sleep(8 * partition.TruncationInterval)
+	_, outcomes, err := w.ReadChanges(c.processes[0], 0)
+	require.NoError(t, err)
+	require.Len(t, outcomes, len(w.Records))
 }

@@ -9,7 +9,7 @@ import (
 func TestCheckFlushed(t *testing.T) {
 	const lsn = 10
 	newReceiver := func(syncState string, priority int, flushLSN int64) walReceiver {
-		return walReceiver{syncState: syncState, priority: priority, flushLSN: flushLSN}
+		return walReceiver{syncState: syncState, priority: priority, flushLSN: flushLSN, isStandby: true}
 	}
 	current, behind := newReceiver("quorum", 1, lsn), newReceiver("quorum", 1, lsn-1)
 	for _, c := range []struct {
@@ -18,6 +18,7 @@ func TestCheckFlushed(t *testing.T) {
 		isConfirmed bool
 	}{
 		{"a", nil, false},
+		{"*", []walReceiver{{syncState: "sync", priority: 1, flushLSN: lsn}}, false},
 		{"a", []walReceiver{newReceiver("async", 0, lsn)}, false},
 		{"ANY 1 (a, b)", []walReceiver{behind, current}, true},
 		{"any 2(a, b, c)", []walReceiver{behind, current, behind}, false},

@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -11,6 +14,10 @@ import (
 
 // maxFeedBytes limits the log that is kept for change feeds.
 const maxFeedBytes = 1 << 30
+
+// feedMarkerStatement creates a flag that is 1 while the log is kept for change feeds. It is a sequence because
+// a new table would stop the subscribers of a publication of all tables. Earlier releases do not refer to it.
+const feedMarkerStatement = `CREATE SEQUENCE IF NOT EXISTS feed_marker MINVALUE 0;`
 
 // logCutoff selects the records that no change feed needs: those through position, and those before time.
 type logCutoff struct{ position, time int64 }
@@ -23,6 +30,31 @@ type feedHold struct {
 	marks []logMark
 	// lastFeedTime is when a gateway last served a feed.
 	lastFeedTime time.Time
+	// startTime is that of this gateway. If hadMarker, the retention starts anew then, because all gateways
+	// may have been down, and no consumer could connect meanwhile.
+	startTime                 time.Time
+	isMarkerLoaded, hadMarker bool
+}
+
+func (h *feedHold) isResuming(retention time.Duration) bool {
+	return h.hadMarker && time.Since(h.startTime) <= retention
+}
+
+func (h *feedHold) isHolding(retention time.Duration) bool {
+	return h.isResuming(retention) || time.Since(h.lastFeedTime) <= retention
+}
+
+// syncMarker reads the feed marker at the first call, and writes it at later ones.
+func (h *feedHold) syncMarker(ctx context.Context, s *session, retention time.Duration) error {
+	err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
+		if h.isMarkerLoaded {
+			batch.Queue(`SELECT setval('feed_marker', $1::boolean::integer)`, h.isHolding(retention))
+		} else {
+			batch.Queue(`SELECT last_value = 1 FROM feed_marker`).QueryRow(scanInto(&h.hadMarker))
+		}
+	})
+	h.isMarkerLoaded = h.isMarkerLoaded || err == nil
+	return err
 }
 
 // updateCutoff must be called at intervals. The bytes that precede the gateway's start are not counted, so the
@@ -36,7 +68,7 @@ func (h *feedHold) updateCutoff(g *Gateway) logCutoff {
 		h.lastFeedTime = time.Now()
 	}
 	limit := int64(maxFeedBytes)
-	if time.Since(h.lastFeedTime) > retention {
+	if !h.isHolding(retention) {
 		limit = store.IdleFeedBytes
 	}
 	current := logMark{position: g.head.Load().position, byteCount: g.readLogBytes.Load()}
@@ -45,7 +77,10 @@ func (h *feedHold) updateCutoff(g *Gateway) logCutoff {
 	for len(h.marks) > maxMarks || (len(h.marks) > 1 && current.byteCount-h.marks[1].byteCount > limit) {
 		h.marks = h.marks[1:]
 	}
-	cutoff := logCutoff{time: g.Now() - retention.Microseconds()}
+	var cutoff logCutoff
+	if !h.isResuming(retention) {
+		cutoff.time = g.Now() - retention.Microseconds()
+	}
 	if current.byteCount-h.marks[0].byteCount > limit {
 		cutoff.position = h.marks[0].position
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -64,4 +65,37 @@ func TestLogIsKeptForTheFeedRetention(t *testing.T) {
 	}, storetest.Timeout, 100*time.Millisecond)
 	// The first batch may follow the first record of the log by the time of a few commits.
 	require.Greater(t, time.Since(start), config.FeedRetention*3/4)
+}
+
+func TestLogIsKeptForFeedsAfterAllGatewaysRestart(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newConfig(servers)
+	config.FeedRetention, config.timing = time.Hour, timing{
+		segmentDuration: 10 * time.Millisecond, flushDelay: 10 * time.Millisecond,
+		rotationInterval: 20 * time.Millisecond,
+	}
+	config.Name, config.Address = "first", "first:1"
+	first, err := Open(t.Context(), config)
+	require.NoError(t, err)
+	d := storetest.NewDriver(t, []store.Backend{first})
+	d.Apply(d.NewWinner(storetest.Put("key", "value")))
+	first.feedCount.Add(1)
+	waitForCondition(t, servers.GetPrimary(), "SELECT last_value = 1 FROM "+config.Schema+".feed_marker")
+	require.NoError(t, first.Close())
+
+	// The outage is longer than the retention.
+	config.WallClock = func() time.Time { return time.Now().Add(2 * config.FeedRetention) }
+	second := openGateway(t, config, "second")
+	waitForReady(t, second)
+	d.Backends = []store.Backend{second}
+	d.ExceedIdleFeedBytes()
+	require.Eventually(t, func() bool {
+		return second.membership.Load().checkpoint.state.GetSequence() == d.State.Sequence
+	}, storetest.Timeout, 5*time.Millisecond)
+	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
+	time.Sleep(2 * time.Second)
+	_, outcomes, err := d.ReadChanges(openGateway(t, config, "third"), 0)
+	require.NoError(t, err)
+	require.Len(t, outcomes, len(d.Records))
 }

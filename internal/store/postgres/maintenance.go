@@ -32,12 +32,19 @@ const (
 func (g *Gateway) runLogCleaner() {
 	s := g.database.newSession()
 	defer s.close()
-	var hold feedHold
+	hold := feedHold{startTime: time.Now()}
 	for wakeup.Sleep(g.ctx, g.config.timing.rotationInterval) {
-		flushed, cutoff := g.membership.Load().checkpoint, hold.updateCutoff(g)
+		flushed := g.membership.Load().checkpoint
 		if flushed.owner != g.config.Name || g.checkActive() != nil {
+			hold.updateCutoff(g)
 			s.close()
-		} else if err := s.cleanLog(g.ctx, flushed, cutoff); err != nil {
+			continue
+		}
+		err := hold.syncMarker(g.ctx, s, g.config.FeedRetention)
+		if err == nil {
+			err = s.cleanLog(g.ctx, flushed, hold.updateCutoff(g))
+		}
+		if err != nil {
 			g.logFailure("log cleanup failed", err)
 			s.close()
 		}

@@ -29,6 +29,9 @@ var schemaTemplate string
 //go:embed table_options.sql
 var tableOptionStatements string
 
+// addedStatements create what a schema of an earlier release lacks.
+const addedStatements = feedMarkerStatement + expiryTableStatement
+
 // formatSchema returns the statements that create the tables and functions.
 func formatSchema() (string, error) {
 	var statements strings.Builder
@@ -91,7 +94,7 @@ func (s *session) createSchema(ctx context.Context) error {
 			return err
 		}
 		if hasTables {
-			_, err = transaction.Exec(ctx, expiryTableStatement)
+			_, err = transaction.Exec(ctx, addedStatements)
 			return err
 		}
 		statements, err := formatSchema()
@@ -101,7 +104,7 @@ func (s *session) createSchema(ctx context.Context) error {
 		if !hasSchema {
 			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + statements
 		}
-		if _, err := transaction.Exec(ctx, statements+tableOptionStatements+expiryTableStatement); err != nil {
+		if _, err := transaction.Exec(ctx, statements+tableOptionStatements+addedStatements); err != nil {
 			return err
 		}
 		batch := &pgx.Batch{}

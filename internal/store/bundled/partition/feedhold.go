@@ -1,12 +1,14 @@
 package partition
 
 import (
+	"log/slog"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
@@ -18,8 +20,10 @@ type FeedRetention struct {
 	// openCount counts the open feeds, and hasBegun says that one began since the last truncation.
 	openCount         atomic.Int32
 	hasBegun, hasFeed atomic.Bool
-	// lastFeedTime is when Set.RunTruncation last saw a report with a feed.
+	// lastFeedTime is when Set.RunTruncation last saw a report with a feed, or started with the marker.
 	lastFeedTime time.Time
+	// hasMarker is the state of the data directory's feed marker, and hasMarkerFailed that its last update failed.
+	hasMarker, hasMarkerFailed bool
 }
 
 // feedHold is the log that a replica keeps for change feeds: what released does not cover, up to limit.
@@ -39,6 +43,31 @@ func (f *FeedRetention) BeginFeed() (end func()) {
 // HasFeed returns the field of this process's report.
 func (f *FeedRetention) HasFeed() bool { return f.hasFeed.Load() }
 
+func (f *FeedRetention) isHolding(now time.Time) bool { return now.Sub(f.lastFeedTime) <= f.Duration }
+
+// loadMarker starts the retention anew if it had not ended when the process stopped. No consumer could
+// connect meanwhile, and after a restart of all stores no report would tell of one.
+func (f *FeedRetention) loadMarker(directory *datadir.Directory) {
+	if f.hasMarker = directory.HasFeedMarker(); f.hasMarker {
+		f.lastFeedTime = time.Now()
+	}
+}
+
+// saveMarker does I/O only when the retention has begun or ended.
+func (f *FeedRetention) saveMarker(directory *datadir.Directory) {
+	isHolding := f.Duration > 0 && f.isHolding(time.Now())
+	if isHolding == f.hasMarker {
+		return
+	}
+	err := directory.SetFeedMarker(isHolding)
+	if err == nil {
+		f.hasMarker = isHolding
+	} else if !f.hasMarkerFailed {
+		slog.Warn("cannot update the feed marker", "error", err)
+	}
+	f.hasMarkerFailed = err != nil
+}
+
 // updateHold returns the hold of each of replicaCount replicas, given the limit of all. It also returns the
 // index of the oldest mark that a later call can need.
 func (f *FeedRetention) updateHold(
@@ -54,7 +83,7 @@ func (f *FeedRetention) updateHold(
 			f.lastFeedTime = now
 		}
 	}
-	if now.Sub(f.lastFeedTime) > f.Duration {
+	if !f.isHolding(now) {
 		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
 	}
 	hold.limit = limit.divide(replicaCount)

@@ -99,6 +99,7 @@ func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
 // RunTruncation truncates the local logs until ctx ends.
 func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 	var marks []mark
+	feeds.loadMarker(s.config.Directory)
 	for wakeup.Sleep(ctx, TruncationInterval) {
 		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
 		if view.Topology == nil || state == nil {
@@ -134,6 +135,7 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 				slog.Warn("cannot truncate log", "partition", local.partition, "error", err)
 			}
 		}
+		feeds.saveMarker(s.config.Directory)
 		s.updatePressure(totalRequired, limit)
 	}
 }
