@@ -45,6 +45,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Restarts and failovers](restarts.md)
 - [Replay after a kill](replay.md)
 - [A full disk at the start, and mismatched add results](invalid-input-to-storage.md)
+- [Failure detection with slack](failure-detection.md)
 - [Moving work off slow stores](slow-machines.md)
 - [Moving roles off slow machines](slow-roles.md)
 - [Stores on a machine that is shared with nodes](shared-machine.md)

@@ -172,6 +172,8 @@ for. [replay.md](replay.md) continues this.
 
 ## A shorter timeout for a streaming leader
 
+[Failure detection with slack](failure-detection.md) has replaced this timeout.
+
 A kill of the leader at 30,000 tx/s stalled for 386 ms; 672 ms. The timeline had 255 ms until the election, 3 ms for it,
 and 79 ms until the standby held the lease. The rest was retries: the most popular player's queue takes about as long to
 drain as it took to build. So each millisecond of detection costs two.

@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -40,9 +41,21 @@ func holdRequests(cluster *harness.Cluster, sender string, frameType wire.Type) 
 	return hasHeld.Load, release
 }
 
+// requireSilenceTakeover requires that the epoch of before ended because the standby found the holder silent.
+func requireSilenceTakeover(t *testing.T, cluster *harness.Cluster, before clusterStatus) {
+	var logs []byte
+	for _, node := range cluster.Nodes {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		logs = append(logs, log...)
+	}
+	require.Contains(t, string(logs), fmt.Sprintf(`phase=acquiring epoch=%d cause="holder \"%s\" has committed nothing`,
+		before.epoch, before.sequencer.Name))
+}
+
 // holdSequencerBatches holds the batches of the sequencer, and the lease updates of all other nodes
-// so that none of them can replace it. A loaded machine can cause a takeover at any time before
-// that, so it starts again with the new sequencer until it has held a batch within one epoch.
+// so that none of them can replace it. If a standby has just replaced a sequencer that got no CPU,
+// it starts again with the new one. Any other change of the epoch fails the test.
 func holdSequencerBatches(
 	t *testing.T, cluster *harness.Cluster,
 ) (status clusterStatus, releaseBatches, releaseLeaseUpdates func()) {
@@ -58,10 +71,11 @@ func holdSequencerBatches(
 			wasHeld := isHeld()
 			// getStatus would wait for a sequencer, and the held updates may leave the lease vacant.
 			current, err := cluster.Clients[len(cluster.Clients)-1].DB.GetStatus(ctx)
-			if err != nil || current.Sequencer != name || current.Epoch != status.epoch {
+			if err == nil && current.Epoch != status.epoch {
+				requireSilenceTakeover(t, cluster, status)
 				break
 			}
-			if wasHeld {
+			if err == nil && current.Sequencer == name && wasHeld {
 				return nil
 			}
 		}
@@ -75,7 +89,7 @@ func holdSequencerBatches(
 // TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
 func TestBacklogOutlastsLease(t *testing.T) {
 	skipWithRaceDetector(t)
-	runOnPlacements(t, harness.Options{EmbeddedCount: 4, IsDirect: true}, testBacklogOutlastsLease)
+	runOnPlacements(t, harness.Options{EmbeddedCount: 4}, testBacklogOutlastsLease)
 }
 
 func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
@@ -87,7 +101,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 		readKeys = append(readKeys, fmt.Sprint(strings.Repeat("k", 1000), index))
 	}
 	version := read(t, embedded[0], readKeys...).Version
-	roles := watchRoles(t, cluster)
+	before := getStatus(t, cluster)
 	require.NoError(t, cluster.SetSyncDelay(250*time.Millisecond, cluster.Stores...))
 
 	verdictTimes := make([]time.Duration, backlog)
@@ -104,7 +118,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, cluster.SetSyncDelay(0, cluster.Stores...))
 	require.Greater(t, slices.Max(verdictTimes)-slices.Min(verdictTimes), leaseDuration,
 		"the drain must outlast the lease")
-	roles.requireNoFailover(func(after clusterStatus) bool { return after.epoch == roles.epoch })
+	require.Equal(t, before.epoch, getStatus(t, cluster).epoch)
 	checkHistory(t, cluster, withFaults)
 }
 
@@ -203,7 +217,7 @@ const pausedNodeCount = 10
 // TestPausedFollowerAndNodesBlockNobody sends more bytes than the socket buffers of the paused
 // processes hold. A sender that waited for one of them would make a commit time out.
 func TestPausedFollowerAndNodesBlockNobody(t *testing.T) {
-	options := harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}, IsDirect: true}
+	options := harness.Options{Options: devcluster.Options{NodeCount: pausedNodeCount + 2}}
 	runOnPlacements(t, options, testPausedProcesses)
 }
 
@@ -211,7 +225,7 @@ func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 	const commitsPerClient = 200
 	stop := startWorkload(t, cluster.Clients, 1)
 	time.Sleep(500 * time.Millisecond)
-	before := watchRoles(t, cluster)
+	before := getStatus(t, cluster)
 	without := func(processes []*devcluster.Process, leader *devcluster.Process) []*devcluster.Process {
 		return slices.DeleteFunc(slices.Clone(processes), func(process *devcluster.Process) bool {
 			return process == leader
@@ -240,7 +254,7 @@ func testPausedProcesses(t *testing.T, cluster *harness.Cluster) {
 		})
 	}
 	group.Wait()
-	before.requireNoFailover(func(after clusterStatus) bool { return after == before.clusterStatus })
+	require.Equal(t, before, getStatus(t, cluster), "a leader changed")
 	for _, process := range paused {
 		require.NoError(t, process.Signal(syscall.SIGCONT))
 	}

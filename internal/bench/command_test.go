@@ -157,8 +157,8 @@ const nodeSequencerFlag = "--store-flag=--sequencer-priority=0"
 const takeoverMilliseconds = 300.0
 
 // electionMilliseconds is the least time after which followers replace a silent store leader, and with it the
-// sequencer in its process: the shorter leader timeout less a heartbeat interval and a tick.
-const electionMilliseconds = 70.0
+// sequencer in its process: the leader timeout less a heartbeat interval and a tick.
+const electionMilliseconds = 340.0
 
 func TestCheckStaysExactThroughEvents(t *testing.T) {
 	t.Parallel()
@@ -204,7 +204,9 @@ func requireNamespaces(t *testing.T) {
 func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
 	t.Parallel()
 	requireNamespaces(t)
-	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s")
+	report := runBench(t, "--event=partition-sequencer", "--event-duration=1s", nodeSequencerFlag)
+	require.Greater(t, report.Events[0].Longest, takeoverMilliseconds)
+	report = runBench(t, "--event=partition-sequencer", "--event-duration=1s")
 	require.Greater(t, report.Events[0].Longest, electionMilliseconds)
 }
 

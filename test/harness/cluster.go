@@ -40,9 +40,6 @@ type Options struct {
 	devcluster.Options
 	// EmbeddedCount is the number of nodes in this process. They never become the sequencer.
 	EmbeddedCount int
-	// IsDirect connects the processes without proxies, so that Network has no effect. The proxies run in this
-	// process, where the goroutines of a heavy load would delay the heartbeats between the stores.
-	IsDirect bool
 	// Configure, if set, may change each process before its first start, for example its binary.
 	Configure func(*devcluster.Process)
 }
@@ -95,10 +92,6 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		c.Network.ServerTLS, c.Network.ClientTLS = identity.NewPeerServerConfig(), identity.NewPeerClientConfig()
 	}
 	options.Advertise = func(name, listenAddress string) string {
-		if c.options.IsDirect {
-			c.advertised[name] = listenAddress
-			return listenAddress
-		}
 		address, err := c.Network.Listen(name, listenAddress)
 		if err != nil {
 			panic(fmt.Errorf("start the proxy of %s: %w", name, err))

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -95,9 +96,9 @@ func TestNoDemotionBelowClusterVersion4(t *testing.T) {
 // The leader commits with the promoted voter alone, and then forgets both that and the promotion. Only
 // an entry that the other survivor has not applied shows that the promoted voter must be asked.
 func TestRollbackJustAfterPromotion(t *testing.T) {
-	runScenario := func(bug plantedBug, hasPairCommit bool) error {
+	runScenario := func(seed uint64, bug plantedBug, hasPairCommit bool) error {
 		return catchViolation(func() {
-			s, leader, followers := startDemotingGroup(1, 3, bug)
+			s, leader, followers := startDemotingGroup(seed, 3, bug)
 			s.hasPairCommit = hasPairCommit
 			promoted, survivor := followers[0], followers[1]
 			s.isolateNode(promoted)
@@ -121,8 +122,13 @@ func TestRollbackJustAfterPromotion(t *testing.T) {
 		})
 	}
 	for _, hasPairCommit := range []bool{false, true} {
-		require.NoError(t, runScenario("", hasPairCommit))
-		require.ErrorContains(t, runScenario(bugPendingVotersIgnored, hasPairCommit), "was committed")
+		// With a pair commit, the survivor of some seeds has applied the promotion, which hides the planted bug.
+		var violations error
+		for seed := range uint64(8) {
+			require.NoError(t, runScenario(seed, "", hasPairCommit), "seed %d", seed)
+			violations = errors.Join(violations, runScenario(seed, bugPendingVotersIgnored, hasPairCommit))
+		}
+		require.ErrorContains(t, violations, "was committed")
 	}
 }
 

@@ -149,7 +149,12 @@ func (r *replica) hasDiskSpace() bool {
 }
 
 func (r *replica) announceHealth() {
-	if current := r.getLocalHealth(); current != r.announcedHealth || r.now-r.announceTick >= healthIntervalTicks {
+	interval := int64(healthIntervalTicks)
+	if r.isLeaderOverdue() {
+		// The other followers count the leader's silence only while they hear a quorum.
+		interval = heartbeatTicks
+	}
+	if current := r.getLocalHealth(); current != r.announcedHealth || r.now-r.announceTick >= interval {
 		r.announcedHealth, r.announceTick = current, r.now
 		if r.recovery == nil || r.recovery.local != nil {
 			r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_HEALTH})

@@ -12,17 +12,16 @@ import (
 // Timeouts, in ticks.
 const (
 	heartbeatTicks = 5
-	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it
-	// ignores candidates. It covers a heartbeat interval and one TCP retransmission timeout of 200 ms.
-	leaderTimeoutTicks = 26
-	// streamingTimeoutTicks replaces it for a leader whose messages have been at most maxStreamGapTicks apart for
-	// minStreamTicks. Those are appends and heartbeats on two connections, whose lost packets the following ones
-	// reveal without a retransmission timeout. See journal/restarts.md.
-	streamingTimeoutTicks = 13
-	maxStreamGapTicks     = 3
-	minStreamTicks        = 100
-	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down.
-	quorumTimeoutTicks = 2 * leaderTimeoutTicks
+	// leaderTimeoutTicks is the silence after which a follower gives up its leader. Until then it ignores
+	// candidates. It covers a heartbeat interval and a TCP retransmission timeout of 200 ms, with 150 ms to spare.
+	// Only ticks in which the follower is in contact with a quorum count, so that a stall of the whole network
+	// is not attributed to the leader. See journal/failure-detection.md.
+	leaderTimeoutTicks = 40
+	// contactTicks is the age up to which a message shows that its sender is running and can be heard.
+	contactTicks = 3 * heartbeatTicks
+	// quorumTimeoutTicks is the silence of a quorum after which a leader steps down, and a follower gives up its
+	// leader. No failover waits for it, because a replica without a quorum can elect nobody.
+	quorumTimeoutTicks = 200
 	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
 	staggerTicks = 3
 	// preVoteRetryTicks is the least interval between pre-votes. They disturb no leader.
@@ -45,16 +44,19 @@ type leadership struct {
 	role           raft.StateType
 	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
 	resignedTerm uint64
-	// leaderTick is when the leader was last heard from, and streamTick when its last silence of more than
-	// maxStreamGapTicks ended.
-	leaderTick, streamTick int64
-	campaignTick           int64
+	// leaderTick is when the leader was last heard from. silentTicks counts the later ticks in contact with a quorum.
+	leaderTick, silentTicks int64
+	campaignTick            int64
 	// refusalTick is when this replica last ignored a pre-vote because it had a leader, or zero.
 	refusalTick int64
 	// electionTerm is the last term whose election has been given time, and electionCount the
 	// number of elections since a leader was known.
 	electionTerm  uint64
 	electionCount int
+
+	// isSendSuspended says that this leader hears no quorum, and so sends no Raft messages. If only it cannot
+	// receive, the followers then replace it. If the whole network has stalled, it continues in the same term.
+	isSendSuspended bool
 
 	isTransferring bool
 	transferTick   int64
@@ -82,10 +84,10 @@ func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
 	if leaderID != r.leaderID {
 		r.leaderVersion++
 	}
-	r.leaderID, r.role, r.isTransferring = leaderID, role, false
+	r.leaderID, r.role, r.isTransferring, r.isSendSuspended = leaderID, role, false, false
 	switch {
 	case leaderID != raft.None:
-		r.formerLeaderID, r.leaderTick, r.streamTick, r.electionCount = leaderID, r.now, r.now, 0
+		r.formerLeaderID, r.leaderTick, r.silentTicks, r.electionCount = leaderID, r.now, 0, 0
 		for _, known := range r.peers {
 			known.responseTick = r.now
 		}
@@ -109,10 +111,7 @@ func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
 	}
 	switch raftType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if r.now-r.leaderTick > maxStreamGapTicks {
-			r.streamTick = r.now
-		}
-		r.leaderTick = r.now
+		r.leaderTick, r.silentTicks = r.now, 0
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if known != nil {
 			known.responseTick, known.progressTick = r.now, r.now
@@ -193,11 +192,18 @@ func (r *replica) forgetLeader(address string) {
 	r.campaignIfDue()
 }
 
-func (r *replica) getLeaderTimeoutTicks() int64 {
-	if r.leaderTick-r.streamTick >= minStreamTicks {
-		return streamingTimeoutTicks
-	}
-	return leaderTimeoutTicks
+// isLeaderOverdue reports whether this follower or candidate has missed a heartbeat.
+func (r *replica) isLeaderOverdue() bool {
+	return r.recovery == nil && !r.isLeader() && r.now-r.leaderTick >= 2*heartbeatTicks
+}
+
+func (r *replica) hasSentMessage(member *logpb.Member, withinTicks int64) bool {
+	known := r.peers[member.Address]
+	return member.Id == r.id || (known != nil && r.now-known.messageTick < withinTicks)
+}
+
+func (r *replica) hasHeardQuorum(withinTicks int64) bool {
+	return hasQuorum(r.getMembership(), func(member *logpb.Member) bool { return r.hasSentMessage(member, withinTicks) })
 }
 
 func (r *replica) tickLeadership() {
@@ -205,7 +211,10 @@ func (r *replica) tickLeadership() {
 		r.tickLeader()
 		return
 	}
-	if r.now-r.leaderTick >= r.getLeaderTimeoutTicks() {
+	if r.hasHeardQuorum(contactTicks) {
+		r.silentTicks++
+	}
+	if r.silentTicks >= leaderTimeoutTicks || r.now-r.leaderTick >= quorumTimeoutTicks {
 		r.forgetLeader(r.addresses[r.leaderID])
 	}
 	r.campaignIfDue()
@@ -221,6 +230,7 @@ func (r *replica) tickLeader() {
 		r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_RESIGN, Term: r.term})
 		return
 	}
+	r.isSendSuspended = !r.hasHeardQuorum(leaderTimeoutTicks)
 	if r.now%heartbeatTicks == 0 {
 		r.stepLocal(raftpb.MsgBeat, 0)
 	}
@@ -246,8 +256,7 @@ func (r *replica) canSucceed(member *logpb.Member) bool {
 		return false
 	}
 	// An election counts as a response of every member, even of the one whose silence caused it.
-	known := r.peers[member.Address]
-	isRunning := known.progressTick >= r.leaderTick || r.now-known.messageTick < streamingTimeoutTicks
+	isRunning := r.peers[member.Address].progressTick >= r.leaderTick || r.hasSentMessage(member, contactTicks)
 	return isRunning && r.hasResponded(member, transferTimeoutTicks)
 }
 

@@ -346,9 +346,11 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isCommitOnly bool) {
 		_ = r.raft.Step(message)
 		return
 	}
-	encoded := encodeRaftMessage(message)
-	encoded.IsCommitOnly = isCommitOnly
-	r.send(r.addresses[message.GetTo()], encoded)
+	if !r.isSendSuspended {
+		encoded := encodeRaftMessage(message)
+		encoded.IsCommitOnly = isCommitOnly
+		r.send(r.addresses[message.GetTo()], encoded)
+	}
 	if message.GetType() == raftpb.MsgSnap {
 		// The next append follows on the same link. If the snapshot is lost, that append is
 		// rejected and Raft sends another.

@@ -106,24 +106,6 @@ func TestFollowerReadTakesOneRoundTrip(t *testing.T) {
 	require.Equal(t, 1, s.readCount)
 }
 
-// A silence of 200 ms is one retransmission timeout on an idle link, and a failure amid a stream of appends.
-func TestLeaderTimeoutFollowsTheRateOfAppends(t *testing.T) {
-	for interval, isReplaced := range map[time.Duration]bool{5 * time.Millisecond: true, 60 * time.Millisecond: false} {
-		for seed := range uint64(20) {
-			s, leader, followers := startGroup(seed, 3, "")
-			for range 2 * time.Second / interval {
-				s.proposeEntry(leader)
-				s.runFor(interval)
-			}
-			s.isolateNode(leader)
-			s.runFor(195 * time.Millisecond)
-			require.Equal(t, isReplaced, followers[0].isLeader() || followers[1].isLeader(),
-				"interval %s, seed %d", interval, seed)
-			s.healAndVerify()
-		}
-	}
-}
-
 // The first voter in turn loses its pre-vote if its log is shorter, or if it gives up the leader a tick earlier.
 func TestRefusedPreVoteCostsNoStagger(t *testing.T) {
 	for seed := range uint64(40) {

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireLeaderSurvives runs fault on groups of three and five voters that are streaming appends.
+func requireLeaderSurvives(t *testing.T, fault func(s *simulator, leader *simulatedNode, followers []*simulatedNode)) {
+	for seed := range uint64(20) {
+		s, leader, followers := startGroup(seed, 3+2*int(seed%2), "")
+		for range 300 {
+			s.proposeEntry(leader)
+			s.runFor(5 * time.Millisecond)
+		}
+		term := leader.term
+		fault(s, leader, followers)
+		s.runFor(time.Second)
+		require.True(t, leader.isLeader(), "seed %d", seed)
+		require.Equal(t, term, leader.term, "seed %d", seed)
+		s.healAndVerify()
+	}
+}
+
+func TestLeaderSurvivesShortSilence(t *testing.T) {
+	requireLeaderSurvives(t, func(s *simulator, leader *simulatedNode, _ []*simulatedNode) {
+		leader.pausedUntil = s.now + 350*time.Millisecond
+	})
+}
+
+// The links between the followers return first, so their pre-votes would precede the heartbeats.
+func TestLeaderSurvivesStallOfAllLinks(t *testing.T) {
+	requireLeaderSurvives(t, func(s *simulator, leader *simulatedNode, followers []*simulatedNode) {
+		for _, node := range s.nodes {
+			s.isolateNode(node)
+		}
+		s.runFor(1500 * time.Millisecond)
+		for _, follower := range followers {
+			s.releaseLinks(follower, s.nodes...)
+		}
+		s.runFor(100 * time.Millisecond)
+		s.releaseLinks(leader, s.nodes...)
+	})
+}
+
+func TestSilentLeaderIsReplacedAfterLeaderTimeout(t *testing.T) {
+	for seed := range uint64(20) {
+		s, leader, followers := startGroup(seed, 3, "")
+		s.isolateNode(leader)
+		s.runFor((leaderTimeoutTicks + heartbeatTicks) * tickInterval)
+		require.True(t, followers[0].isLeader() || followers[1].isLeader(), "seed %d", seed)
+		s.healAndVerify()
+	}
+}
