@@ -17,7 +17,8 @@ three terms. Nothing was gained, because no election can finish before the links
 |---|---|
 | Timeouts of 130 or 260 ms for followers, and 520 ms for the leader | 5 of 16 runs failed |
 | 400 and 800 ms, and a follower counts only the time in which it hears a quorum | 3 of 12 failed. Each time the leader stepped down. |
-| **The same, but a leader that hears no quorum stops sending after 400 ms, and steps down only after 2 s** | 0 of 24 failed |
+| The same, but a leader that hears no quorum stops sending after 400 ms, and steps down only after 2 s | 1 of 36 failed: the followers heard each other, but not the leader. |
+| **The same, with the timeouts of followers and elections extended by two syncs** | 0 of 8 failed |
 | A leader without a quorum marks its messages, and followers ignore marked ones | Not built. Followers of the previous release would not understand the mark. |
 
 A leader had to step down early only for one fault: it can send but not receive, so its heartbeats keep the followers

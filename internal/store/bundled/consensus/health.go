@@ -54,6 +54,8 @@ type healthState struct {
 	// peers has the members by address.
 	peers                  map[string]*peer
 	isDiskFull, isStopping bool
+	// lastWriteTicks is the duration of the last finished write.
+	lastWriteTicks int64
 
 	isCaughtUp bool
 	// catchUpIndex is the read index that the replica is trying to reach, or zero. catchUpTick is

@@ -126,13 +126,17 @@ func (r *replica) observeRaftMessage(address string, message *logpb.Message) {
 	}
 }
 
+// getVoteTicks estimates the two syncs of an election from the last write. It extends the timeouts, because on
+// slow disks a needless election costs more than waiting, and a short timeout interrupts a necessary one.
+func (r *replica) getVoteTicks() int64 { return 2 * min(r.lastWriteTicks, stallTicks) }
+
 // awaitElection gives the election in the current term time to finish.
 func (r *replica) awaitElection() {
 	if r.electionTerm == r.term {
 		return
 	}
 	timeout := int64(electionTimeoutTicks) << min(r.electionCount, maxElectionDoublings)
-	r.electionTerm, r.campaignTick = r.term, r.now+timeout+r.random.Int64N(timeout)
+	r.electionTerm, r.campaignTick = r.term, r.now+r.getVoteTicks()+timeout+r.random.Int64N(timeout)
 	r.electionCount++
 }
 
@@ -214,7 +218,7 @@ func (r *replica) tickLeadership() {
 	if r.hasHeardQuorum(contactTicks) {
 		r.silentTicks++
 	}
-	if r.silentTicks >= leaderTimeoutTicks || r.now-r.leaderTick >= quorumTimeoutTicks {
+	if r.silentTicks >= leaderTimeoutTicks+r.getVoteTicks() || r.now-r.leaderTick >= quorumTimeoutTicks {
 		r.forgetLeader(r.addresses[r.leaderID])
 	}
 	r.campaignIfDue()
@@ -230,7 +234,11 @@ func (r *replica) tickLeader() {
 		r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_RESIGN, Term: r.term})
 		return
 	}
-	r.isSendSuspended = !r.hasHeardQuorum(leaderTimeoutTicks)
+	isIsolated := !r.hasHeardQuorum(leaderTimeoutTicks + r.getVoteTicks())
+	if isIsolated && !r.isSendSuspended {
+		r.logger.Warn("suspending Raft messages: no quorum is heard", "term", r.term)
+	}
+	r.isSendSuspended = isIsolated
 	if r.now%heartbeatTicks == 0 {
 		r.stepLocal(raftpb.MsgBeat, 0)
 	}

@@ -54,3 +54,16 @@ func TestSilentLeaderIsReplacedAfterLeaderTimeout(t *testing.T) {
 		s.healAndVerify()
 	}
 }
+
+func TestTimeoutsAllowForSlowDisks(t *testing.T) {
+	const syncTime = 240 * time.Millisecond
+	requireLeaderSurvives(t, func(s *simulator, leader *simulatedNode, _ []*simulatedNode) {
+		s.runFor(100 * time.Millisecond)
+		for _, node := range s.nodes {
+			node.stalledUntil = s.now + syncTime
+		}
+		s.proposeEntry(leader)
+		s.runFor(syncTime + 10*time.Millisecond)
+		leader.pausedUntil = s.now + 700*time.Millisecond
+	})
+}

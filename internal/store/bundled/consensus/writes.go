@@ -117,7 +117,7 @@ func (r *replica) takeBatch() *batch {
 // finishBatch reports that the batch from takeBatch is synced.
 func (r *replica) finishBatch() {
 	finished := r.writing
-	r.writing = nil
+	r.writing, r.lastWriteTicks = nil, r.getWriteTicks()
 	for _, written := range finished.writes {
 		if written.Entry != nil {
 			r.log.setLocation(written.Entry, written.Location)
