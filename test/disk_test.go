@@ -10,7 +10,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -31,14 +33,18 @@ func newRandomValue(index, byteCount int) []byte {
 // putValue retries until the write has an outcome. It fails the test if a disk is full.
 func putValue(t *testing.T, db *seqkv.DB, key string, value []byte) {
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		mutation := seqkv.Mutation{Kind: seqkv.MutationPut, Key: []byte(key), Value: value}
-		outcome, err := db.Commit(ctx, &seqkv.Transaction{ID: db.NewID(), Mutations: []seqkv.Mutation{mutation}})
+		err := commitMutations(ctx, db, seqkv.Mutation{Kind: seqkv.MutationPut, Key: []byte(key), Value: value})
 		require.NotErrorIs(t, err, seqkv.ErrDiskFull)
-		if err == nil && outcome.Status != seqkv.StatusCommitted {
-			return fmt.Errorf("status is %s", outcome.Status)
-		}
 		return err
 	}))
+}
+
+func commitMutations(ctx context.Context, db *seqkv.DB, mutations ...seqkv.Mutation) error {
+	outcome, err := db.Commit(ctx, &seqkv.Transaction{ID: db.NewID(), Mutations: mutations})
+	if err == nil && outcome.Status != seqkv.StatusCommitted {
+		return fmt.Errorf("status is %s", outcome.Status)
+	}
+	return err
 }
 
 // damageStoredValue overwrites some bytes of value in the table files of a stopped store.
@@ -123,4 +129,105 @@ func TestDeadFollowerDoesNotFillTheDisksOfItsPeers(t *testing.T) {
 	}
 	require.NoError(t, errors.Join(dead.Start(), cluster.WaitForRecovery(t.Context())))
 	require.Positive(t, getMetric(t, dead, "seqkv_store_storage_rebuilds_total"))
+}
+
+const fillValueBytes = 16 << 10
+
+// getFillKey spreads consecutive indexes over ten ranges.
+func getFillKey(index int) []byte { return fmt.Appendf(nil, "row/%d/%06d", index%10, index) }
+
+// fillDisks puts rows until they have been refused for longer than the log keeps applied records, so that no truncation
+// ends the refusal. It returns their number.
+func fillDisks(t *testing.T, db *seqkv.DB) (rowCount int) {
+	const rowsPerCommit, refusalDuration = 16, 8 * time.Second
+	for lastCommitTime, isRefused := time.Now(), false; !isRefused || time.Since(lastCommitTime) < refusalDuration; {
+		var puts []seqkv.Mutation
+		for index := rowCount; index < rowCount+rowsPerCommit; index++ {
+			value := newRandomValue(index, fillValueBytes)
+			puts = append(puts, seqkv.Mutation{Kind: seqkv.MutationPut, Key: getFillKey(index), Value: value})
+		}
+		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+			err := commitMutations(ctx, db, puts...)
+			if isRefused = errors.Is(err, seqkv.ErrDiskFull); err == nil {
+				rowCount, lastCommitTime = rowCount+rowsPerCommit, time.Now()
+			} else if !isRefused {
+				return err
+			}
+			return nil
+		}))
+		if isRefused {
+			time.Sleep(faultfs.PollInterval)
+		}
+	}
+	return rowCount
+}
+
+func measureTables(store *devcluster.Process) (byteCount int) {
+	paths, _ := filepath.Glob(filepath.Join(store.DataDirectory, "storage", "*.sst"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			byteCount += int(info.Size())
+		}
+	}
+	return byteCount
+}
+
+func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
+	t.Parallel()
+	skipWithRaceDetector(t)
+	for name, test := range map[string]struct {
+		storeCount                 int
+		capacityBytes, usableBytes int64
+		deletedPercent             int
+		listDeletes                func(rowCount int) []seqkv.Mutation
+	}{
+		// On a disk of this size, the log's own reserve of 512 MiB is reached first.
+		"range": {3, 16 << 30, 640 << 20, 50, func(int) []seqkv.Mutation {
+			return []seqkv.Mutation{{Kind: seqkv.MutationDeleteRange, Key: []byte("row/0"), End: []byte("row/5")}}
+		}},
+		// One compaction rewrites all rows, which take more than the least reserve.
+		"scattered keys": {1, 900 << 20, 900 << 20, 10, func(rowCount int) (deletes []seqkv.Mutation) {
+			for index := range rowCount {
+				if index/10%10 == 0 {
+					deletes = append(deletes, seqkv.Mutation{Kind: seqkv.MutationDelete, Key: getFillKey(index)})
+				}
+			}
+			return deletes
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := devcluster.Options{StoreCount: test.storeCount, Replicas: test.storeCount}
+			cluster := startCluster(t, harness.Options{Options: options})
+			db := cluster.Clients[3].DB
+			for _, store := range cluster.Stores {
+				sparsePath := filepath.Join(store.DataDirectory, "other-data")
+				require.NoError(t, os.WriteFile(sparsePath, nil, 0o600))
+				require.NoError(t, os.Truncate(sparsePath, test.capacityBytes-test.usableBytes))
+				require.NoError(t, cluster.UpdateSettings(store, func(settings *faultfs.Settings) {
+					settings.CapacityBytes, settings.CountedDirectory = uint64(test.capacityBytes), store.DataDirectory
+				}))
+			}
+			rowCount := fillDisks(t, db)
+			t.Logf("the disks are full with %d MiB of rows", rowCount*fillValueBytes>>20)
+			for deletes := range slices.Chunk(test.listDeletes(rowCount), 1000) {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					return commitMutations(ctx, db, deletes...)
+				}))
+			}
+			maxBytes := rowCount * fillValueBytes * (100 - test.deletedPercent*3/4) / 100
+			for _, store := range cluster.Stores {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+					if byteCount := measureTables(store); byteCount > maxBytes {
+						return fmt.Errorf("%s has %d bytes of tables, expected %d", store.Name, byteCount, maxBytes)
+					}
+					return nil
+				}))
+			}
+			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			items := read(t, cluster.Clients[0], string(getFillKey(0)), string(getFillKey(19))).Items
+			require.Empty(t, items[0].Value)
+			require.True(t, string(newRandomValue(19, fillValueBytes)) == items[1].Value)
+		})
+	}
 }

@@ -25,6 +25,8 @@ type FS struct {
 	vfs.FS
 	directory string
 	settings  atomic.Pointer[Settings]
+	// usedBytes is the size of Settings.CountedDirectory at the last poll.
+	usedBytes atomic.Uint64
 	// inodeMutexes has a *sync.Mutex per inode, which orders its writes and syncs.
 	inodeMutexes sync.Map
 }
@@ -41,6 +43,9 @@ func New(directory string) (*FS, error) {
 		for range time.Tick(PollInterval) {
 			if settings, err := readSettings(directory); err == nil {
 				f.settings.Store(settings)
+				if settings.CapacityBytes != 0 {
+					f.usedBytes.Store(measureDirectory(settings.CountedDirectory))
+				}
 			}
 		}
 	}()
@@ -54,7 +59,8 @@ func (f *FS) Now() time.Time { return time.Now().Round(0).Add(f.settings.Load().
 func (f *FS) GetBootCount() uint64 { return f.settings.Load().BootCount }
 
 func (f *FS) checkSpace(operation, path string) error {
-	if f.settings.Load().IsFull {
+	if settings := f.settings.Load(); settings.IsFull ||
+		(settings.CapacityBytes != 0 && f.usedBytes.Load() >= settings.CapacityBytes) {
 		return &fs.PathError{Op: operation, Path: path, Err: syscall.ENOSPC}
 	}
 	return nil

@@ -28,7 +28,7 @@ type Settings struct {
 	FailSync bool
 	// IsFull makes every call that needs more space return ENOSPC.
 	IsFull bool
-	// CapacityBytes, unless zero, is the reported size of a disk that holds only CountedDirectory.
+	// CapacityBytes, unless zero, is the size of a disk that holds only CountedDirectory.
 	CapacityBytes    uint64
 	CountedDirectory string
 	// ClockOffset is added to the wall clock.

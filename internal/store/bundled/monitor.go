@@ -45,9 +45,9 @@ func (b *Backend) runMonitor() {
 func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *clusterpb.Report {
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
-		IsDiskFull: b.directory.IsFull(), IsStopping: b.cluster.IsStopping(),
-		IsStopRequested: b.cluster.IsStopRequested(),
-		Build:           buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
+		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(),
+		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
+		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone,
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)

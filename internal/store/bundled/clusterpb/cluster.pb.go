@@ -1210,9 +1210,11 @@ type Report struct {
 	Health     string    `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
 	Readiness  Readiness `protobuf:"varint,90,opt,name=readiness,proto3,enum=seqkv.cluster.v1.Readiness" json:"readiness,omitempty"`
 	IsDiskFull bool      `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	IsStopping bool      `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	Build      string    `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
-	MaxVersion uint32    `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The disk is too full even for transactions that only delete.
+	IsDiskExhausted bool   `protobuf:"varint,46,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
+	IsStopping      bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Build           string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
+	MaxVersion      uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// Median round trip to the peers, in microseconds.
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// From 0 to 100. It grows while latency exceeds that of the other processes.
@@ -1374,6 +1376,13 @@ func (x *Report) GetReadiness() Readiness {
 func (x *Report) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *Report) GetIsDiskExhausted() bool {
+	if x != nil {
+		return x.IsDiskExhausted
 	}
 	return false
 }
@@ -2663,7 +2672,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xfd\b\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xa9\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2681,7 +2690,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\tR\x06health\x129\n" +
 	"\treadiness\x18Z \x01(\x0e2\x1b.seqkv.cluster.v1.ReadinessR\treadiness\x12 \n" +
 	"\fis_disk_full\x18\x0e \x01(\bR\n" +
-	"isDiskFull\x12\x1f\n" +
+	"isDiskFull\x12*\n" +
+	"\x11is_disk_exhausted\x18. \x01(\bR\x0fisDiskExhausted\x12\x1f\n" +
 	"\vis_stopping\x18\x0f \x01(\bR\n" +
 	"isStopping\x12\x14\n" +
 	"\x05build\x18\x10 \x01(\tR\x05build\x12\x1f\n" +

@@ -395,6 +395,7 @@ func (m *Report) CloneVT() *Report {
 	r.Health = m.Health
 	r.Readiness = m.Readiness
 	r.IsDiskFull = m.IsDiskFull
+	r.IsDiskExhausted = m.IsDiskExhausted
 	r.IsStopping = m.IsStopping
 	r.Build = m.Build
 	r.MaxVersion = m.MaxVersion
@@ -1528,6 +1529,9 @@ func (this *Report) EqualVT(that *Report) bool {
 				return false
 			}
 		}
+	}
+	if this.IsDiskExhausted != that.IsDiskExhausted {
+		return false
 	}
 	if this.IsStopRequested != that.IsStopRequested {
 		return false
@@ -3173,6 +3177,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.IsDiskExhausted {
+		i--
+		if m.IsDiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Replays) > 0 {
 		for iNdEx := len(m.Replays) - 1; iNdEx >= 0; iNdEx-- {
@@ -4900,6 +4916,9 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDiskExhausted {
+		n += 3
 	}
 	if m.IsStopRequested {
 		n += 3
@@ -8286,6 +8305,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStopRequested", wireType)
@@ -13762,6 +13801,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStopRequested", wireType)

@@ -23,9 +23,15 @@ const (
 	StorageDirectoryName = "storage"
 )
 
-// minFreeDiskBytes is the free space below which the disk counts as full. It lets storage make a
-// checkpoint, after which the log can be truncated.
-const minFreeDiskBytes = 256 << 20
+// The reserve is the free space below which the disk counts as full. See journal/full-disk.md.
+const (
+	// minReserveBytes lets storage make a checkpoint, after which the log can be truncated.
+	minReserveBytes = 256 << 20
+	// exhaustedBytes is the end of the reserve, which is left to batches and lease updates.
+	exhaustedBytes = 32 << 20
+	// deleteReserveBytes is for the log, the outcomes and the tombstones of deletes during a compaction.
+	deleteReserveBytes = 128 << 20
+)
 
 // unknownFreeBytes is the free space of a file system that does not report it.
 const unknownFreeBytes = 1 << 60
@@ -36,6 +42,7 @@ type Directory struct {
 	path, storeName string
 	lock            io.Closer
 	freeBytes       atomic.Int64
+	compactionBytes atomic.Int64
 }
 
 // Open creates and locks the directory at path for the store with storeName. It returns the
@@ -76,8 +83,19 @@ func (d *Directory) MeasureUsage() {
 	}
 }
 
-// IsFull reports whether the last measurement found less than minFreeDiskBytes. It does no I/O.
-func (d *Directory) IsFull() bool { return d.GetFreeBytes() < minFreeDiskBytes }
+// SetCompactionBytes makes the reserve include the space that a compaction takes before it frees any.
+func (d *Directory) SetCompactionBytes(byteCount int64) { d.compactionBytes.Store(byteCount) }
+
+// GetReserveBytes returns the free space below which the disk counts as full.
+func (d *Directory) GetReserveBytes() int64 {
+	return max(minReserveBytes, d.compactionBytes.Load()+deleteReserveBytes)
+}
+
+// IsFull reports whether the last measurement found less than the reserve. It does no I/O.
+func (d *Directory) IsFull() bool { return d.GetFreeBytes() < d.GetReserveBytes() }
+
+// IsExhausted reports whether the disk is too full even for deletes. It does no I/O.
+func (d *Directory) IsExhausted() bool { return d.GetFreeBytes() < exhaustedBytes }
 
 // GetFreeBytes returns the free space at the last measurement. It does no I/O.
 func (d *Directory) GetFreeBytes() int64 { return d.freeBytes.Load() }

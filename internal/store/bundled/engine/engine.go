@@ -49,7 +49,9 @@ type Options struct {
 	CheckpointInterval time.Duration
 	// OnCorruption is called at most once, with an ErrCorrupt, when damage is found. It must not block.
 	OnCorruption func(error)
-	Logger       *slog.Logger
+	// IsSpaceLow, if set, reports that even a little garbage is worth a compaction. It must not block.
+	IsSpaceLow func() bool
+	Logger     *slog.Logger
 
 	// tableBytes is the size after which another table file is started. Benchmarks scale it down.
 	tableBytes uint64

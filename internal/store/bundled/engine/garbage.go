@@ -9,14 +9,25 @@ import (
 
 // Pebble leaves tombstones above the rows that they delete for as long as no level is full. The
 // engine compacts a table whose tombstones free at least minGarbageBytes, and a share of the bytes in
-// its key range. The share is higher under writes, whose compactions soon free the space anyway.
+// its key range. The share is higher under writes, whose compactions soon free the space anyway, and lower
+// on a full disk, which has no such writes.
 const (
 	minGarbageBytes       = 1 << 20
+	minFullGarbagePercent = 1
 	minIdleGarbagePercent = 15
 	minGarbagePercent     = 50
 	// Pebble has no event for the end of a snapshot or for a new estimate of garbage.
 	garbagePollInterval = 2 * time.Second
 )
+
+// maxCompactionTables is a table and those that Pebble lets it overlap in the next level.
+const maxCompactionTables = 12
+
+// GetMaxCompactionBytes returns the usual limit of what one compaction writes before it frees any space. One out of
+// level 0 can rewrite the whole level below.
+func (e *Engine) GetMaxCompactionBytes() int64 {
+	return e.options.getBaseLevelBytes() + maxCompactionTables*int64(e.options.getTableBytes())
+}
 
 // garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range
 // tombstone covers, and compacts the tombstones that have reached the last level.
@@ -29,8 +40,7 @@ type garbageCompactor struct {
 }
 
 func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
-	// A snapshot other than the base may need the deleted rows.
-	if !g.isDue || sample.Compact.NumInProgress > 0 || sample.Snapshots.Count > 1 {
+	if !g.isDue || sample.Compact.NumInProgress > 0 {
 		return nil
 	}
 	g.isDue = false
@@ -38,7 +48,7 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 	if garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate < minGarbageBytes {
 		return nil
 	}
-	span, err := g.findSpan()
+	span, err := g.findSpan(sample.Snapshots.EarliestSeqNum)
 	if err != nil || span.end == nil {
 		return err
 	}
@@ -46,21 +56,24 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 	return g.engine.startCompaction(span, func(pebble.CompactionInfo) bool { return true })
 }
 
-// findSpan returns the span of the first table of rows that is worth a compaction, if there is one.
-func (g *garbageCompactor) findSpan() (keySpan, error) {
+// findSpan returns the span of the first table of rows that is worth a compaction, if there is one. The
+// oldest snapshot needs the rows that were deleted from snapshotSeqNum on.
+func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (keySpan, error) {
 	e := g.engine
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rowKeyspace.getBounds()))
 	if err != nil {
 		return keySpan{}, err
 	}
 	minPercent := uint64(minIdleGarbagePercent)
-	if e.history.getCheckpointAge() > 0 {
+	if isSpaceLow := e.options.IsSpaceLow; isSpaceLow != nil && isSpaceLow() {
+		minPercent = minFullGarbagePercent
+	} else if e.history.getCheckpointAge() > 0 {
 		minPercent = minGarbagePercent
 	}
 	spanBytes := map[pebble.TableNum]uint64{}
 	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
 		garbageBytes := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
-		if garbageBytes < minGarbageBytes {
+		if garbageBytes < minGarbageBytes || table.LargestSeqNum >= snapshotSeqNum {
 			continue
 		}
 		span := getTableSpan(table)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 type Admission struct {
 	// QueueDepth is the number of entries in all partitions that no batch has consumed.
 	QueueDepth uint64
-	// If not nil, the answers to enqueues.
-	TransactionRefusal, queryRefusal error
+	// If not nil, the answers to enqueues. deleteRefusal is for the transactions that only delete.
+	TransactionRefusal, deleteRefusal, queryRefusal error
 }
 
 // decideAdmission derives the decision from the reports in view.
@@ -69,12 +70,22 @@ func decideAdmission(view *membership.View) *Admission {
 					"not enqueued", full)
 		}
 	}
+	a.deleteRefusal = a.TransactionRefusal
 	for _, placement := range append(topology.GetShardPlacements(view.Topology),
 		view.Topology.Partitions[0].Placement) {
 		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsDiskFull); full != nil {
 			a.TransactionRefusal = txn.ErrDiskFull.Withf(
-				"the disks of stores %q are full; the request was not enqueued", full)
+				"the disks of stores %q are full and accept only deletes; the request was not enqueued", full)
 		}
+	}
+	for _, placement := range topology.GetPlacements(view.Topology) {
+		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsDiskExhausted); full != nil {
+			a.deleteRefusal = txn.ErrDiskFull.Withf(
+				"the disks of stores %q are full, even for deletes; the request was not enqueued", full)
+		}
+	}
+	if errors.Is(a.TransactionRefusal, txn.ErrDiskFull) && errors.Is(a.deleteRefusal, txn.ErrDiskFull) {
+		a.TransactionRefusal = a.deleteRefusal
 	}
 	return a
 }

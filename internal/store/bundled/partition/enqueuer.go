@@ -109,6 +109,9 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 	decision := e.GetAdmission()
 	limit, refusal, pendingBytes := e.maxPendingBytes, decision.TransactionRefusal, &e.pendingBytes
 	isLarge, isBulk := len(entry) > lane.MaxSmallBytes, len(entry) > lane.MaxUnpacedBytes
+	if refusal != nil && decision.deleteRefusal == nil && !addsRows(entry) {
+		refusal = nil
+	}
 	if entry.IsQuery() {
 		limit, refusal = limit+queryAllowanceBytes, decision.queryRefusal
 	} else if isLarge {

@@ -119,7 +119,7 @@ func (r *Replica) proposeLarge(data record, done resultFunc) error {
 		return r.proposeSeries(leader.Term, data, expanded, done)
 	}
 	return r.limitUnapplied(expanded, done, func(done resultFunc) error {
-		_, err := r.appendPaced(data, expanded, r.Log.Propose, done)
+		_, err := r.appendPaced(data, expanded, r.newEntryProposer(expanded), done)
 		return err
 	})
 }
@@ -148,7 +148,7 @@ func (r *Replica) proposeSeries(term uint64, data, expanded record, done resultF
 	case <-time.After(proposalTimeout):
 		return txn.ErrOverloaded.Withf("log is busy with other large entries; the request was not enqueued")
 	}
-	content, propose := binary.AppendUvarint(nil, uint64(len(expanded))), proposeFunc(r.Log.Propose)
+	content, propose := binary.AppendUvarint(nil, uint64(len(expanded))), r.newEntryProposer(expanded)
 	for offset := 0; offset < len(data); {
 		size := min(len(data)-offset, r.window.GetFragmentBytes())
 		fragment := newSeriesRecord(recordFragment, r.config.Clock.Now(), term, data[offset:offset+size])

@@ -290,7 +290,7 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		}
 	}
 	if expanded.getKind() == recordEntries {
-		propose = r.Log.Propose
+		propose = r.newEntryProposer(expanded)
 	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
 	}

@@ -31,7 +31,8 @@ func (s logSize) divide(divisor int) logSize {
 // half of the free disk space to storage, and its index half of Config.IndexBytes to the log that a
 // majority needs.
 func (s *Set) getRetentionLimit(replicas []*Replica) logSize {
-	availableBytes := s.config.Directory.GetFreeBytes() - wal.MaxReserveBytes
+	directory := s.config.Directory
+	availableBytes := directory.GetFreeBytes() - max(directory.GetReserveBytes(), wal.MaxReserveBytes)
 	for _, local := range replicas {
 		availableBytes += local.Log.GetOccupiedBytes()
 	}

@@ -131,7 +131,10 @@ func (m *Manager) Run(ctx context.Context) error {
 
 func (m *Manager) getEngineOptions() engine.Options {
 	directory := m.config.Directory
-	return engine.Options{Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes}
+	return engine.Options{
+		Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes,
+		IsSpaceLow: m.config.isSpaceLow,
+	}
 }
 
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and

@@ -18,6 +18,9 @@ const minReopenInterval = 30 * time.Second
 
 var errDropsNeedSpace = txn.ErrDiskFull.Withf("storage is reopened to delete the shards that have moved away")
 
+// isSpaceLow reports whether the disk counts as full for storage or for the log.
+func (c *Config) isSpaceLow() bool { return c.Cluster.GetView().Local.GetIsDiskFull() }
+
 // waitForBlockedDrops returns errDropsNeedSpace once checkpoints fail for lack of space, and the last one has a shard
 // that has moved away.
 func (m *Manager) waitForBlockedDrops(d *Store) error {

@@ -226,7 +226,7 @@ func (d *Store) forceCheckpoints() error {
 			isLogLarge = isLogLarge ||
 				(report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
 		}
-		if isAwaited || (durableSequence < appliedSequence && (isLogLarge || d.config.Directory.IsFull())) {
+		if isAwaited || (durableSequence < appliedSequence && (isLogLarge || d.config.isSpaceLow())) {
 			lastTime = time.Now()
 			if err := d.makeCheckpoint(); err != nil {
 				return err
