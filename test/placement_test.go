@@ -28,6 +28,15 @@ func waitForTopology(
 	t *testing.T, cluster *harness.Cluster, check func(*clusterpb.Topology) error,
 ) *clusterpb.Topology {
 	t.Helper()
+	return waitForDescription(t, cluster, func(description *clusterpb.Description) error {
+		return check(description.Topology)
+	}).Topology
+}
+
+func waitForDescription(
+	t *testing.T, cluster *harness.Cluster, check func(*clusterpb.Description) error,
+) *clusterpb.Description {
+	t.Helper()
 	var addresses []string
 	for _, store := range cluster.Stores {
 		addresses = append(addresses, cluster.GetAdvertisedAddress(store))
@@ -41,9 +50,9 @@ func waitForTopology(
 		if err != nil {
 			return err
 		}
-		return check(description.Topology)
+		return check(&description)
 	}))
-	return description.Topology
+	return &description
 }
 
 // TestAutomaticPlacement checks the history of splits, moves, the loss of each zone, and merges.

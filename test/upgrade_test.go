@@ -27,26 +27,32 @@ import (
 // previousReleaseFile has the hash of the last commit that spoke only the previous protocol version.
 const previousReleaseFile = "../scripts/previous-release"
 
-var buildPreviousBinary = sync.OnceValues(func() (string, error) {
-	commit, err := os.ReadFile(previousReleaseFile)
-	if err != nil {
-		return "", err
+// releaseBuilds has, by commit, the function that builds its binary once.
+var releaseBuilds sync.Map
+
+func getReleaseBinary(t *testing.T, commit string) string {
+	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("earlier releases are built from git history, and this is not a git checkout")
 	}
-	source, archive := filepath.Join(rootDirectory, "previous-source"), filepath.Join(rootDirectory, "previous.tar")
+	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
+	path, err := build.(func() (string, error))()
+	require.NoError(t, err)
+	return path
+}
+
+func buildRelease(commit string) (string, error) {
+	source, archive := "source-"+commit, filepath.Join(rootDirectory, commit+".tar")
 	for _, command := range [][]string{
-		{
-			"git", "-C", "..", "archive", "--prefix", "previous-source/", "--output", archive,
-			strings.TrimSpace(string(commit)),
-		},
+		{"git", "-C", "..", "archive", "--prefix", source + "/", "--output", archive, commit},
 		{"tar", "-x", "-f", archive, "-C", rootDirectory},
 	} {
 		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%v: %w\n%s", command, err, output)
 		}
 	}
-	path := filepath.Join(rootDirectory, "seqkv-previous")
-	return path, harness.BuildBinary(source, harness.FaultBinaryPackage, path)
-})
+	path := filepath.Join(rootDirectory, "seqkv-"+commit)
+	return path, harness.BuildBinary(filepath.Join(rootDirectory, source), harness.FaultBinaryPackage, path)
+}
 
 // mixedCluster is a cluster that started with the previous release.
 type mixedCluster struct {
@@ -61,11 +67,9 @@ type mixedCluster struct {
 func startMixedCluster(t *testing.T) *mixedCluster { return startMixedLayout(t, devcluster.Options{}) }
 
 func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
-	if _, err := os.Stat("../.git"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("the previous release is built from git history, and this is not a git checkout")
-	}
-	oldBinary, err := buildPreviousBinary()
+	commit, err := os.ReadFile(previousReleaseFile)
 	require.NoError(t, err)
+	oldBinary := getReleaseBinary(t, strings.TrimSpace(string(commit)))
 	options.Binary = oldBinary
 	cluster := startCluster(t, harness.Options{Options: options})
 	return &mixedCluster{
