@@ -25,16 +25,15 @@ func (c *testCluster) getTopology() *clusterpb.Topology {
 	return c.getRunning()[0].cluster.GetTopology()
 }
 
-func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t,
+// startWithSpreadShards returns once the planner has split the workload's keys and spread them over six processes.
+func startWithSpreadShards(t *testing.T) (c *testCluster, w *workload, split *clusterpb.Topology) {
+	c = startCluster(t,
 		withConfig(clusterShape{processCount: 6, partitionCount: 2, isAutomatic: true}, useSmallShards))
-	w := c.startWorkload()
+	w = c.startWorkload()
 	for _, key := range topologytest.MergeSplitKeys {
 		_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte(key)}})
 		require.NoError(t, err)
 	}
-	var split *clusterpb.Topology
 	w.applyUntil(func() error {
 		split = c.getTopology()
 		loaded := &clusterpb.Topology{Shards: topologytest.GetMergeableShards(split)}
@@ -46,6 +45,21 @@ func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
 		}
 		return nil
 	})
+	return c, w, split
+}
+
+func TestDeleteRangeCausesMerge(t *testing.T) {
+	t.Parallel()
+	c, w, split := startWithSpreadShards(t)
+	w.Apply(w.NewWinner(storetest.DeleteRange("a", "~"), storetest.Put("m", "kept")))
+	c.waitUntil(func() error { return topologytest.CheckMerged(split, c.getTopology()) })
+	w.change(&clusterpb.ChangeRequest{IsManual: new(true)})
+	w.checkAll()
+}
+
+func TestShardsAreSplitSpreadAndMergedAutomatically(t *testing.T) {
+	t.Parallel()
+	c, w, split := startWithSpreadShards(t)
 	spare := c.startSpare()
 	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{AddAddresses: []string{spare.config.Address}})
 	require.NoError(t, err)

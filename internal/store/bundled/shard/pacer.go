@@ -21,6 +21,8 @@ const (
 	slowdownFactor, speedupStep = 0.8, 0.02
 	// A shard that lacks a copy is imported at minRebuildShare of the copy rate or more.
 	minMoveShare, minRebuildShare = 0.125, 0.5
+	// An import of minPacedRate bytes per second is not what makes reads slow, so none is slowed down below that.
+	minPacedRate = 1 << 20
 )
 
 // pacer slows the imports of this process while the reads of the cluster's nodes are slower than without imports.
@@ -64,7 +66,7 @@ func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
 		p.baseline += (latency - p.baseline) / float64(baselineIntervals)
 	}
 	if latency > p.baseline*1.25+float64(latencyAllowance.Microseconds()) {
-		p.share = max(p.share*slowdownFactor, minMoveShare)
+		p.share = max(p.share*slowdownFactor, minMoveShare, min(minPacedRate/p.copyRate, 1))
 	} else {
 		p.share = min(p.share+speedupStep, 1)
 	}

@@ -5,21 +5,27 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
 
 func TestImportsSlowDownWhileReadsAreSlow(t *testing.T) {
-	p, now := newPacer(800), time.Now()
+	p, now := newPacer(800<<20), time.Now()
 	runFor := func(duration, latency time.Duration, running *clusterpb.ImportReport) []float64 {
 		for end := now.Add(duration); now.Before(end); now = now.Add(pacingInterval) {
 			p.update(now,
 				map[string]*clusterpb.Report{"a": {ReadLatency: latency.Microseconds()}, "b": {Import: running}})
 		}
-		return []float64{float64(p.moves.Limit()), float64(p.rebuilds.Limit())}
+		return []float64{float64(p.moves.Limit()) / (1 << 20), float64(p.rebuilds.Limit()) / (1 << 20)}
 	}
 	require.Equal(t, []float64{800, 800}, runFor(time.Minute, 8*time.Millisecond, nil))
 	require.Equal(t, []float64{800, 800}, runFor(10*time.Second, 10*time.Millisecond, &clusterpb.ImportReport{}))
 	require.Equal(t, []float64{100, 400}, runFor(time.Minute, 20*time.Millisecond, &clusterpb.ImportReport{}))
 	require.Equal(t, []float64{800, 800}, runFor(15*time.Second, 8*time.Millisecond, &clusterpb.ImportReport{}))
+	for copyRate, expected := range map[rate.Limit][]float64{256 << 10: {0.25, 0.25}, 4 << 20: {1, 2}} {
+		p = newPacer(copyRate)
+		runFor(time.Minute, 8*time.Millisecond, nil)
+		require.Equal(t, expected, runFor(time.Minute, 20*time.Millisecond, &clusterpb.ImportReport{}))
+	}
 }

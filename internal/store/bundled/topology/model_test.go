@@ -386,7 +386,7 @@ func TestClusterBalancesItself(t *testing.T) {
 	}{
 		{32, 0, 25, 300e9, 0.95, 0.75},
 		// This writer is too fast to be moved, so 29 of 32 bytes must move after they are written.
-		{32, 4, 1, 30e9, 0.9, 1.1},
+		{32, 4, 1, 30e9, 0.9, 1.025},
 		{12, 4, 1, 15e9, 0.9, 0.75},
 		{6, 3, 1, 30e9, 0.99, 0.75},
 		{4, 0, 4, 20e9, 0, 0.75},
