@@ -8,7 +8,7 @@ entry. `/readyz` said 200 and SIGTERM exited at once.
 
 ## Demotion
 
-The leader makes a voter that has not responded for 3 s a learner. The quorum stays at two, and is now
+The leader makes a [lost](#when-to-demote) voter a learner. The quorum stays at two, and is now
 always the two survivors, so either recovers from the other. The same rule takes five voters to four.
 It never applies to an even count, which would lower the quorum.
 
@@ -43,6 +43,49 @@ Without demotion it could, provided that it had only been paused or cut off. `cl
 this: the surviving voter commits the promotion alone, in a term above the fence. It loses nothing if its
 disk is intact, because every commit since the demotion needed it.
 
+## When to demote
+
+The first rule was "no response to the leader for 3 s". It made the cluster less available than the first
+release, which had no demotion. Both outages were reproduced with real processes:
+
+- The leader loses its link to one follower, demotes it, and dies. The two intact stores are no quorum.
+- One follower pauses for 5 s, and another pauses just before it resumes.
+
+The wrong assumption was that the leader is the healthy party. No simulation noticed, because every round healed
+all its faults before it required progress.
+
+| Option | Result |
+|---|---|
+| Only a longer delay | The leader with the broken link causes the same outage a minute later |
+| Only the agreement of both survivors | The moving pause still stops the cluster |
+| The surviving voter promotes the demoted member by itself | Unsafe. The promotion is on one voter's disk, so after its rollback it recovers from the other voter, without the later commits. |
+| No demotion | Every restart needs `cluster recover` while a store is gone |
+| Agreement, and `--rebuild-delay` unless a SIGTERM needs the demotion | Chosen |
+
+The planted bugs `leader-demotes-alone` and `demotion-before-rebuild-delay` are the first two rows. The price is that a
+crash of a second store within the delay waits for the first, or for the operator.
+
+Each health message has the age of the last message from every member. Either direction counts, because a
+member that sends but does not receive answers no probe. The second release sends no ages, so it counts as
+not having lost anybody.
+
+One faulty machine can also stop a group without any demotion. A leader commits the removal of a healthy member,
+tells only that member, and dies. The others still use four voters, of which two are left. Health messages and
+probes therefore carry the position of the committed membership. Without it, `TestOneFaultyMachineNeedsNoOperator`
+fails within 100 seeds.
+
+## Forced recovery during a change of the voters
+
+| State | What went wrong | Now |
+|---|---|---|
+| A promotion is not committed | Recovery tested the quorum in the last membership of the log, and Raft in the committed one, so it restarted for ever | Both use the committed one |
+| A promotion is committed, its second entry is not | Recovery needed a quorum of the previous voters | A forced one does not |
+| A demotion is not committed | The command returned at the end of recovery. The next leader committed the demotion and lost its quorum. | It continues until a read index is confirmed |
+
+The command then aborts a new transaction ID, which shows that the sequencer and partition 0 work too.
+Status had guessed the need from roles, and a demoted member that has not heard of it reports `follower`. Replicas
+now report that they reach no quorum, or that a quorum is empty.
+
 ## What the simulation found
 
 200 seeds passed, and 3,000 did not: three seeds with pair commit applied an entry that was later replaced.
@@ -75,5 +118,8 @@ The partition itself still waits for the store or for `cluster recover`. Only it
 has just restarted and then stops another, which with six stores can share a partition with a dead one.
 So it means "any one store can stop".
 
-SIGTERM waits only 10 s for an unreachable store. That covers its restart or its demotion. A longer wait
+The simulated SIGTERM right after a power loss failed 14 of 24 seeds: the lost store's last report counted for
+500 ms, so the store left after 100 ms. It now waits for a new report from each peer, or for its timeout.
+
+SIGTERM waits only 10 s for an unreachable store. That covers its restart, or the demotion that the stop causes. A longer wait
 would hold up an operator who stops a cluster one store at a time, and would not bring a lost store back.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/proxy"
 )
 
 func runClusterCommand(ctx context.Context, cluster *harness.Cluster, arguments ...string) (string, error) {
@@ -82,6 +83,109 @@ func TestRestartWhileStoreIsGone(t *testing.T) {
 			checkHistory(t, cluster, withFaults)
 		})
 	}
+}
+
+// getFollowers returns the leader of partition 0 and the other stores.
+func getFollowers(t *testing.T, cluster *harness.Cluster) (*devcluster.Process, []*devcluster.Process) {
+	t.Helper()
+	leader := getStatus(t, cluster).storeLeader
+	return leader, slices.DeleteFunc(slices.Clone(cluster.Stores), func(store *devcluster.Process) bool {
+		return store == leader
+	})
+}
+
+// outlastedDemotionDelay exceeds the shortest time after which a store can lose its vote.
+const outlastedDemotionDelay = 5 * time.Second
+
+func TestLeaderLosesLinkAndDies(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreFlags: harness.DemotionFlags}})
+	stop := startWorkload(t, cluster.Clients, 1)
+	leader, followers := getFollowers(t, cluster)
+	heal := cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+		pair := []string{leader.Name, followers[0].Name}
+		return slices.Contains(pair, link.From) && slices.Contains(pair, link.To)
+	}})
+	time.Sleep(outlastedDemotionDelay)
+	leader.Kill()
+	timeCommits(t, cluster, "the death of the leader")
+	heal()
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+func TestPauseMovesToAnotherStore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	_, followers := getFollowers(t, cluster)
+	require.NoError(t, followers[0].Signal(syscall.SIGSTOP))
+	time.Sleep(outlastedDemotionDelay)
+	require.NoError(t, errors.Join(followers[1].Signal(syscall.SIGSTOP), followers[0].Signal(syscall.SIGCONT)))
+	timeCommits(t, cluster, "the move of the pause")
+	require.NoError(t, errors.Join(followers[1].Signal(syscall.SIGCONT), cluster.WaitForRecovery(t.Context())))
+	checkHistory(t, cluster, withFaults)
+}
+
+// findRemedy waits until the status of store has a warning that matches pattern, and returns its recovery command.
+func findRemedy(t *testing.T, cluster *harness.Cluster, store *devcluster.Process, pattern string) []string {
+	t.Helper()
+	remedy := regexp.MustCompile(pattern + `.* run: seqkv (cluster recover \S+ \S+)`)
+	var match [][]byte
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := cluster.RunCommand(ctx, "status", "--ask-stores", cluster.GetAdvertisedAddress(store))
+		if match = remedy.FindSubmatch(output); match == nil {
+			return errors.Join(err, fmt.Errorf("status does not match %q: %s", remedy, output))
+		}
+		return nil
+	}))
+	return strings.Fields(string(match[1]))
+}
+
+// TestRecoverAfterLossOfVoterDuringPromotion loses a voter just before a demoted store returns, so that the
+// promotion cannot commit. The command that status prints must bring the cluster back in one run.
+func TestRecoverAfterLossOfVoterDuringPromotion(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreFlags: harness.DemotionFlags}})
+	stop := startWorkload(t, cluster.Clients, 1)
+	leader, followers := getFollowers(t, cluster)
+	demoted, lost := followers[0], followers[1]
+	require.NoError(t, demoted.Signal(syscall.SIGSTOP))
+	// The second entry ends the change.
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		log, err := os.ReadFile(leader.LogPath)
+		if !strings.Contains(string(log), "ConfChangeUpdateNode") {
+			return errors.Join(err, fmt.Errorf("%s has not applied a demotion", leader.Name))
+		}
+		return nil
+	}))
+	require.NoError(t, errors.Join(lost.Signal(syscall.SIGSTOP), demoted.Signal(syscall.SIGCONT)))
+	command := findRemedy(t, cluster, demoted, `await stores \["`+lost.Name+`"\]`)
+	lost.Kill()
+	output, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), command...)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "commits again")
+	timeCommits(t, cluster, "the forced recovery")
+	require.NoError(t, errors.Join(os.RemoveAll(lost.DataDirectory), cluster.WaitForRecovery(t.Context())))
+	stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+// TestRecoverFromOneIntactDisk has no store missing, and status must still print the command.
+func TestRecoverFromOneIntactDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	leader, followers := getFollowers(t, cluster)
+	killAll(followers)
+	for _, erased := range followers {
+		require.NoError(t, errors.Join(os.RemoveAll(erased.DataDirectory), erased.Start()))
+	}
+	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout),
+		findRemedy(t, cluster, leader, "empty directories")...)
+	require.NoError(t, err)
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	checkHistory(t, cluster, withFaults)
 }
 
 // TestStoresStopInTurn sends SIGTERM to two of three stores together. One must serve until the other is back.

@@ -34,17 +34,19 @@ var (
 // shortRoundCount is the number of random rounds per layout in TestFaults.
 const shortRoundCount = 8
 
-// layout starts a cluster and returns the faults that apply to it. copyFlags replace the copy rate of
-// slowCopyFlags in a layout that has them.
-type layout func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault)
+// layout starts a cluster and returns the faults that apply to it. variantFlags are pairs of a store flag and its
+// value. A copy rate among them applies only to a layout that limits it.
+type layout func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault)
 
 // slowCopyFlags make a store that falls behind copy its shards, and make copies last long enough
 // for faults to hit them.
 var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", "256KiB"}
 
-func withCopyFlags(options devcluster.Options, copyFlags []string) devcluster.Options {
-	if slices.Contains(options.StoreFlags, "--copy-rate") {
-		options.StoreFlags = slices.Concat(options.StoreFlags, copyFlags)
+func withVariantFlags(options devcluster.Options, variantFlags []string) devcluster.Options {
+	for flag := range slices.Chunk(variantFlags, 2) {
+		if flag[0] != "--copy-rate" || slices.Contains(options.StoreFlags, flag[0]) {
+			options.StoreFlags = slices.Concat(options.StoreFlags, flag)
+		}
 	}
 	return options
 }
@@ -58,8 +60,8 @@ var shardedOptions = devcluster.Options{
 
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
 	options.ServesRESP = true
-	return func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
-		cluster := startCluster(t, harness.Options{Options: withCopyFlags(options, copyFlags)})
+	return func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault) {
+		cluster := startCluster(t, harness.Options{Options: withVariantFlags(options, variantFlags)})
 		return cluster, slices.Concat(harness.BundledFaults, extraFaults)
 	}
 }

@@ -60,12 +60,12 @@ func startLargeLayout(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fa
 }
 
 // startTLSLayout starts three stores with mutual TLS on the internal links and TLS on the API.
-func startTLSLayout(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
+func startTLSLayout(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault) {
 	directory := createDirectory(t)
 	_, err := security.GenerateCertificates(directory, nil, security.DefaultValidity)
 	require.NoError(t, err)
 	return newBundledLayout(devcluster.Options{TLSDirectory: directory, StoreFlags: slowCopyFlags},
-		slices.Repeat([]harness.Fault{harness.RenewCertificate}, 2)...)(t, copyFlags...)
+		slices.Repeat([]harness.Fault{harness.RenewCertificate}, 2)...)(t, variantFlags...)
 }
 
 // TestStoreWithMoreDataThanMemoryIsRebuilt is not parallel, because it copies over 500 MiB.

@@ -60,10 +60,8 @@ func TestRollingRestart(t *testing.T) {
 func TestEmptyReplicaDoesNotVoteWithStalePeer(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
-	client, leader := cluster.Clients[3], getStatus(t, cluster).storeLeader
-	followers := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store *devcluster.Process) bool {
-		return store == leader
-	})
+	client := cluster.Clients[3]
+	leader, followers := getFollowers(t, cluster)
 	stale, erased := followers[0], followers[1]
 	heal := cluster.Network.AddRule(harness.NewIsolationRule(stale.Name))
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))

@@ -56,11 +56,14 @@ var blobCopyFlags = []string{"--copy-rate", "4MiB"}
 func startFaultRun(t *testing.T, name string) *faultRun {
 	names := strings.Split(name, "+")
 	require.Contains(t, slices.Collect(maps.Keys(layouts)), names[0], "layout of %q", name)
-	var copyFlags []string
+	var variantFlags []string
 	if slices.Contains(names, "blobs") {
-		copyFlags = blobCopyFlags
+		variantFlags = blobCopyFlags
 	}
-	cluster, catalog := layouts[names[0]](t, copyFlags...)
+	if slices.Contains(names, "demotion") {
+		variantFlags = slices.Concat(variantFlags, harness.DemotionFlags)
+	}
+	cluster, catalog := layouts[names[0]](t, variantFlags...)
 	run := newFaultRun(cluster, catalog)
 	for _, variant := range names[1:] {
 		require.Contains(t, slices.Collect(maps.Keys(variants)), variant, "variant of %q", name)
@@ -104,8 +107,8 @@ func dialEveryTransport(t *testing.T, run *faultRun) {
 // newMixedLayout starts the previous release. Its faults upgrade and roll back single processes, and at some
 // point upgrade all of them and finalize.
 func newMixedLayout(options devcluster.Options, usesPostgres bool) layout {
-	return func(t *testing.T, copyFlags ...string) (*harness.Cluster, []harness.Fault) {
-		options := withCopyFlags(options, copyFlags)
+	return func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault) {
+		options := withVariantFlags(options, variantFlags)
 		catalog := slices.Concat(harness.CommonFaults, harness.DiskFaults, harness.LogFaults)
 		if usesPostgres {
 			database := pgtest.StartCluster(t)

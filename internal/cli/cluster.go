@@ -154,26 +154,3 @@ func (c *clusterCommand) newChangeCommand(
 	}
 	return command
 }
-
-func (c *clusterCommand) newRecoverCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "recover",
-		Short: "Stop waiting for replicas that will not return",
-		Long: `A restarted replica waits for enough peers to prove that its disk is current. This command makes
-the stores in --stores recover from the quorum that is running instead. If their disks are stale,
-commits that only the missing stores have are lost. With less than a quorum running, first start
-the lost stores again with their old names and addresses and an empty --data-dir.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			// This can lose commits, so the stores must be named.
-			operator, err := c.app.newOperator(c.addresses)
-			if err == nil {
-				err = operator.ForceRecovery(command.Context())
-			}
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), "no replica on these stores is recovering any more")
-			}
-			return err
-		},
-	}
-}

@@ -28,7 +28,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	flags.Var((*byteSize)(&config.CopyRate), "copy-rate",
 		"bytes per second that this store reads for rebuilds, moves and backups")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay,
-		"time after which the copies of an unreachable store are rebuilt on the others")
+		"time after which an unreachable store loses its vote, and its copies are rebuilt on the others")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", bundled.DefaultScrubInterval,
 		"time between two verifications of the checksums of all stored data")
 	flags.StringVar(&config.Zone, "zone", "",

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,14 +14,27 @@ import (
 )
 
 const (
-	// demotionDelay is enough for an election and the demotion of a voter that does not respond.
+	// demotionDelay is enough for an election and, with fastDemotionFlags, the demotion of a lost voter.
 	demotionDelay = 5 * time.Second
+	maxFaultSteps = 4
 	// promotionLinkDelay is how much later than the promoted voter another learns of the promotion's commit.
 	promotionLinkDelay = 150 * time.Millisecond
 	rolePollInterval   = 5 * time.Millisecond
 )
 
+// fastDemotionFlags let the faults of a round outlast the delay of a demotion. They suit layouts that have no
+// store on which to rebuild.
+var fastDemotionFlags = []string{"--rebuild-delay", "3s"}
+
 var demotionFaults = []Fault{
+	{
+		Name: "fail-in-steps", Target: faultplan.StoreLeader, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Inject: failInSteps,
+	},
+	{
+		Name: "moving-pause", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
+		Inject: movePause,
+	},
 	{
 		Name: "restart-while-store-is-gone", Target: faultplan.AnyStore, IsExclusive: true,
 		IsDestructive: true, MayBlock: true,
@@ -66,13 +81,90 @@ func (c *Cluster) getRole(store *Machine) string {
 	return stores[index].Role
 }
 
+func (c *Cluster) hasFastDemotion() bool {
+	return slices.Contains(c.layout.storeFlags, fastDemotionFlags[0])
+}
+
+func (c *Cluster) pickOtherStore(excluded ...*Machine) *Machine {
+	return pickOne(selectElements(c.stores, func(m *Machine) bool { return !slices.Contains(excluded, m) })...)
+}
+
+// restartGracefully waits for the exit of store after SIGTERM. A lost voter that it would need is demoted by then.
+func (c *Cluster) restartGracefully(store *Machine) {
+	c.trace.Logf("%s gets SIGTERM", store.name)
+	store.process.Terminate()
+	c.waitUntil(store.name+" exits", func(context.Context) error {
+		if store.process.IsRunning() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	c.start(store)
+}
+
+// failInSteps requires commits after one machine has lost links or paused, for longer than a demotion takes, and
+// has then died.
+func failInSteps(c *Cluster, faulty *Machine) func() {
+	var heals []func()
+	for range 1 + rand.N(maxFaultSteps) {
+		peer := c.pickOtherStore(faulty)
+		step := pickOne("link", "link", "inbound link", "outbound link", "pause")
+		c.trace.Logf("next step is %s, peer is %s", step, peer.name)
+		if step == "pause" {
+			c.pauseFor(faulty, rand.N(demotionDelay))
+			continue
+		}
+		heals = append(heals, c.holdLinks(func(link network.Link) bool {
+			return link.GetPeer(faulty.name) == peer.name &&
+				(step == "link" || (step == "inbound link") == (link.To == faulty.name))
+		}))
+		time.Sleep(pickOne(demotionDelay, rand.N(demotionDelay)))
+	}
+	c.cutPower(faulty)
+	c.waitForCommits()
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
+// pauseFor returns after the pause.
+func (c *Cluster) pauseFor(store *Machine, duration time.Duration) {
+	resume := pauseMachine(c, store)
+	time.Sleep(duration)
+	resume()
+}
+
+// movePause requires commits while a second store is paused, which begins just before the first resumes. The
+// first pause is shorter than --rebuild-delay.
+func movePause(c *Cluster, first *Machine) func() {
+	second, resumeFirst := c.pickOtherStore(first), pauseMachine(c, first)
+	if c.hasFastDemotion() {
+		sleepUpTo(2 * time.Second)
+	} else {
+		time.Sleep(demotionDelay)
+	}
+	c.trace.Logf("the pause moves to %s", second.name)
+	resumeSecond := pauseMachine(c, second)
+	sleepUpTo(mediumGap)
+	resumeFirst()
+	c.waitForCommits()
+	return resumeSecond
+}
+
 // restartWhileStoreIsGone requires that a second store comes back by itself, also from an old disk.
 func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
 	hasDemotion := c.getStatus().ClusterVersion >= wire.ClusterVersion4
-	restarted := pickOne(selectElements(c.stores, func(m *Machine) bool { return m != gone })...)
+	restarted := c.pickOtherStore(gone)
 	image := restarted.disk.SaveImage()
 	c.cutPower(gone)
-	time.Sleep(demotionDelay)
+	if c.hasFastDemotion() && rand.N(2) == 0 {
+		time.Sleep(demotionDelay)
+	} else {
+		c.restartGracefully(restarted)
+		sleepUpTo(pickOne(shortGap, longGap))
+	}
 	c.trace.Logf("%s restarts", restarted.name)
 	c.cutPower(restarted)
 	if rand.N(2) == 0 {
@@ -100,6 +192,9 @@ func rollBackAfterPromotion(c *Cluster, leader *Machine) func() {
 	}
 	isPairLink := func(link network.Link) bool { return link.GetPeer(leader.name) == promoted.name }
 	healPromoted, healPair := c.holdLinks(isFromOthers(promoted)), c.holdLinks(isPairLink)
+	if !c.hasFastDemotion() {
+		c.restartGracefully(leader)
+	}
 	time.Sleep(demotionDelay)
 	image := leader.disk.SaveImage()
 	removeDelay := c.network.AddRule(network.Rule{Delay: promotionLinkDelay, Matches: func(link network.Link) bool {

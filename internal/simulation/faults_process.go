@@ -37,14 +37,7 @@ var processFaults = []Fault{
 		target.process.Terminate()
 		return nil
 	}},
-	{Name: "pause", Inject: func(c *Cluster, target *Machine) func() {
-		paused, start := target.process, c.recorder.Now()
-		paused.SetPaused(true)
-		return func() {
-			paused.SetPaused(false)
-			c.pauses[target.name] = append(c.pauses[target.name], history.Interval{Start: start, End: c.recorder.Now()})
-		}
-	}},
+	{Name: "pause", Inject: pauseMachine},
 	{Name: "load-burst", Target: faultplan.WholeCluster, Inject: func(c *Cluster, _ *Machine) func() {
 		stop := workload.Start(c.clients, workload.Options{
 			Seed: rand.Uint64(), WorkersPerClient: burstWorkerCount, MeanPause: maxBurstDuration / 4,
@@ -62,6 +55,15 @@ var processFaults = []Fault{
 		target.process.SetClockOffset(target.clockOffset)
 		return nil
 	}},
+}
+
+func pauseMachine(c *Cluster, target *Machine) (resume func()) {
+	paused, start := target.process, c.recorder.Now()
+	paused.SetPaused(true)
+	return func() {
+		paused.SetPaused(false)
+		c.pauses[target.name] = append(c.pauses[target.name], history.Interval{Start: start, End: c.recorder.Now()})
+	}
 }
 
 // restartUnderFastClocks differs from an outage only for a surviving node or the boot clock of a machine.

@@ -43,10 +43,10 @@ var splitKeys = strings.Join([]string{
 }, ",")
 
 var layouts = map[string]layout{
-	"three":          {storeCount: 3, replicaCount: 3, partitionCount: 1},
+	"three":          {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: fastDemotionFlags},
 	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
 	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
-	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1},
+	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1, storeFlags: fastDemotionFlags},
 	"ttl": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, hasDeadlines: true,
 		extraFaults: []Fault{restartUnderFastClocks, restartUnderFastClocks},

@@ -92,6 +92,22 @@ var plantedBugs = []plantedBug{
 		layout: "three", faults: "restart-while-store-is-gone", expected: `progress: expected that \S+ commits`,
 	},
 	{
+		name: "leader-demotes-alone", directory: "internal/store",
+		original: " && r.getLostTicks(voter, member) >= minTicks", replacement: "",
+		layout: "three", faults: "fail-in-steps", expected: `progress: expected that \S+ commits`,
+	},
+	{
+		name: "demotion-before-rebuild-delay", directory: "internal/store",
+		original: " && r.isDemotionNeededForStop(member)", replacement: "",
+		layout: "node-sequencer", faults: "moving-pause", expected: `progress: expected that \S+ commits`,
+	},
+	{
+		name: "planned-stop-without-demotion", directory: "internal/store",
+		original: " && r.isDemotionNeededForStop(member)", replacement: " && false",
+		layout: "node-sequencer", faults: "restart-while-store-is-gone",
+		expected: `progress: expected that \S+ commits`,
+	},
+	{
 		name: "no-committed-records", directory: "internal/store",
 		original: "if span.Committed != nil {", replacement: "if false {",
 		layout: "sharded", faults: "lose-power-and-queue-store", expected: `progress: expected that \S+ commits`,

@@ -10,8 +10,11 @@ import (
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
-// demotionDelay is enough for an election and the demotion of a voter that does not respond.
+// demotionDelay is enough for an election and, with DemotionFlags, the demotion of a lost voter.
 const demotionDelay = 4500 * time.Millisecond
+
+// DemotionFlags are the store flags that the fault Demotion needs.
+var DemotionFlags = []string{"--rebuild-delay", "3s"}
 
 // Demotion kills, pauses or cuts off a store until it has lost its vote. The other faults of its round hit the
 // remaining voters, and those of the next round follow the promotion.

@@ -100,7 +100,7 @@ func (b *Backend) createParts() {
 		GetCacheBytes: config.getLogCacheBytes, LogRetentionBytes: config.LogRetentionBytes,
 		IndexBytes: config.logIndexBytes,
 		MinLogAge:  config.minLogAge, TruncationPointBytes: config.truncationPointBytes,
-		Read: b.Read, OnChange: wakeMonitor, OnFailure: b.cancel,
+		Read: b.Read, OnChange: wakeMonitor, OnFailure: b.cancel, DemotionDelay: config.RebuildDelay,
 	})
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)

@@ -17,7 +17,8 @@ import (
 const (
 	shutdownPollInterval = 10 * time.Millisecond
 	// absentPeerTimeout limits the wait of a shutdown for an unreachable peer. It covers the restart of
-	// that peer, or else its demotion, after which this process can recover without it.
+	// that peer, or else the demotion that this stop causes, after which this process can recover
+	// without it.
 	absentPeerTimeout = 10 * time.Second
 	// announcementDelay lets the processes that get a signal together hear of each other.
 	announcementDelay = 100 * time.Millisecond
@@ -32,6 +33,7 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 		return
 	}
 	wakeup.Sleep(ctx, announcementDelay)
+	b.awaitNewReports(ctx)
 	for start, isLogged := time.Now(), false; ; isLogged = true {
 		view := b.cluster.GetView()
 		err := checkStopInTurn(view)
@@ -46,6 +48,18 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 			!wakeup.Sleep(ctx, shutdownPollInterval) {
 			slog.Warn("stopping although the cluster needs this store", "reason", err)
 			return
+		}
+	}
+}
+
+// awaitNewReports returns once each live peer has reported again or has timed out. The last report of a machine
+// that has just lost power would allow a stop from which this process cannot recover.
+func (b *Backend) awaitNewReports(ctx context.Context) {
+	for name, earlier := range b.cluster.GetView().Reports {
+		for name != b.name && b.cluster.GetView().Reports[name] == earlier {
+			if !wakeup.Sleep(ctx, shutdownPollInterval) {
+				return
+			}
 		}
 	}
 }

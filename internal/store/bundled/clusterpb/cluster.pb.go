@@ -1041,11 +1041,15 @@ type ReplicaReport struct {
 	// Set by a leader: the voters are exactly the members of the placement.
 	IsSettled bool `protobuf:"varint,5,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// Entries that no batch has consumed.
-	QueueDepth    uint64 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
-	QueueBytes    uint64 `protobuf:"varint,7,opt,name=queue_bytes,json=queueBytes,proto3" json:"queue_bytes,omitempty"`
-	LogBytes      uint64 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueDepth uint64 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	QueueBytes uint64 `protobuf:"varint,7,opt,name=queue_bytes,json=queueBytes,proto3" json:"queue_bytes,omitempty"`
+	LogBytes   uint64 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	// The replica has recovered, and the voters that it reaches are no quorum.
+	LacksQuorum bool `protobuf:"varint,20,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
+	// The replica cannot recover, because a quorum of the voters has empty directories.
+	HasEmptyQuorum bool `protobuf:"varint,21,opt,name=has_empty_quorum,json=hasEmptyQuorum,proto3" json:"has_empty_quorum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1132,6 +1136,20 @@ func (x *ReplicaReport) GetLogBytes() uint64 {
 		return x.LogBytes
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetHasEmptyQuorum() bool {
+	if x != nil {
+		return x.HasEmptyQuorum
+	}
+	return false
 }
 
 // ImportReport is the progress of a shard copy.
@@ -2656,7 +2674,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xf2\x01\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xbf\x02\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2669,7 +2687,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"queueDepth\x12\x1f\n" +
 	"\vqueue_bytes\x18\a \x01(\x04R\n" +
 	"queueBytes\x12\x1b\n" +
-	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"c\n" +
+	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12!\n" +
+	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
+	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xa9\t\n" +

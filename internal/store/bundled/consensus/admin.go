@@ -106,29 +106,6 @@ func (l *Log) changeMembership(ctx context.Context, step func(*replica) error) e
 	})
 }
 
-// ForceRecovery ends the wait for Status.Awaited: the replica, and each recovering peer that
-// answers, recovers from the quorum that is running. Acknowledged entries are lost if their disks
-// are stale and only awaited members have them. It does nothing on a replica that has recovered,
-// unless a quorum needs the vote of a demoted member.
-func (l *Log) ForceRecovery(ctx context.Context) error {
-	return l.retryUntilDone(ctx, (*replica).stepForceRecovery)
-}
-
-// stepForceRecovery returns txn.ErrUnavailable while the call has to be repeated.
-func (r *replica) stepForceRecovery() error {
-	if r.recovery == nil && r.needsForcedPromotion() && !findMemberByID(r.getMembership(), r.id).GetIsLearner() {
-		r.startRecovery()
-	}
-	if r.recovery == nil {
-		return nil
-	}
-	if r.recovery.local == nil {
-		return txn.ErrInvalidArgument.Withf("cannot force recovery: %v", r.describeRecovery())
-	}
-	r.recovery.forceTick = r.now + requestTicks
-	return r.describeRecovery()
-}
-
 // PrepareShutdown waits until no peer is recovering and then hands leadership over, within ctx. The
 // successor is the member with preferredName, if there is a healthy one.
 func (l *Log) PrepareShutdown(ctx context.Context, preferredName string) error {

@@ -19,7 +19,7 @@ func (r *replica) observeCommitted(entry position) {
 		// Earlier answers may precede the commit.
 		r.startStage(stageDiscover, 0)
 	case r.recovery == nil && r.leaderID == raft.None && r.now-r.leaderTick >= peerTimeoutTicks &&
-		r.log.getMembership(entry.index) == r.getMembership():
+		findMemberByID(r.log.getMembership(entry.index), r.id) != nil:
 		// Raft takes a commit index only from a leader or at its start.
 		r.commit = entry.index
 		r.observeRole(raft.None, raft.StateFollower)

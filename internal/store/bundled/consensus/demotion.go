@@ -1,32 +1,47 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 )
 
 // With one of three voters gone, a second one that restarts cannot recover: the missing one may be
-// the only other holder of an entry. So the leader demotes a voter that does not respond. Every later
+// the only other holder of an entry. So the leader demotes a voter that is gone. Every later
 // quorum then has both survivors, and either recovers from the other.
+//
+// The loss of either survivor then stops the group, so demotion is a last resort. The leader may be the
+// faulty machine, so its own view does not suffice, and a short absence is no reason.
 //
 // Raft uses a membership from when its entry is applied, so the previous voters can still commit the
 // entries that directly follow it, and elect a leader. A change of the voters therefore lists them in
 // Membership.PreviousVoters, and recovery covers them too. A second entry clears that list. Once it is
 // committed, a quorum of the new voters has every earlier entry. See journal/demotion.md.
 
-// defaultDemotionTicks is the time without a response after which a voter is demoted. It exceeds the
-// restart of a process.
-const defaultDemotionTicks = 300
+// plannedStopDemotionTicks replaces Config.DemotionDelay while a planned stop needs the demotion. It
+// exceeds the restart of a process.
+const plannedStopDemotionTicks = 300
 
-// demotion is the part of a replica that takes the vote from unresponsive members.
+// demotion is the part of a replica that takes the vote from lost members.
 type demotion struct {
 	// isDemotionEnabled says that every possible member understands Membership.PreviousVoters.
 	isDemotionEnabled bool
 	demotionTicks     int64
+	isStopRequested   func(name string) bool
+}
+
+func newDemotion(config *Config) demotion {
+	state := demotion{demotionTicks: math.MaxInt64, isStopRequested: func(string) bool { return false }}
+	if config.DemotionDelay > 0 {
+		state.demotionTicks = max(int64(config.DemotionDelay/tickInterval), plannedStopDemotionTicks)
+	}
+	if config.IsStopRequested != nil {
+		state.isStopRequested = config.IsStopRequested
+	}
+	return state
 }
 
 // advanceVoters proposes the next automatic membership change, if this replica leads and one is due.
@@ -46,7 +61,7 @@ func (r *replica) advanceVoters() {
 			r.proposeMembership(raftpb.ConfChangeAddNode, member.Id, setDemoted(current, member.Id, false))
 			return
 		case !member.IsLearner && r.canDemote(member):
-			r.logger.Warn("demoting a replica that does not respond", "member", member.Name)
+			r.logger.Warn("demoting a replica that the other voters have lost", "member", member.Name)
 			r.proposeMembership(raftpb.ConfChangeAddLearnerNode, member.Id, setDemoted(current, member.Id, true))
 			return
 		}
@@ -61,26 +76,71 @@ func setDemoted(membership *logpb.Membership, id uint64, isDemoted bool) *logpb.
 	return next
 }
 
-// canDemote requires an odd number of voters, so that an entry needs as many copies as before.
+// canDemote requires that a quorum of the remaining voters has lost member, and an odd number of voters,
+// so that an entry needs as many copies as before.
 func (r *replica) canDemote(member *logpb.Member) bool {
 	if !r.isDemotionEnabled || member.Id == r.id {
 		return false
 	}
-	// Silence counts from before this leader's election, which would otherwise start the wait again.
-	known := r.peers[member.Address]
-	isSilent := r.now-known.messageTick >= r.demotionTicks && r.now-r.leaderTick >= healthIntervalTicks
-	if !isSilent && r.now-max(known.progressTick, r.leaderTick) < r.demotionTicks {
-		return false
+	membership, minTicks := r.getMembership(), r.demotionTicks
+	lostTicks := r.getLostTicks(findMemberByID(membership, r.id), member)
+	if lostTicks >= plannedStopDemotionTicks && r.isDemotionNeededForStop(member) {
+		minTicks = min(minTicks, plannedStopDemotionTicks)
 	}
-	return len(getVoters(r.getMembership()))%2 == 1 &&
-		hasQuorum(setDemoted(r.getMembership(), member.Id, true), r.isAcknowledging)
+	return lostTicks >= minTicks && len(getVoters(membership))%2 == 1 &&
+		hasQuorum(setDemoted(membership, member.Id, true), func(voter *logpb.Member) bool {
+			return r.isAcknowledging(voter) && r.getLostTicks(voter, member) >= minTicks
+		})
+}
+
+// isDemotionNeededForStop reports whether a voter that waits to stop could not recover without lost.
+func (r *replica) isDemotionNeededForStop(lost *logpb.Member) bool {
+	isStopping := func(voter *logpb.Member) bool {
+		return voter != lost && r.isReachable(voter) && r.isStopRequested(voter.Name)
+	}
+	return countVoters(r.getMembership(), isStopping) > 0 &&
+		hasQuorum(r.getMembership(), func(voter *logpb.Member) bool {
+			return voter == lost || isStopping(voter) || !r.isReachable(voter)
+		})
+}
+
+// getLostTicks returns for how long at least one direction between two members has been silent.
+func (r *replica) getLostTicks(first, second *logpb.Member) int64 {
+	return max(r.getSilentTicks(first, second), r.getSilentTicks(second, first))
+}
+
+// getSilentTicks returns for how long receiver has had no message from sender, or zero if that is unknown.
+func (r *replica) getSilentTicks(receiver, sender *logpb.Member) int64 {
+	if receiver.Address == r.address {
+		return r.now - r.peers[sender.Address].messageTick
+	}
+	if r.isReachable(receiver) {
+		for _, silence := range r.peers[receiver.Address].silences {
+			if silence.MemberId == sender.Id {
+				return silence.Ticks
+			}
+		}
+	}
+	return 0
+}
+
+// listSilences returns the value of Message.Silences.
+func (r *replica) listSilences() (silences []*logpb.Silence) {
+	for _, member := range r.getMembership().Members {
+		if known := r.peers[member.Address]; known != nil && member.Address != r.address {
+			silences = append(silences, &logpb.Silence{MemberId: member.Id, Ticks: r.now - known.messageTick})
+		}
+	}
+	return silences
 }
 
 // canPromote does not wait until member has caught up. The quorum keeps its size, and as a voter the
 // member can finish its copy and elect a leader if this one fails meanwhile.
 func (r *replica) canPromote(member *logpb.Member) bool {
 	progressTick := r.peers[member.Address].progressTick
-	return progressTick > r.leaderTick && r.now-progressTick < heartbeatTicks &&
+	// Its report from before its return would cause another demotion.
+	isReportCurrent := r.getLostTicks(findMemberByID(r.getMembership(), r.id), member) < peerTimeoutTicks
+	return progressTick > r.leaderTick && r.now-progressTick < heartbeatTicks && isReportCurrent &&
 		hasQuorum(r.getMembership(), r.isAcknowledging)
 }
 
@@ -95,41 +155,4 @@ func (s *recovery) getCoveredMemberships() []*logpb.Membership {
 		return append(slices.Clip(s.memberships), &logpb.Membership{Members: previous})
 	}
 	return s.memberships
-}
-
-// restoreVotes returns a copy of membership in which the demoted members are voters.
-func restoreVotes(membership *logpb.Membership) *logpb.Membership {
-	restored := membership.CloneVT()
-	for _, member := range restored.Members {
-		member.IsLearner, member.IsDemoted = member.IsLearner && !member.IsDemoted, false
-	}
-	return restored
-}
-
-// needsForcedPromotion reports whether the reachable members are a quorum only with the demoted ones.
-func (r *replica) needsForcedPromotion() bool {
-	membership := r.getMembership()
-	return !hasQuorum(membership, r.isReachable) && hasQuorum(restoreVotes(membership), r.isReachable)
-}
-
-// forcePromotion ends a forced recovery in which the answering voters are no quorum, so that no leader
-// could promote a demoted member. The first of them commits the promotion alone, in a term that the
-// fence has put above those of the silent voters.
-func (r *replica) forcePromotion() {
-	state, latest := r.recovery, r.log.getMembership(r.log.getLastIndex())
-	first := findMember(latest, func(member *logpb.Member) bool {
-		return !member.IsLearner && state.hasAnswered(member)
-	})
-	demoted := findMember(latest, func(member *logpb.Member) bool {
-		return member.IsDemoted && state.hasAnswered(member)
-	})
-	if hasQuorum(latest, state.hasAnswered) || demoted == nil || first == nil || !state.isLocal(first) {
-		return
-	}
-	r.logger.Warn("forced recovery: promoting a demoted replica", "member", demoted.Name)
-	next := setDemoted(latest, demoted.Id, false)
-	next.PreviousVoters = nil
-	data, _ := proto.Marshal(newMembershipChange(raftpb.ConfChangeAddNode, demoted.Id, next))
-	r.commit = r.log.getLastIndex() + 1
-	r.appendEntries([]*raftpb.Entry{newRaftEntry(r.commit, r.term, true, data)})
 }

@@ -1,18 +1,16 @@
 package consensus
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// startDemotingGroup is startGroup at a cluster version with demotion.
+// startDemotingGroup is startGroup at a cluster version with demotion, and with the shortest delay.
 func startDemotingGroup(seed uint64, voterCount int, bug plantedBug) (*simulator, *simulatedNode, []*simulatedNode) {
 	s, leader, followers := startGroup(seed, voterCount, bug)
-	s.demotionTicks = defaultDemotionTicks
+	s.demotionTicks = plannedStopDemotionTicks
 	return s, leader, followers
 }
 
@@ -78,10 +76,10 @@ func TestSurvivorsRecoverFromPowerLossWithoutDemotedVoter(t *testing.T) {
 func TestChangeOfLeaderDoesNotDelayDemotion(t *testing.T) {
 	s, leader, followers := startDemotingGroup(1, 3, "")
 	s.stopNode(followers[0], true)
-	s.runFor(defaultDemotionTicks * tickInterval * 2 / 3)
+	s.runFor(plannedStopDemotionTicks * tickInterval * 2 / 3)
 	require.NoError(t, leader.transferLeadership(""))
 	s.processOutput(leader)
-	s.runFor(defaultDemotionTicks * tickInterval / 2)
+	s.runFor(plannedStopDemotionTicks * tickInterval / 2)
 	require.Same(t, followers[1], s.findLeader())
 	require.True(t, s.hasDemoted)
 }
@@ -107,11 +105,16 @@ func TestRollbackJustAfterPromotion(t *testing.T) {
 			length := len(leader.disk)
 			s.releaseLinks(leader, promoted)
 			s.releaseLinks(promoted, leader)
-			s.requireProgress("promotion", func() bool { return hasPendingMembership(survivor) })
+			s.requireProgress("promotion", func() bool {
+				// Otherwise the announcement of the leader's sync can arrive together with the entry.
+				leader.stalledUntil = s.now + 20*time.Millisecond
+				return hasPendingMembership(survivor)
+			})
 			s.dropLinks(leader, survivor)
 			s.awaitVoterCount(3)
 			s.commitEntry()
 			s.isolateNode(promoted)
+			require.True(t, hasPendingMembership(survivor))
 			s.releaseLinks(leader, survivor)
 			s.rollBackNode(leader, length)
 			s.runFor(5 * time.Second)
@@ -122,13 +125,10 @@ func TestRollbackJustAfterPromotion(t *testing.T) {
 		})
 	}
 	for _, hasPairCommit := range []bool{false, true} {
-		// With a pair commit, the survivor of some seeds has applied the promotion, which hides the planted bug.
-		var violations error
 		for seed := range uint64(8) {
 			require.NoError(t, runScenario(seed, "", hasPairCommit), "seed %d", seed)
-			violations = errors.Join(violations, runScenario(seed, bugPendingVotersIgnored, hasPairCommit))
+			require.ErrorContains(t, runScenario(seed, bugPendingVotersIgnored, hasPairCommit), "was committed")
 		}
-		require.ErrorContains(t, violations, "was committed")
 	}
 }
 
@@ -141,8 +141,9 @@ func TestRollbackJustAfterDemotion(t *testing.T) {
 			s.hasPairCommit = hasPairCommit
 			demoted, forgetful := followers[0], followers[1]
 			length := len(forgetful.disk)
-			s.dropLinks(demoted, leader)
+			s.dropLinks(demoted, leader, forgetful)
 			s.requireProgress("demotion", func() bool { return hasPendingMembership(leader) })
+			s.releaseLinks(demoted, forgetful)
 			s.holdLinks(forgetful, leader)
 			s.requireProgress("append", func() bool {
 				return hasPendingMembership(demoted) && hasPendingMembership(forgetful)
@@ -171,37 +172,68 @@ func TestRollbackJustAfterDemotion(t *testing.T) {
 	require.ErrorContains(t, runScenario(bugPreviousVotersIgnored, false), "was committed")
 }
 
-// A voter is lost while another is demoted. The running members are a quorum only with that one.
-func TestForcedRecoveryPromotesDemotedMember(t *testing.T) {
-	for seed := range uint64(40) {
-		voterCount := 3 + 2*int(seed%2)
-		s, leader, followers := startDemotingGroup(seed, voterCount, "")
-		s.stopNode(followers[0], true)
-		s.awaitVoterCount(voterCount - 1)
-		s.commitEntry()
-		running := slices.Clone(followers[:voterCount/2+1])
-		s.stopNode(leader, true)
-		for _, node := range followers {
-			if seed%4 >= 2 || !slices.Contains(running, node) {
-				s.stopNode(node, true)
-			}
+// defaultDemotionTicks is the default of --rebuild-delay.
+const defaultDemotionTicks = int64(time.Minute / tickInterval)
+
+func (s *simulator) cutPair(first, second *simulatedNode) {
+	s.dropLinks(first, second)
+	s.dropLinks(second, first)
+}
+
+func TestLeaderLosesLinkAndDies(t *testing.T) {
+	runScenario := func(bug plantedBug) error {
+		return catchViolation(func() {
+			s, leader, followers := startDemotingGroup(1, 3, bug)
+			s.cutPair(leader, followers[0])
+			s.stoppingName = leader.name
+			s.runFor(10 * time.Second)
+			s.commitEntry()
+			s.stopNode(leader, true)
+			s.commitEntry()
+		})
+	}
+	require.NoError(t, runScenario(""))
+	require.ErrorContains(t, runScenario(bugLeaderDemotesAlone), "timeout: commit")
+}
+
+func TestPauseMovesToAnotherVoter(t *testing.T) {
+	s, _, followers := startDemotingGroup(1, 3, "")
+	s.demotionTicks = defaultDemotionTicks
+	followers[0].pausedUntil = s.now + 55*time.Second
+	s.runFor(55*time.Second - 100*time.Millisecond)
+	s.stopNode(followers[1], true)
+	s.commitEntry()
+	require.False(t, s.hasDemoted)
+	s.runFor(59 * time.Second)
+	require.False(t, s.hasDemoted)
+	s.awaitVoterCount(2)
+}
+
+// A member that sends but does not receive answers no probe, so a restart would wait for it.
+func TestMemberThatReceivesNothingIsDemoted(t *testing.T) {
+	s, leader, followers := startDemotingGroup(1, 3, "")
+	s.dropLinks(leader, followers[0])
+	s.dropLinks(followers[1], followers[0])
+	s.awaitVoterCount(2)
+	s.rollBackNode(followers[1], 0)
+	s.commitEntry()
+}
+
+func TestPlannedStopDemotesOnlyIfItNeedsTo(t *testing.T) {
+	for _, test := range []struct{ voterCount, lostCount, expectedVoterCount int }{{3, 1, 2}, {5, 1, 5}, {5, 2, 4}} {
+		s, _, followers := startDemotingGroup(1, test.voterCount, "")
+		s.demotionTicks = defaultDemotionTicks
+		for _, lost := range followers[:test.lostCount] {
+			s.stopNode(lost, true)
 		}
-		for _, node := range running {
-			if node.replica == nil {
-				s.startNode(node)
-			}
-		}
-		s.runFor(2 * time.Second)
-		require.Nil(t, s.findLeader())
-		// Each call of Log.ForceRecovery returns after its first success.
-		for pending := slices.Clone(running); len(pending) > 0; s.runFor(adminPollInterval) {
-			require.Less(t, s.now, time.Minute, "seed %d", seed)
-			pending = slices.DeleteFunc(pending, func(node *simulatedNode) bool {
-				defer s.processOutput(node)
-				return node.stepForceRecovery() == nil
-			})
-		}
-		s.commitEntry()
-		s.healAndVerify()
+		s.stoppingName = followers[0].config.Name
+		s.runFor(10 * time.Second)
+		require.False(t, s.hasDemoted, "the request of the lost member is obsolete")
+		stopping := followers[test.lostCount]
+		s.stoppingName = stopping.name
+		s.runFor(time.Second)
+		require.Len(t, getVoters(s.findLeader().getMembership()), test.expectedVoterCount)
+		s.rollBackNode(stopping, 0)
+		s.requireProgress("recovery", func() bool { return s.areReady(stopping) })
 	}
 }

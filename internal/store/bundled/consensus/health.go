@@ -48,6 +48,8 @@ type peer struct {
 	progressTick int64
 	// claimedTerm is the term of its last vote request or heartbeat, or zero if a probe has followed.
 	claimedTerm uint64
+	// silences is its last report of how long each member has been silent.
+	silences []*logpb.Silence
 }
 
 type healthState struct {
@@ -159,7 +161,9 @@ func (r *replica) announceHealth() {
 	if current := r.getLocalHealth(); current != r.announcedHealth || r.now-r.announceTick >= interval {
 		r.announcedHealth, r.announceTick = current, r.now
 		if r.recovery == nil || r.recovery.local != nil {
-			r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_HEALTH})
+			r.broadcast(&logpb.Message{
+				Kind: logpb.Kind_KIND_HEALTH, Silences: r.listSilences(), MembershipEntry: r.getMembershipEntry(),
+			})
 		}
 	}
 }
@@ -202,12 +206,14 @@ func (r *replica) getStatus() Status {
 	status := Status{
 		Role: r.getRole(), Leader: r.getLeader(), IsDiskFull: r.isDiskFull,
 		SnapshotIndex: r.log.snapshot.Index, AppliedIndex: r.applied, CommitIndex: r.commit,
-		LastIndex: r.log.getLastIndex(),
+		LastIndex: r.log.getLastIndex(), HasEmptyQuorum: r.isBlockedByEmptyQuorum(),
+		LacksQuorum: r.recovery == nil && !hasQuorum(r.getMembership(), r.isReachable),
 	}
 	membership := r.getMembership()
 	if r.recovery != nil {
 		membership, status.Awaited = r.recovery.memberships[0], r.recovery.getAwaitedMembers()
 	}
+	status.IsChangingVoters = len(membership.PreviousVoters) > 0
 	for _, member := range membership.Members {
 		status.Members = append(status.Members, MemberStatus{
 			Member: exportMember(member), MatchIndex: r.getMatchIndex(member.Id), IsActive: r.isActive(member),

@@ -95,6 +95,13 @@ func decodeMembershipChange(data []byte) (*raftpb.ConfChange, *logpb.Membership,
 // getMembership returns the committed membership.
 func (r *replica) getMembership() *logpb.Membership { return r.log.getMembership(r.commit) }
 
+// getMembershipEntry returns the position of the committed membership. Raft uses a membership from when it is
+// committed, so the peers that a failed leader has not told could need the vote of a member that has left.
+func (r *replica) getMembershipEntry() *logpb.Position {
+	index := r.getMembership().Index
+	return &logpb.Position{Index: index, Term: r.log.getTerm(index)}
+}
+
 // applyMembershipChange passes a committed membership entry to Raft.
 func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	// appendEntries has decoded the entry before.

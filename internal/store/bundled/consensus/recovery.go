@@ -133,7 +133,7 @@ func (r *replica) sendProbe(address string) {
 	state := r.recovery
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE, Sequence: state.sequence, Term: state.floorTerm,
-		IsForced: state.isForced && state.stage == stageAlign,
+		IsForced: state.isForced && state.stage == stageAlign, MembershipEntry: r.getMembershipEntry(),
 	})
 }
 
@@ -271,7 +271,9 @@ const (
 
 func (s *recovery) getCoverage() coverage {
 	result := coverageAllWitnesses
-	for _, membership := range s.getCoveredMemberships() {
+	for offset, membership := range s.getCoveredMemberships() {
+		// A forced recovery does not need the previous voters, among which a promoted member has no vote.
+		isPrevious := offset == len(s.memberships)
 		switch {
 		case countVoters(membership, func(member *logpb.Member) bool {
 			return !s.isLocal(member) && !s.isWitness(member)
@@ -280,7 +282,7 @@ func (s *recovery) getCoverage() coverage {
 			result = min(result, coverageAll)
 		case !hasQuorum(membership, func(member *logpb.Member) bool { return !s.isWitness(member) }):
 			result = min(result, coverageWitnesses)
-		case hasQuorum(restoreVotes(membership), s.hasAnswered):
+		case isPrevious || hasQuorum(restoreVotes(membership), s.hasAnswered):
 			result = min(result, coverageQuorum)
 		default:
 			result = coverageNone
@@ -303,6 +305,10 @@ func (r *replica) hasEmptyQuorum() bool {
 		}
 		return state.hasAnswered(member) && state.replies[member.Address].LastIndex == 0
 	})
+}
+
+func (r *replica) isBlockedByEmptyQuorum() bool {
+	return r.recovery != nil && r.recovery.local != nil && r.recovery.stage < stageCopy && r.hasEmptyQuorum()
 }
 
 // evaluateReplies moves to the next stage if the current one has enough answers.
@@ -375,7 +381,7 @@ func (r *replica) describeRecovery() error {
 	state := r.recovery
 	listed := findMemberByName(state.memberships[0], r.name)
 	switch {
-	case state.local != nil && state.stage < stageCopy && r.hasEmptyQuorum():
+	case r.isBlockedByEmptyQuorum():
 		return txn.ErrUnavailable.Withf(
 			"replica %q cannot prove that any log is complete, because a majority of the replicas "+
 				"have empty directories; restore one of them, or force recovery", r.name)

@@ -87,7 +87,7 @@ func newReplica(config *Config, log *entryLog, state hardState, logger *slog.Log
 		r.cacheBytes = defaultCacheBytes
 	}
 	r.peers = map[string]*peer{}
-	r.open, r.demotionTicks, r.fetchBytes = &batch{}, defaultDemotionTicks, defaultFetchBytes
+	r.open, r.demotion, r.fetchBytes = &batch{}, newDemotion(config), defaultFetchBytes
 	r.reads.sequence = random.Uint64()
 	r.startRecovery()
 	return r
@@ -152,6 +152,12 @@ func (r *replica) receive(address string, message *logpb.Message) {
 		return
 	}
 	r.observeHealth(address, health(message.Health))
+	if known := r.peers[address]; known != nil && message.Kind == logpb.Kind_KIND_HEALTH {
+		known.silences = message.Silences
+	}
+	if entry := message.MembershipEntry; entry != nil && r.recovery == nil {
+		r.observeCommitted(position{term: entry.Term, index: entry.Index})
+	}
 	switch {
 	case message.Kind == logpb.Kind_KIND_PROBE:
 		r.handleProbe(address, message)

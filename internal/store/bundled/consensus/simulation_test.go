@@ -57,7 +57,7 @@ func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator,
 			s.fetchBytes = 1 + s.random.Int64N(2000)
 		}
 		if seed%5 != 0 {
-			// The faults are shorter than defaultDemotionTicks.
+			// The faults are shorter than Config.DemotionDelay can be.
 			s.demotionTicks = 2*heartbeatTicks + s.random.Int64N(80)
 		}
 		for _, fault := range faults {

@@ -31,6 +31,8 @@ const (
 	bugAnnouncementKept      plantedBug = "announcement of a restarted leader kept"
 	bugAnySourceAccepted     plantedBug = "copy resumed from any log"
 	bugCommittedTermIgnored  plantedBug = "term of a committed entry ignored"
+	bugLeaderDemotesAlone    plantedBug = "demotion by the view of the leader alone"
+	bugMembershipCommitLost  plantedBug = "committed membership of a peer ignored"
 	bugCopySkipped           plantedBug = "log not copied"
 )
 
@@ -104,6 +106,8 @@ type simulator struct {
 	links      [][]simulatedLink
 	// demotionTicks is zero for a cluster version without demotion.
 	demotionTicks int64
+	// stoppingName is the member that waits for a planned stop, or "".
+	stoppingName string
 	// fetchBytes replaces defaultFetchBytes unless it is zero.
 	fetchBytes int64
 	// bytesPerSecond limits what each node sends, unless it is zero. minLatency is added to each message.
@@ -140,6 +144,7 @@ func newSimulator(seed uint64, nodeCount int, bug plantedBug) *simulator {
 	for number, address := range addresses {
 		config := Config{
 			Name: "store-" + address, Address: address, Seeds: addresses, CacheBytes: 1 + s.random.IntN(4000),
+			IsStopRequested: func(name string) bool { return name == s.stoppingName },
 		}
 		s.nodes = append(s.nodes, &simulatedNode{number: number, config: config})
 	}
@@ -218,7 +223,7 @@ func (s *simulator) startNode(node *simulatedNode) {
 	var tick func()
 	tick = func() {
 		node.isPairCommitEnabled = s.hasPairCommit
-		node.demotion = demotion{isDemotionEnabled: s.demotionTicks > 0, demotionTicks: s.demotionTicks}
+		node.isDemotionEnabled, node.demotionTicks = s.demotionTicks > 0, s.demotionTicks
 		node.tick()
 		s.scheduleOnNode(node, tickInterval, tick)
 	}
@@ -385,6 +390,10 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 			to.peers[from.config.Address].claimedTerm = message.Term
 		case s.bug == bugAnySourceAccepted && message.Kind == logpb.Kind_KIND_PROBE_REPLY && to.recovery != nil:
 			to.recovery.required.term = 0
+		case s.bug == bugLeaderDemotesAlone && message.Kind == logpb.Kind_KIND_HEALTH:
+			message.Silences = to.listSilences()
+		case s.bug == bugMembershipCommitLost:
+			message.MembershipEntry = nil
 		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
 			message.Term = to.term
 		case s.bug == bugUnsyncedAnnounced && message.Kind == logpb.Kind_KIND_SYNCED:

@@ -5,6 +5,8 @@
 package consensus
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/wal"
@@ -47,6 +49,11 @@ type Config struct {
 	// HasPairCommit lets a follower commit one hop earlier, and possibly before the leader does.
 	// RequestReadIndex then covers only what the leader has applied.
 	HasPairCommit bool
+	// DemotionDelay is how long the other voters must have lost a voter before it is demoted, and at
+	// least 3 s. Zero means that only a planned stop causes a demotion.
+	DemotionDelay time.Duration
+	// IsStopRequested reports whether the member with name waits to stop. It must not block and may be nil.
+	IsStopRequested func(name string) bool
 }
 
 // Entry is one committed entry. Data must not be modified and may be retained. It is empty in the
@@ -118,8 +125,13 @@ type Status struct {
 	Role    Role
 	Leader  Leader
 	Members []MemberStatus
+	// IsChangingVoters reports that the leader may be the only one to know that Members is committed.
+	IsChangingVoters bool
 	// Awaited lists the members whose answer a recovering replica still needs.
 	Awaited []Member
+	// LacksQuorum reports that the replica has recovered, and that the voters which it reaches are no quorum.
+	// HasEmptyQuorum reports that it cannot recover, because a quorum of the voters has empty directories.
+	LacksQuorum, HasEmptyQuorum bool
 	// The log holds the entries in (SnapshotIndex, LastIndex].
 	SnapshotIndex, AppliedIndex, CommitIndex, LastIndex uint64
 	// DiskBytes is the size of the segments that hold those entries.

@@ -126,6 +126,20 @@ func (a Availability) getRole(name string, partition int) consensus.Role {
 	return consensus.Role(topology.FindReplicaReport(a.Reports[name], uint32(partition)).GetRole())
 }
 
+// isBlocked reports whether the partition with index has no leader, and can elect none before a store returns
+// or recovery is forced. live has its holders that report.
+func (a Availability) isBlocked(index int, live []string, isHolderMissing bool) (isBlocked bool) {
+	for _, name := range live {
+		replica, role := topology.FindReplicaReport(a.Reports[name], uint32(index)), a.getRole(name, index)
+		if role == consensus.RoleLeader {
+			return false
+		}
+		isWaiting := replica.GetLacksQuorum() || role == consensus.RoleRecovering || role == consensus.RoleLearner
+		isBlocked = isBlocked || replica.GetHasEmptyQuorum() || (isHolderMissing && isWaiting)
+	}
+	return isBlocked
+}
+
 // DescribeRemedy names the stores without which partitions cannot elect a leader, and the command that
 // overrides the wait. It returns "" if there are none.
 func (a Availability) DescribeRemedy() string {
@@ -135,13 +149,7 @@ func (a Availability) DescribeRemedy() string {
 	for index, partition := range a.Topology.Partitions {
 		holders := topology.GetHolders(partition.Placement)
 		live := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return a.Reports[name] == nil })
-		hasRole := func(roles ...consensus.Role) bool {
-			return slices.ContainsFunc(live, func(name string) bool {
-				return slices.Contains(roles, a.getRole(name, index))
-			})
-		}
-		if len(live) == len(holders) || hasRole(consensus.RoleLeader) ||
-			!hasRole(consensus.RoleRecovering, consensus.RoleLearner) {
+		if !a.isBlocked(index, live, len(live) < len(holders)) {
 			continue
 		}
 		partitions, hasQuorum = append(partitions, index), hasQuorum && len(live) >= topology.GetQuorum(a.Topology)
@@ -154,10 +162,14 @@ func (a Availability) DescribeRemedy() string {
 	}
 	slices.Sort(missing)
 	slices.Sort(addresses)
+	command := "seqkv cluster recover --stores " + strings.Join(slices.Compact(addresses), ",")
+	if len(missing) == 0 {
+		return fmt.Sprintf("a majority of the replicas of partitions %d have empty directories. "+
+			"Restore one of them. If they are lost, run: %s", partitions, command)
+	}
 	remedy := "start it under its old name and address with an empty --data-dir"
 	if hasQuorum {
-		remedy = "keep it stopped and run: seqkv cluster recover --stores " +
-			strings.Join(slices.Compact(addresses), ",")
+		remedy = "keep it stopped and run: " + command
 	}
 	return fmt.Sprintf("partitions %d await stores %q. Start them. If one is lost, %s",
 		partitions, slices.Compact(missing), remedy)

@@ -63,6 +63,25 @@ func TestCheckStop(t *testing.T) {
 	}
 }
 
+// No replica is recovering, and the demoted one has not heard of its demotion.
+func TestRemedyIsOfferedToRunningReplicasWithoutQuorum(t *testing.T) {
+	a := newHealthyAvailability()
+	a.Reports["b"].Replicas[0].LacksQuorum = true
+	require.Empty(t, a.DescribeRemedy())
+	delete(a.Reports, "a")
+	require.Regexp(t, `await stores \["a"\].*seqkv cluster recover --stores b:1,c:1$`, a.DescribeRemedy())
+	a.Reports["c"].Replicas[0].Role = string(consensus.RoleLeader)
+	require.Empty(t, a.DescribeRemedy())
+}
+
+func TestRemedyIsOfferedForEmptyDirectories(t *testing.T) {
+	a := newHealthyAvailability()
+	a.Reports["b"].Replicas[0].Role = string(consensus.RoleRecovering)
+	require.Empty(t, a.DescribeRemedy())
+	a.Reports["b"].Replicas[0].HasEmptyQuorum = true
+	require.Regexp(t, `empty directories.*seqkv cluster recover --stores a:1,b:1,c:1$`, a.DescribeRemedy())
+}
+
 func TestRemedyDependsOnTheRunningMajority(t *testing.T) {
 	a := newHealthyAvailability()
 	delete(a.Reports, "a")

@@ -42,7 +42,9 @@ func (s *Set) reportReplica(
 		Role:      string(status.Role),
 		Term:      status.Leader.Term,
 		IsCurrent: readyErr == nil,
-		LogBytes:  uint64(status.DiskBytes),
+
+		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
+		LogBytes: uint64(status.DiskBytes),
 	}
 	if state := s.config.Cluster.GetState(); state != nil {
 		replicaReport.QueueDepth, replicaReport.QueueBytes = local.MeasureQueue(store.GetCursor(state, local.partition))
@@ -52,7 +54,9 @@ func (s *Set) reportReplica(
 		return ""
 	}
 	placement := layout.Partitions[local.partition].Placement
-	replicaReport.IsSettled = status.Role == consensus.RoleLeader && readyErr == nil && isSettled(status, placement)
+	// This lets a removed member delete its replica, whose vote the others need until they know of the removal.
+	replicaReport.IsSettled = status.Role == consensus.RoleLeader && readyErr == nil && !status.IsChangingVoters &&
+		isSettled(status, placement)
 	switch {
 	case !topology.IsMember(placement, s.name) || readyErr == nil:
 		return ""

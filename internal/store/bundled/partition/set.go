@@ -22,6 +22,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// forcedRecoveryTimeout limits Set.ForceRecovery. It is below the timeout of the operator's request.
+const forcedRecoveryTimeout = 15 * time.Second
+
 // Cluster is the knowledge of the cluster that replicas read and add to.
 type Cluster interface {
 	GetView() *membership.View
@@ -60,6 +63,8 @@ type Config struct {
 	MinLogAge time.Duration
 	// TruncationPointBytes is the distance between possible truncation points.
 	TruncationPointBytes uint64
+	// DemotionDelay is consensus.Config.DemotionDelay.
+	DemotionDelay time.Duration
 
 	// Read is store.Log.Read of this process. Unlike the other callbacks, it blocks.
 	Read func(context.Context, []*pb.ReadRequest) []*pb.ReadResult
@@ -172,6 +177,10 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		// The freshness barrier needs the read index of partition 0.
 		HasPairCommit: partition != 0,
 		CacheBytes:    s.config.GetCacheBytes(replicaCount),
+		DemotionDelay: s.config.DemotionDelay,
+		IsStopRequested: func(name string) bool {
+			return s.config.Cluster.GetView().Reports[name].GetIsStopRequested()
+		},
 	})
 	if err != nil {
 		return err
@@ -196,28 +205,38 @@ func (s *Set) ExpireWaits(now time.Time) {
 	}
 }
 
-// ForceRecovery ends the wait of every local replica for peers that do not answer.
+// ForceRecovery ends the wait of every local replica for peers that do not answer. It returns nil once all
+// their groups commit.
 func (s *Set) ForceRecovery(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	ctx, cancel := context.WithTimeout(ctx, forcedRecoveryTimeout)
 	defer cancel()
-	var err error
-	for _, local := range s.GetReplicas() {
-		if role := local.Log.GetStatus().Role; role != consensus.RoleUninitialized && role != consensus.RoleRemoved {
-			err = errors.Join(err, local.Log.ForceRecovery(ctx))
+	return s.callReplicas(func(local *Replica) error {
+		if role := local.Log.GetStatus().Role; role == consensus.RoleUninitialized || role == consensus.RoleRemoved {
+			return nil
 		}
-	}
-	return err
+		if err := local.Log.ForceRecovery(ctx); err != nil {
+			return txn.ErrUnavailable.Withf("partition %d has not recovered: %v", local.partition, err)
+		}
+		return nil
+	})
 }
 
 // PrepareShutdown transfers the leadership of all replicas, within ctx.
 func (s *Set) PrepareShutdown(ctx context.Context) error {
+	return s.callReplicas(func(local *Replica) error {
+		return local.Log.PrepareShutdown(ctx, local.findSequencerName())
+	})
+}
+
+// callReplicas runs call for all replicas concurrently, and joins the errors.
+func (s *Set) callReplicas(call func(*Replica) error) error {
 	replicas := s.GetReplicas()
 	errs := make([]error, len(replicas))
-	var handoffs sync.WaitGroup
+	var calls sync.WaitGroup
 	for index, local := range replicas {
-		handoffs.Go(func() { errs[index] = local.Log.PrepareShutdown(ctx, local.findSequencerName()) })
+		calls.Go(func() { errs[index] = call(local) })
 	}
-	handoffs.Wait()
+	calls.Wait()
 	return errors.Join(errs...)
 }
 

@@ -29,7 +29,7 @@ const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	// A raftpb.Message of type raft_type.
 	Kind_KIND_RAFT Kind = 1
-	// Carries only health.
+	// Carries only health, silences and membership_entry.
 	Kind_KIND_HEALTH Kind = 2
 	// The leader of term has stepped down.
 	Kind_KIND_RESIGN Kind = 3
@@ -509,6 +509,59 @@ func (x *Position) GetTerm() uint64 {
 	return 0
 }
 
+type Silence struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MemberId uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// Ticks of 10 ms in which the sender ran and had no message from the member.
+	Ticks         int64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Silence) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Silence) GetTicks() int64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
+}
+
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=seqkv.raftlog.v1.Kind" json:"kind,omitempty"`
@@ -546,14 +599,18 @@ type Message struct {
 	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
 	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
 	// In a fetch: the size of the reply, or zero for the highest.
-	FetchBytes    uint32 `protobuf:"varint,31,opt,name=fetch_bytes,json=fetchBytes,proto3" json:"fetch_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchBytes uint32 `protobuf:"varint,31,opt,name=fetch_bytes,json=fetchBytes,proto3" json:"fetch_bytes,omitempty"`
+	// In KIND_HEALTH: the age of the last message from each other member.
+	Silences []*Silence `protobuf:"bytes,40,rep,name=silences,proto3" json:"silences,omitempty"`
+	// In KIND_HEALTH and KIND_PROBE: the entry that established the sender's committed membership.
+	MembershipEntry *Position `protobuf:"bytes,41,opt,name=membership_entry,json=membershipEntry,proto3" json:"membership_entry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +622,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +635,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetKind() Kind {
@@ -756,6 +813,20 @@ func (x *Message) GetFetchBytes() uint32 {
 	return 0
 }
 
+func (x *Message) GetSilences() []*Silence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
+func (x *Message) GetMembershipEntry() *Position {
+	if x != nil {
+		return x.MembershipEntry
+	}
+	return nil
+}
+
 var File_seqkv_raftlog_v1_raftlog_proto protoreflect.FileDescriptor
 
 const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
@@ -792,7 +863,10 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb1\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
+	"\aSilence\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xaf\a\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -822,7 +896,9 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
 	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +
-	"fetchBytes*\x8c\x02\n" +
+	"fetchBytes\x125\n" +
+	"\bsilences\x18( \x03(\v2\x19.seqkv.raftlog.v1.SilenceR\bsilences\x12E\n" +
+	"\x10membership_entry\x18) \x01(\v2\x1a.seqkv.raftlog.v1.PositionR\x0fmembershipEntry*\x8c\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x0f\n" +
@@ -855,7 +931,7 @@ func file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_raftlog_v1_raftlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_seqkv_raftlog_v1_raftlog_proto_goTypes = []any{
 	(Kind)(0),          // 0: seqkv.raftlog.v1.Kind
 	(*LinkHello)(nil),  // 1: seqkv.raftlog.v1.LinkHello
@@ -864,22 +940,25 @@ var file_seqkv_raftlog_v1_raftlog_proto_goTypes = []any{
 	(*Snapshot)(nil),   // 4: seqkv.raftlog.v1.Snapshot
 	(*Entry)(nil),      // 5: seqkv.raftlog.v1.Entry
 	(*Position)(nil),   // 6: seqkv.raftlog.v1.Position
-	(*Message)(nil),    // 7: seqkv.raftlog.v1.Message
+	(*Silence)(nil),    // 7: seqkv.raftlog.v1.Silence
+	(*Message)(nil),    // 8: seqkv.raftlog.v1.Message
 }
 var file_seqkv_raftlog_v1_raftlog_proto_depIdxs = []int32{
-	2, // 0: seqkv.raftlog.v1.Membership.members:type_name -> seqkv.raftlog.v1.Member
-	2, // 1: seqkv.raftlog.v1.Membership.previous_voters:type_name -> seqkv.raftlog.v1.Member
-	3, // 2: seqkv.raftlog.v1.Snapshot.membership:type_name -> seqkv.raftlog.v1.Membership
-	0, // 3: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
-	5, // 4: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
-	4, // 5: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
-	3, // 6: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
-	6, // 7: seqkv.raftlog.v1.Message.next_fetches:type_name -> seqkv.raftlog.v1.Position
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: seqkv.raftlog.v1.Membership.members:type_name -> seqkv.raftlog.v1.Member
+	2,  // 1: seqkv.raftlog.v1.Membership.previous_voters:type_name -> seqkv.raftlog.v1.Member
+	3,  // 2: seqkv.raftlog.v1.Snapshot.membership:type_name -> seqkv.raftlog.v1.Membership
+	0,  // 3: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
+	5,  // 4: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
+	4,  // 5: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
+	3,  // 6: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
+	6,  // 7: seqkv.raftlog.v1.Message.next_fetches:type_name -> seqkv.raftlog.v1.Position
+	7,  // 8: seqkv.raftlog.v1.Message.silences:type_name -> seqkv.raftlog.v1.Silence
+	6,  // 9: seqkv.raftlog.v1.Message.membership_entry:type_name -> seqkv.raftlog.v1.Position
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_raftlog_v1_raftlog_proto_init() }
@@ -893,7 +972,7 @@ func file_seqkv_raftlog_v1_raftlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_raftlog_v1_raftlog_proto_rawDesc), len(file_seqkv_raftlog_v1_raftlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
