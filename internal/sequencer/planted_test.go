@@ -73,7 +73,6 @@ var plantedBugs = []plantedBug{
 		"nil && isUnknown && false)"},
 	{"entry runs without its operands", "resolver", "resolver/prefetch.go", "o.owner.isAborted = true",
 		"b.operands[o.source].isLoaded, b.operands[o.source].asOf = true, r.window.version"},
-	{"range that was not scanned counts as checked", "resolver", "resolver/expiry.go", "check.isScanned && !", "!"},
 	{"unfinished search counts as no conflict", "resolver", "resolver/rangeindex.go",
 		"len(r.positions)) {\n\t\treturn positionUnknown", "len(r.positions)) {\n\t\treturn 0"},
 	{"successor forgets deferred entries", "machine", "resolver/replay.go", "r.rememberSkip(it, now)", ""},

@@ -79,6 +79,36 @@ func (w *workload) drawInventory() *txn.Transaction {
 	return t
 }
 
+// drawGame scans the items of one player, reads two of another, moves one, and makes a bounded add.
+func (w *workload) drawGame() *txn.Transaction {
+	players, items := w.drawPlayers(), w.random.Perm(10)
+	return &txn.Transaction{
+		HasReadVersion: true, ReadRanges: []txn.Range{txn.PrefixRange(fmt.Appendf(nil, "player/%08d/", players[0]))},
+		ReadKeys: [][]byte{getItemKey(players[1], items[0]), getItemKey(players[1], items[1])},
+		Mutations: []txn.Mutation{
+			{Kind: txn.MutationDelete, Key: getItemKey(players[0], items[0])},
+			{Kind: txn.MutationPut, Key: getItemKey(players[1], items[0]), Value: benchmarkValue},
+			{Kind: txn.MutationAdd, Key: fmt.Appendf(nil, "gold/%08d", players[1]), Delta: 1, HasMin: true},
+		},
+	}
+}
+
+// drawRanking reads the scores of up to eight neighboring players and writes one. Such ranges are no prefixes.
+func (w *workload) drawRanking() *txn.Transaction {
+	t, player := w.drawTrade(), w.drawPlayers()[0]
+	getScoreKey := func(player int) []byte { return fmt.Appendf(nil, "score/%08d", player) }
+	t.ReadRanges = []txn.Range{{Start: getScoreKey(player), End: getScoreKey(player + 1 + w.random.IntN(8))}}
+	t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationPut, Key: getScoreKey(player)})
+	return t
+}
+
+func (w *workload) drawMixed() *txn.Transaction {
+	draws := [...]func(*workload) *txn.Transaction{
+		(*workload).drawHotKey, (*workload).drawInventory, (*workload).drawGame, (*workload).drawRanking,
+	}
+	return draws[w.random.IntN(len(draws))](w)
+}
+
 // drawBulkLoad returns 1,000 blind puts.
 func (w *workload) drawBulkLoad() *txn.Transaction {
 	t, first := &txn.Transaction{}, w.random.IntN(w.playerCount)
