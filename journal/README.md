@@ -90,6 +90,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The Go transaction API](go-api.md)
 - [Replies and transaction functions that outlive their call](unfinished-functions.md)
 - [The network API and Dial](network-api.md)
+- [One budget for the memory of clients](api-budget.md)
 - [The RESP front end and the client libraries](resp.md)
 - [TLS identities and tokens](security.md)
 

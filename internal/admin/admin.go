@@ -10,8 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const maxConcurrentScrapes = 8
@@ -56,5 +58,21 @@ func NewHandler(policy security.Policy, checkReady func() error, enablePprof boo
 		handle("GET /debug/pprof/profile", security.RoleAdmin, pprof.Profile)
 		handle("GET /debug/pprof/trace", security.RoleAdmin, pprof.Trace)
 	}
-	return mux
+	return &limitedHandler{mux: mux, budget: budget.New(budget.UnauthenticatedBytes)}
+}
+
+// limitedHandler bounds the memory of the calls in progress, which are few unless a client does not read.
+type limitedHandler struct {
+	mux    *http.ServeMux
+	budget *budget.Budget
+}
+
+func (h *limitedHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.budget.ServeUnauthenticated(writer, request, h.mux)
+}
+
+// WriteRefusal implements security.RefusalWriter.
+func (h *limitedHandler) WriteRefusal(writer http.ResponseWriter, request *http.Request, err *txn.Error) {
+	refuse := func(writer http.ResponseWriter, _ *http.Request) { security.WriteRefusal(writer, err) }
+	h.budget.ServeUnauthenticated(writer, request, http.HandlerFunc(refuse))
 }

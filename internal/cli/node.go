@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
@@ -37,6 +38,7 @@ func init() { registerCommand(newNodeCommand) }
 func newNodeCommand(app *application) *cobra.Command {
 	config := seqkv.Config{AdmissionTimeout: frontend.AdmissionTimeout}
 	var listenAddress, respAddress string
+	budgetBytes := int64(frontend.DefaultBudgetBytes)
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node that serves the gRPC and HTTP/JSON API",
@@ -58,6 +60,7 @@ func newNodeCommand(app *application) *cobra.Command {
 		"--verdict-listen as other nodes dial it, if it differs")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
+	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
 	nice := flags.Int("nice", defaultNodeNice, "nice value that the node takes if it may and was started without one")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
@@ -68,14 +71,19 @@ func newNodeCommand(app *application) *cobra.Command {
 			platform.SetDefaultNice(*nice)
 		}
 		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
-		return app.runNode(command.Context(), config, listenAddress, respAddress, adminFlags)
+		return app.runNode(command.Context(), config, listenAddress, respAddress, budgetBytes, adminFlags)
 	}
 	return command
 }
 
 func (app *application) runNode(
-	ctx context.Context, config seqkv.Config, listenAddress, respAddress string, adminFlags *adminFlags,
+	ctx context.Context, config seqkv.Config, listenAddress, respAddress string, budgetBytes int64,
+	adminFlags *adminFlags,
 ) error {
+	if budgetBytes < frontend.MinBudgetBytes {
+		return newUsageError("--api-memory is %s, minimum is %s", (*byteSize)(&budgetBytes),
+			new(byteSize(frontend.MinBudgetBytes)))
+	}
 	if err := app.checkInternalAddress("--verdict-listen", config.VerdictListenAddress); err != nil {
 		return err
 	}
@@ -84,6 +92,7 @@ func (app *application) runNode(
 		return err
 	}
 	gateway := frontend.NewGateway(policy)
+	gateway.Budget = budget.New(budgetBytes)
 	server := grpc.StartServer(listener, gateway)
 	defer server.Close()
 	respServer, err := app.startRESP(respAddress, gateway, adminFlags)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -36,19 +37,20 @@ type Gateway struct {
 	Policy security.Policy
 	// RefusalDelay is the least duration of a call that is refused for overload. Set it before the first call.
 	RefusalDelay time.Duration
+	// Budget has the calls of authenticated clients. It may be replaced before a listener starts.
+	Budget *budget.Budget
+	// UnauthenticatedBudget has all other calls.
+	UnauthenticatedBudget *budget.Budget
 
-	database   atomic.Pointer[Database]
-	callCounts [MethodWatch + 1]atomic.Int32
-	// delayedCounts has the refused calls of each method that wait for RefusalDelay.
-	delayedCounts [MethodWatch + 1]atomic.Int32
-	// bufferedBytes is the sum of all charges.
-	bufferedBytes atomic.Int64
-	idleWatches   idleWatches
+	database atomic.Pointer[Database]
 }
 
 // NewGateway returns a Gateway whose sessions answer "unavailable" until SetDatabase is called.
 func NewGateway(policy security.Policy) *Gateway {
-	return &Gateway{Policy: policy, RefusalDelay: AdmissionTimeout}
+	return &Gateway{
+		Policy: policy, RefusalDelay: AdmissionTimeout,
+		Budget: budget.New(DefaultBudgetBytes), UnauthenticatedBudget: budget.New(budget.UnauthenticatedBytes),
+	}
 }
 
 // SetDatabase makes g serve database.

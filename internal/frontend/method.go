@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -64,6 +65,18 @@ var methods = [...]struct {
 
 // String returns the name of m in seqkv.v1.KVService.
 func (m Method) String() string { return methods[m].name }
+
+// GetPriority returns the priority with which a call of m is admitted, before its request is known.
+func (m Method) GetPriority() budget.Priority {
+	switch m {
+	case MethodGetOutcome:
+		return budget.PriorityOutcome
+	case MethodWatch:
+		return budget.PriorityWatch
+	default:
+		return budget.PriorityCall
+	}
+}
 
 // GetPath returns the URL path of m in gRPC and HTTP/JSON.
 func (m Method) GetPath() string { return "/" + seqkvv1connect.KVServiceName + "/" + m.String() }

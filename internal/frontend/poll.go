@@ -12,23 +12,24 @@ import (
 const (
 	// maxPollBytes is the size of the changes after which a poll takes no further event.
 	maxPollBytes = 256 << 10
-	// changeOverheadBytes is the size of a change besides its keys and value.
-	changeOverheadBytes = 64
 	// pollIdleTimeout is how long a watch stays open for its next poll.
 	pollIdleTimeout = 10 * time.Second
+	// maxIdleWatches limits the watches that one session keeps open, so that it cannot take all txn.MaxWatches.
+	maxIdleWatches = 4096
 )
 
 // pollKey identifies the watches that can serve a poll.
 type pollKey struct {
-	session    *Session
 	start, end string
 	version    uint64
 }
 
 // idleWatches has the watches that are between two polls. The zero value is empty.
 type idleWatches struct {
-	mutex sync.Mutex
-	byKey map[pollKey][]*idleWatch
+	mutex    sync.Mutex
+	byKey    map[pollKey][]*idleWatch
+	count    int
+	isClosed bool
 }
 
 type idleWatch struct {
@@ -39,6 +40,11 @@ type idleWatch struct {
 func (p *idleWatches) add(key pollKey, watcher txn.Watcher) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isClosed || p.count == maxIdleWatches {
+		watcher.Close()
+		return
+	}
+	p.count++
 	if p.byKey == nil {
 		p.byKey = map[pollKey][]*idleWatch{}
 	}
@@ -62,11 +68,26 @@ func (p *idleWatches) remove(key pollKey, matches func(*idleWatch) bool) txn.Wat
 	}
 	idle := watches[index]
 	idle.timer.Stop()
+	p.count--
 	p.byKey[key] = slices.Delete(watches, index, index+1)
 	if len(watches) == 1 {
 		delete(p.byKey, key)
 	}
 	return idle.Watcher
+}
+
+// CloseWatches closes the watches that PollWatch keeps open, now and after the polls in progress.
+func (s *Session) CloseWatches() {
+	p := &s.idleWatches
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, watches := range p.byKey {
+		for _, idle := range watches {
+			idle.timer.Stop()
+			idle.Close()
+		}
+	}
+	p.byKey, p.isClosed = nil, true
 }
 
 // PollWatch is Watch for a protocol without streams. It waits for at most WatchHeartbeatInterval, and returns
@@ -77,10 +98,10 @@ func (s *Session) PollWatch(ctx context.Context, request txn.WatchRequest) (even
 	if err != nil {
 		return nil, MethodWatch.CountError(err)
 	}
-	key := pollKey{session: s, start: string(keyRange.Start), end: string(keyRange.End), version: request.AfterVersion}
+	key := pollKey{start: string(keyRange.Start), end: string(keyRange.End), version: request.AfterVersion}
 	var watcher txn.Watcher
 	if request.HasAfterVersion {
-		watcher = s.gateway.idleWatches.remove(key, func(*idleWatch) bool { return true })
+		watcher = s.idleWatches.remove(key, func(*idleWatch) bool { return true })
 	}
 	skipsStart := watcher == nil && request.HasAfterVersion
 	if watcher == nil {
@@ -96,15 +117,13 @@ func (s *Session) PollWatch(ctx context.Context, request txn.WatchRequest) (even
 		var event *txn.Event
 		if event, err = watcher.Next(ctx); err == nil {
 			events, key.version = append(events, event), event.Version
-			for _, change := range event.Changes {
-				byteCount += len(change.Key) + len(change.Value) + len(change.End) + changeOverheadBytes
-			}
+			byteCount += GetEventBytes(event)
 		}
 	}
 	if err != nil {
 		watcher.Close()
 		return nil, err
 	}
-	s.gateway.idleWatches.add(key, watcher)
+	s.idleWatches.add(key, watcher)
 	return events, nil
 }

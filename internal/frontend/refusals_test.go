@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
@@ -19,7 +20,9 @@ func TestRefusalsAreDelayedWithinLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := frontend.NewGateway(security.Policy{})
 		gateway.SetDatabase(frontendtest.NewFailingDatabase(txn.ErrOverloaded))
-		service, session := &kvservice.Service{Gateway: gateway}, gateway.NewSession("", "")
+		const budgetCalls = 1024
+		gateway.Budget = budget.New(budgetCalls * budget.CallBytes)
+		session := gateway.NewSession("", "")
 		timeRefusal := func() time.Duration {
 			startTime := time.Now()
 			_, err := session.Commit(t.Context(), &txn.Transaction{ID: testID})
@@ -29,20 +32,20 @@ func TestRefusalsAreDelayedWithinLimit(t *testing.T) {
 		require.Equal(t, frontend.AdmissionTimeout, timeRefusal())
 
 		var calls sync.WaitGroup
-		for index := range frontend.MaxDelayedRefusals {
-			call, err := service.BeginCall(frontend.MethodCommit, session)
-			require.NoError(t, err, "delayed refusals do not count as concurrent calls")
+		for range budgetCalls * 3 / 4 {
+			call, err := kvservice.BeginCall(gateway, frontend.MethodCommit, session)
+			require.NoError(t, err)
 			calls.Go(func() {
-				defer call.End()
+				defer call.Charge.Release()
 				_, _ = session.Commit(t.Context(), &txn.Transaction{ID: testID})
 			})
-			if index%(frontend.MaxConcurrentCalls/2) == 0 {
-				synctest.Wait()
-			}
 		}
 		synctest.Wait()
+		call, err := kvservice.BeginCall(gateway, frontend.MethodCommit, session)
+		require.NoError(t, err, "delayed refusals leave space for the transactions that have begun")
 		require.Zero(t, timeRefusal())
+		call.Charge.Release()
 		calls.Wait()
-		require.Zero(t, gateway.GetDelayedCount(frontend.MethodCommit))
+		require.Zero(t, gateway.Budget.GetUsedBytes())
 	})
 }

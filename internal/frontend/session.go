@@ -6,18 +6,20 @@ import (
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Session is the Database of one client. Each call looks the token up again, so that revoking it
-// affects open connections, and is checked against its role, its key prefixes and MaxConcurrentCalls.
-// A Session holds no resources and is safe for concurrent use.
+// affects open connections, and is checked against its role and its key prefixes. The codec charges
+// it to Gateway.Budget. A Session is safe for concurrent use.
 type Session struct {
 	gateway    *Gateway
 	credential security.Credential
 	// address is the client's, for logs.
-	address string
+	address     string
+	idleWatches idleWatches
 }
 
 var _ Database = (*Session)(nil)
@@ -42,7 +44,7 @@ func (s *Session) Authorize(method Method) (*security.Principal, *txn.Error) {
 	return principal, principal.CheckRole(methods[method].role)
 }
 
-// runCall runs call within the limits of method, and records its metrics. isFirst says that it
+// runCall runs call if the token allows method, and records its metrics. isFirst says that it
 // begins a transaction.
 func runCall[Result any](
 	s *Session, method Method, isFirst bool, call func(Database, *security.Principal) (*Result, error),
@@ -55,18 +57,14 @@ func runCall[Result any](
 	if refusal != nil {
 		return nil, method.CountError(refusal)
 	}
-	limit := int32(MaxConcurrentCalls)
+	startTime := time.Now()
 	if isFirst {
-		limit = MaxFirstCalls
+		err = s.gateway.Budget.CheckSpace(budget.PriorityFirstCall)
 	}
-	startTime, callCount := time.Now(), &s.gateway.callCounts[method]
-	if callCount.Add(1) > limit {
-		err = txn.ErrOverloaded.Withf("node is serving its limit of %d concurrent %s calls", limit, method)
-	} else {
+	if err == nil {
 		result, err = call(database, principal)
 		requestSeconds[method].Observe(time.Since(startTime).Seconds())
 	}
-	callCount.Add(-1)
 	if err != nil {
 		s.gateway.delayRefusal(method, err, startTime)
 		return nil, method.CountError(err)

@@ -12,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -158,18 +160,34 @@ func TestFloodOfCommitsDoesNotExcludeOutcomeQueries(t *testing.T) {
 				return nil, ctx.Err()
 			},
 		}
-		session := newSession(t, database, security.RoleReadWrite)
+		const budgetCalls = 1024
+		gateway := frontend.NewGateway(security.Policy{})
+		gateway.Budget = budget.New(budgetCalls * budget.CallBytes)
+		gateway.SetDatabase(database)
+		session := gateway.NewSession("", "")
 		var calls sync.WaitGroup
-		for range frontend.MaxConcurrentCalls {
-			calls.Go(func() { _, _ = session.Commit(ctx, &txn.Transaction{ID: testID}) })
+		// countAcceptedCommits starts commits until one is refused.
+		countAcceptedCommits := func(hasReadVersion bool) int {
+			previousCount := len(database.GetTransactions())
+			for results := make(chan error, budgetCalls); ; {
+				calls.Go(func() {
+					call, err := kvservice.BeginCall(gateway, frontend.MethodCommit, session)
+					if err == nil {
+						defer call.Charge.Release()
+						_, err = session.Commit(ctx, &txn.Transaction{ID: testID, HasReadVersion: hasReadVersion})
+					}
+					results <- err
+				})
+				if synctest.Wait(); len(results) > 0 {
+					require.ErrorIs(t, <-results, txn.ErrOverloaded)
+					return len(database.GetTransactions()) - previousCount
+				}
+			}
 		}
-		synctest.Wait()
-		_, err := session.Commit(ctx, &txn.Transaction{ID: testID})
-		require.ErrorIs(t, err, txn.ErrOverloaded)
-		expired, cancelExpired := context.WithCancel(ctx)
-		cancelExpired()
-		_, err = session.Commit(expired, &txn.Transaction{ID: testID, HasReadVersion: true})
-		require.ErrorIs(t, err, txn.ErrCanceled, "a transaction that has begun reaches the database")
+		require.Equal(t, budgetCalls*3/4, countAcceptedCommits(false))
+		require.Equal(t, budgetCalls/8, countAcceptedCommits(true), "transactions that have begun reach the database")
+		_, err := kvservice.BeginCall(gateway, frontend.MethodGetOutcome, session)
+		require.NoError(t, err)
 		_, err = session.GetOutcome(ctx, testID)
 		require.NoError(t, err)
 		cancel()

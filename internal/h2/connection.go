@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
@@ -39,7 +41,10 @@ type connection struct {
 	handler       http.Handler
 	limits        Limits
 	workers       *workerpool.Pool
+	slots         chan struct{}
 	closed        chan struct{}
+	// budget is nil until a handler sets it.
+	budget atomic.Pointer[budget.Budget]
 
 	// Only the goroutine of serve uses these.
 	input  io.Reader
@@ -53,6 +58,7 @@ type connection struct {
 	mutex   sync.Mutex
 	changed sync.Cond
 	output
+	backlog      budget.Backlog
 	streams      map[uint32]*stream
 	lastStreamID uint32
 	// spareBody is the empty buffer of a request body that has been read.
@@ -71,11 +77,11 @@ func newConnection(server *Server, conn net.Conn, input io.Reader, handler http.
 	limits := server.Limits
 	c := &connection{
 		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits,
-		workers: &server.workers,
-		closed:  make(chan struct{}), input: input, streams: map[uint32]*stream{},
+		workers: &server.workers, slots: server.slots,
+		closed: make(chan struct{}), input: input, streams: map[uint32]*stream{},
 		receiveWindow: limits.ReceiveWindowBytes, sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
-	c.changed.L = &c.mutex
+	c.changed.L, c.backlog.Abort = &c.mutex, c.close
 	c.pending, c.spare = &bytes.Buffer{}, &bytes.Buffer{}
 	c.writer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = c.writer.WriteSettings(
@@ -89,13 +95,17 @@ func newConnection(server *Server, conn net.Conn, input io.Reader, handler http.
 	return c
 }
 
-// Read is the input of the frame reader. It first does the work that the frames so far have caused.
-func (c *connection) Read(buffer []byte) (int, error) {
+func (c *connection) startStreams() {
 	for _, s := range c.unstarted {
 		c.workers.Start(s)
 	}
 	clear(c.unstarted)
 	c.unstarted = c.unstarted[:0]
+}
+
+// Read is the input of the frame reader. It first does the work that the frames so far have caused.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.startStreams()
 	c.mutex.Lock()
 	c.flush()
 	for c.pending.Len() > maxPendingBytes && !c.isClosed {
@@ -118,6 +128,9 @@ func (c *connection) serve() {
 	handshakeTimer.Stop()
 	for err == nil {
 		err = c.receiveFrame()
+	}
+	for _, s := range c.unstarted {
+		s.releaseSlot()
 	}
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -196,6 +209,7 @@ func (c *connection) closeLocked() {
 	for _, s := range c.streams {
 		s.abort()
 	}
+	c.chargeBuffers()
 	c.changed.Broadcast()
 	// Closing a TLS connection writes an alert, which can block. HTTP/2 delimits its messages without it.
 	conn := c.conn
@@ -208,6 +222,7 @@ func (c *connection) closeLocked() {
 
 // waitForChange waits on c.changed. It returns false instead if deadline, which may be zero, has passed.
 func (c *connection) waitForChange(deadline time.Time) bool {
+	c.chargeBuffers()
 	if !deadline.IsZero() {
 		timeout := time.Until(deadline)
 		if timeout <= 0 {

@@ -27,7 +27,9 @@ type output struct {
 	headerBlock bytes.Buffer
 	// spare is nil while a goroutine is flushing.
 	pending, spare *bytes.Buffer
-	isYielding     bool
+	// flushingBytes is the size of the write in progress.
+	flushingBytes int
+	isYielding    bool
 }
 
 func (o *output) Write(data []byte) (int, error) { return o.pending.Write(data) }
@@ -62,12 +64,13 @@ func (o *output) writeHeaderBlock(streamID uint32, endsStream bool) {
 // flush sends the pending frames, unless another goroutine is flushing and therefore sends them. It
 // releases c.mutex meanwhile.
 func (c *connection) flush() {
+	c.chargeBuffers()
 	if c.spare == nil {
 		return
 	}
 	for c.pending.Len() > 0 {
 		data := c.pending
-		c.pending, c.spare = c.spare, nil
+		c.pending, c.spare, c.flushingBytes = c.spare, nil, data.Len()
 		c.changed.Broadcast()
 		c.mutex.Unlock()
 		_ = c.conn.SetWriteDeadline(time.Now().Add(c.limits.WriteStallTimeout))
@@ -82,7 +85,8 @@ func (c *connection) flush() {
 		if data.Cap() > maxRetainedBytes && c.pending.Len() == 0 {
 			data = &bytes.Buffer{}
 		}
-		c.spare = data
+		c.spare, c.flushingBytes = data, 0
+		c.chargeBuffers()
 	}
 	c.lingerIfDrained()
 }

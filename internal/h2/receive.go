@@ -18,6 +18,15 @@ func (c *connection) receiveFrame() error {
 		return err
 	}
 	frame, err := c.reader.ReadFrameForHeader(header)
+	if header.Type == http2.FrameHeaders {
+		c.acquireSlot()
+		// A new stream keeps the slot.
+		defer func(previousCount int) {
+			if len(c.unstarted) == previousCount {
+				<-c.slots
+			}
+		}(len(c.unstarted))
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {

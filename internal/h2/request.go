@@ -15,6 +15,9 @@ import (
 	"golang.org/x/net/http2"
 )
 
+// fieldOverheadBytes is the memory of an entry of an http.Header besides its name and value.
+const fieldOverheadBytes = 96
+
 // connectionHeaders belong to HTTP/1 and must not occur in HTTP/2.
 var connectionHeaders = map[string]bool{
 	"Connection": true, "Keep-Alive": true, "Proxy-Connection": true, "Transfer-Encoding": true, "Upgrade": true,
@@ -34,6 +37,9 @@ type stream struct {
 	cancel     context.CancelFunc
 	// isHeaderTruncated says that the request exceeds Limits.MaxHeaderBytes.
 	isHeaderTruncated bool
+	headerBytes       int
+	// hasSlot says that the stream counts toward maxUnadmittedStreams.
+	hasSlot bool
 	response
 
 	// connection.mutex guards the remaining fields.
@@ -43,7 +49,9 @@ type stream struct {
 	unreturnedBytes int
 	hasRequestEnded bool
 	// isAborted says that nothing more is sent or received.
-	isAborted                   bool
+	isAborted bool
+	// isFlushing says that the handler is writing to the socket.
+	isFlushing                  bool
 	sendWindow                  int64
 	readDeadline, writeDeadline time.Time
 }
@@ -67,7 +75,9 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	fields := frame.RegularFields()
 	request.Header = make(http.Header, len(fields))
 	values := make([]string, len(fields))
+	headerBytes := len(request.RequestURI) + len(request.Host) + len(request.Method)
 	for index, field := range fields {
+		headerBytes += len(field.Name) + len(field.Value) + fieldOverheadBytes
 		name, ok := commonHeaders[field.Name]
 		if !ok {
 			name = http.CanonicalHeaderKey(field.Name)
@@ -93,7 +103,7 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	now := time.Now()
 	s := &stream{
 		connection: c, id: frame.StreamID, isHeaderTruncated: frame.Truncated, expectedBytes: request.ContentLength,
-		sendWindow:   c.initialSendWindow,
+		sendWindow: c.initialSendWindow, headerBytes: headerBytes, hasSlot: true,
 		readDeadline: now.Add(c.limits.RequestTimeout), writeDeadline: now.Add(c.limits.ResponseTimeout),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -109,6 +119,7 @@ func (s *stream) Run() {
 		if cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // A panic has the value itself.
 			slog.Error("HTTP handler panicked", "cause", cause, "stack", debug.Stack())
 		}
+		s.releaseSlot()
 		s.finish(cause != nil)
 	}()
 	if s.isHeaderTruncated {
@@ -182,8 +193,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	pendingBytes := c.pending.Len()
 	s.returnWindows(count)
+	c.chargeBuffers()
 	if c.pending.Len() > pendingBytes {
-		c.flush()
+		s.flush()
 	}
 	return count, nil
 }

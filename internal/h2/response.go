@@ -32,17 +32,17 @@ func (s *stream) WriteHeader(status int) {
 	s.writeHeaders(status)
 }
 
-// waitUntilWritable returns the number of body bytes that the next frame can have, which is at least
-// minBytes. After an error s is aborted.
-func (s *stream) waitUntilWritable(minBytes int64) (int, error) {
+// waitUntilWritable returns the positive number of body bytes that the next frame can have. After an error s is
+// aborted.
+func (s *stream) waitUntilWritable() (int, error) {
 	c := s.connection
 	for !s.isAborted {
 		count := max(0, min(s.sendWindow, c.sendWindow, maxFrameBytes))
 		switch {
-		case count >= minBytes && c.pending.Len() <= maxPendingBytes:
+		case count > 0 && c.pending.Len() <= maxPendingBytes:
 			return int(count), nil
 		case c.pending.Len() > 0 && c.spare != nil:
-			c.flush()
+			s.flush()
 		case !c.waitForChange(s.writeDeadline):
 			s.reset(http2.ErrCodeCancel)
 			return 0, os.ErrDeadlineExceeded
@@ -58,12 +58,13 @@ func (s *stream) reset(code http2.ErrCode) {
 	}
 }
 
+// writeHeaders does not wait, so a stream ends with its handler. The reader starts no stream while the output is full.
 func (s *stream) writeHeaders(status int) {
 	if s.hasHeaders {
 		return
 	}
 	s.hasHeaders = true
-	if _, err := s.waitUntilWritable(0); err != nil {
+	if s.isAborted {
 		return
 	}
 	c, statusText := s.connection, "200"
@@ -91,7 +92,7 @@ func (s *stream) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	s.writeHeaders(http.StatusOK)
 	for offset := 0; offset < len(data) && s.request.Method != http.MethodHead; {
-		count, err := s.waitUntilWritable(1)
+		count, err := s.waitUntilWritable()
 		if err != nil {
 			return offset, err
 		}
@@ -107,7 +108,13 @@ func (s *stream) Flush() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.writeHeaders(http.StatusOK)
+	s.flush()
+}
+
+func (s *stream) flush() {
+	s.isFlushing = true
 	s.connection.flush()
+	s.isFlushing = false
 }
 
 // finish ends s after its handler has returned or panicked.

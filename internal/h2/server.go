@@ -43,20 +43,22 @@ type Server struct {
 	workers     workerpool.Pool
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
-	isDraining  bool
+	// slots has an element for each of maxUnadmittedStreams that is in use.
+	slots      chan struct{}
+	isDraining bool
 }
 
 // ServeConn serves handler on conn until it closes. input has the bytes of conn, from the preface on.
 func (s *Server) ServeConn(conn net.Conn, input io.Reader, handler http.Handler) {
+	s.mutex.Lock()
+	if s.connections == nil {
+		s.connections, s.slots = map[*connection]struct{}{}, make(chan struct{}, maxUnadmittedStreams)
+	}
 	c := newConnection(s, conn, input, handler)
 	defer c.close()
-	s.mutex.Lock()
 	if s.isDraining {
 		s.mutex.Unlock()
 		return
-	}
-	if s.connections == nil {
-		s.connections = map[*connection]struct{}{}
 	}
 	s.connections[c] = struct{}{}
 	s.mutex.Unlock()

@@ -59,6 +59,8 @@ func startClient(t *testing.T, handler http.HandlerFunc, settings ...http2.Setti
 		_ = local.Close()
 		<-c.done
 		c.server.Drain(t.Context())
+		synctest.Wait()
+		require.Empty(t, c.server.slots)
 	})
 	_, err := io.WriteString(local, http2.ClientPreface)
 	require.NoError(t, err)
@@ -209,6 +211,30 @@ func TestResetStreamCountsUntilItsHandlerReturns(t *testing.T) {
 	})
 }
 
+func TestReaderWaitsWhileTooManyStreamsAreUnadmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticated := make(chan struct{})
+		c := startClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			writer.(http.Flusher).Flush()
+			<-authenticated
+			writer.(*stream).SetConnectionBudget(nil, true)
+			<-request.Context().Done()
+		})
+		for range maxUnadmittedStreams - 1 {
+			c.server.slots <- struct{}{}
+		}
+		c.sendRequest(1, false)
+		c.requireEvents(1, ":status 200")
+		c.sendRequest(3, false)
+		c.requireEvents(3)
+		close(authenticated)
+		c.requireEvents(3, ":status 200")
+		for range maxUnadmittedStreams - 1 {
+			<-c.server.slots
+		}
+	})
+}
+
 func TestBadRequestsEndOnlyTheirStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClient(t, func(_ http.ResponseWriter, request *http.Request) {
@@ -292,6 +318,8 @@ func FuzzFrames(f *testing.F) {
 			server := &Server{Limits: testLimits}
 			server.ServeConn(remote, remote, http.HandlerFunc(echoBody))
 			server.Drain(t.Context())
+			synctest.Wait()
+			require.Empty(t, server.slots)
 		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
@@ -15,18 +16,14 @@ import (
 	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
-const (
-	// writeStallTimeout closes a connection whose client does not read its responses.
-	writeStallTimeout = 10 * time.Second
-	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\n" +
-		"Connection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
-)
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\n" +
+	"Connection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
 
 var errDraining = txn.ErrUnavailable.Withf("node is shutting down")
 
 // Server is the http.Handler of Path.
 type Server struct {
-	service *kvservice.Service
+	gateway *frontend.Gateway
 	workers workerpool.Pool
 
 	mutex       sync.Mutex
@@ -45,17 +42,22 @@ type serverConn struct {
 	mutex      sync.Mutex
 	isDraining bool
 	calls      sync.WaitGroup
+
+	// backlogMutex guards backlog, and isMonitored, which says that monitorBacklog is running.
+	backlogMutex sync.Mutex
+	backlog      budget.Backlog
+	isMonitored  bool
 }
 
-// NewServer returns a Server of service.
-func NewServer(service *kvservice.Service) *Server {
-	return &Server{service: service, connections: map[*serverConn]struct{}{}}
+// NewServer returns a Server of gateway.
+func NewServer(gateway *frontend.Gateway) *Server {
+	return &Server{gateway: gateway, connections: map[*serverConn]struct{}{}}
 }
 
 // ServeHTTP upgrades the connection of request, and serves it until it closes.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	token := security.ParseBearerToken(request.Header.Get("Authorization"))
-	session := s.service.Gateway.NewSession(token, request.RemoteAddr)
+	session := s.gateway.NewSession(token, request.RemoteAddr)
 	if _, err := session.GetPrincipal(); err != nil {
 		security.WriteRefusal(writer, err)
 		return
@@ -71,6 +73,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	conn := &serverConn{Conn: wire.Adopt(raw, serviceName, request.RemoteAddr), server: s, session: session}
 	defer conn.Close()
+	conn.backlog.Abort = conn.Close
 	_ = raw.SetWriteDeadline(time.Now().Add(writeStallTimeout))
 	if !s.addConnection(conn) {
 		_, _ = io.WriteString(raw, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n")
@@ -137,7 +140,9 @@ func (c *serverConn) receiveRequests() {
 		default:
 			c.startCall(method, frame)
 		}
-		c.waitUntilWritable()
+		if c.chargeBacklog(&budget.Charge{}) && c.WaitWritable(c.Context()) != nil {
+			return
+		}
 	}
 }
 
@@ -146,12 +151,12 @@ func (c *serverConn) refuse(request wire.Frame, err error) {
 }
 
 func (c *serverConn) startCall(method frontend.Method, request wire.Frame) {
-	call, err := c.server.service.BeginCall(method, c.session)
+	call, err := kvservice.BeginCall(c.server.gateway, method, c.session)
 	if err == nil {
 		err = c.addCall(&call, len(request.Body))
 	}
 	if err != nil {
-		call.End()
+		call.Charge.Release()
 		c.refuse(request, err)
 		return
 	}
@@ -185,24 +190,12 @@ func (call *serverCall) Run() {
 	c := call.conn
 	defer c.calls.Done()
 	defer c.callCount.Add(-1)
-	defer call.End()
+	defer call.Charge.Release()
 	if response, err := call.ServeProto(c.Context(), call.body); err != nil {
 		c.Write(wire.Frame{Type: wire.TypeError, RequestID: call.requestID}, wire.EncodeError(err))
 	} else {
 		c.Write(wire.Frame{Type: wire.TypeReply, RequestID: call.requestID}, response)
 	}
 	c.flush(c.Conn)
-	// The call stays within the limits of the service while its response waits for the client.
-	c.waitUntilWritable()
-}
-
-func (c *serverConn) waitUntilWritable() {
-	if c.GetBacklogBytes() == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(c.Context(), writeStallTimeout)
-	defer cancel()
-	if c.WaitWritable(ctx) != nil {
-		c.Close()
-	}
+	c.chargeBacklog(&call.Charge)
 }

@@ -11,22 +11,24 @@ import (
 	"os"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
-	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
 	// prefixBytes is the compression flag and the length that precede a gRPC message.
 	prefixBytes = 5
+	// smallBufferBytes is the size of a pooled response buffer, and the largest initial one of a request.
+	smallBufferBytes = budget.StepBytes
 	// decompressorBytes is about the memory of a decompressor.
 	decompressorBytes = 48 << 10
 )
 
 var okStatus = []string{"0"}
 
-// responseBuffers has buffers for the responses of at most frontend.UnchargedBytes.
-var responseBuffers = sync.Pool{New: func() any { return new([frontend.UnchargedBytes]byte) }}
+// responseBuffers has buffers for the responses of at most smallBufferBytes.
+var responseBuffers = sync.Pool{New: func() any { return new([smallBufferBytes]byte) }}
 
 // isBinaryGRPC reports whether request is what gRPC libraries send.
 func isBinaryGRPC(request *http.Request) bool {
@@ -36,20 +38,20 @@ func isBinaryGRPC(request *http.Request) bool {
 
 // serveBinaryGRPC serves a unary call without connect, which flushes between the message and the trailers
 // and has no reason in the errors of its limits. It ignores Grpc-Timeout: a client cancels at its deadline.
-func serveBinaryGRPC(writer http.ResponseWriter, request *http.Request, method frontend.Method, call *kvservice.Call) {
-	data, err := readMessage(request, &call.Charge)
+func serveBinaryGRPC(writer *httpCall, request *http.Request, method frontend.Method) {
+	data, err := readMessage(writer, request.Header, &writer.Charge)
 	if err != nil {
 		writeError(writer, request, method.CountError(err))
 		return
 	}
-	response, err := call.ServeProto(request.Context(), data)
+	response, err := writer.ServeProto(request.Context(), data)
 	if err != nil {
 		writeError(writer, request, err)
 		return
 	}
 	var encoded []byte
-	if size := prefixBytes + response.SizeVT(); size <= frontend.UnchargedBytes {
-		buffer := responseBuffers.Get().(*[frontend.UnchargedBytes]byte)
+	if size := prefixBytes + response.SizeVT(); size <= smallBufferBytes {
+		buffer := responseBuffers.Get().(*[smallBufferBytes]byte)
 		defer responseBuffers.Put(buffer)
 		encoded = buffer[:size]
 	} else {
@@ -62,10 +64,10 @@ func serveBinaryGRPC(writer http.ResponseWriter, request *http.Request, method f
 	_, _ = writer.Write(encoded)
 }
 
-// readMessage returns the only message of request, decompressed.
-func readMessage(request *http.Request, charge *frontend.Charge) ([]byte, error) {
+// readMessage returns the only message of body, decompressed.
+func readMessage(body io.Reader, header http.Header, charge *budget.Charge) ([]byte, error) {
 	var prefix [prefixBytes]byte
-	if _, err := io.ReadFull(request.Body, prefix[:]); err != nil {
+	if _, err := io.ReadFull(body, prefix[:]); err != nil {
 		return nil, newBodyError(err)
 	}
 	isCompressed, size := prefix[0] != 0, int64(binary.BigEndian.Uint32(prefix[1:]))
@@ -73,7 +75,7 @@ func readMessage(request *http.Request, charge *frontend.Charge) ([]byte, error)
 		return nil, frontend.ErrRequestTooLarge
 	}
 	// The further byte detects a second message.
-	data, err := readCharged(request.Body, charge, size+1)
+	data, err := readCharged(body, charge, size+1)
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +88,10 @@ func readMessage(request *http.Request, charge *frontend.Charge) ([]byte, error)
 	if !isCompressed {
 		return data, nil
 	}
-	return decompress(data, request.Header.Get("Grpc-Encoding"), charge)
+	return decompress(data, header.Get("Grpc-Encoding"), charge)
 }
 
-func decompress(data []byte, encoding string, charge *frontend.Charge) ([]byte, error) {
+func decompress(data []byte, encoding string, charge *budget.Charge) ([]byte, error) {
 	err := charge.Add(decompressorBytes)
 	if err != nil {
 		return nil, err
@@ -114,8 +116,8 @@ func decompress(data []byte, encoding string, charge *frontend.Charge) ([]byte, 
 
 // readCharged reads until the end of reader or until it has limit bytes. Its buffer grows with the bytes
 // that have arrived, which it charges.
-func readCharged(reader io.Reader, charge *frontend.Charge, limit int64) ([]byte, error) {
-	data := make([]byte, 0, min(limit, frontend.UnchargedBytes))
+func readCharged(reader io.Reader, charge *budget.Charge, limit int64) ([]byte, error) {
+	data := make([]byte, 0, min(limit, smallBufferBytes))
 	for int64(len(data)) < limit {
 		if len(data) == cap(data) {
 			data = append(make([]byte, 0, min(limit, 2*int64(len(data)))), data...)

@@ -3,6 +3,7 @@ package grpc
 import (
 	"io"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 )
@@ -11,7 +12,7 @@ import (
 type requestBody struct {
 	io.ReadCloser
 	method frontend.Method
-	charge *frontend.Charge
+	charge *budget.Charge
 	err    error
 }
 

@@ -145,12 +145,12 @@ func TestUnreadFramedResponsesHoldBoundedMemory(t *testing.T) {
 	request := &seqkvv1.ReadRequest{Keys: newReadRequest(txn.MaxReadBytes / txn.MaxValueBytes).Keys}
 	_, err = conn.Write(wire.AppendFrame(nil, wire.Frame{Type: wire.FirstServiceType, RequestID: 1}, request))
 	require.NoError(t, err)
-	isCharged := func() bool { return server.gateway.GetBufferedBytes() > txn.MaxReadBytes/2 }
+	isCharged := func() bool { return server.gateway.Budget.GetUsedBytes() > txn.MaxReadBytes/2 }
 	require.Eventually(t, isCharged, 10*time.Second, time.Millisecond)
 	require.NoError(t, conn.Close())
 	require.Eventually(
 		t,
-		func() bool { return server.gateway.GetBufferedBytes() == 0 },
+		func() bool { return server.gateway.Budget.GetUsedBytes() == 0 },
 		10*time.Second,
 		time.Millisecond,
 	)

@@ -4,29 +4,24 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
 	"github.com/seqkv/seqkv/gen/seqkv/v1/seqkvv1connect"
-	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
 	// healthPollInterval is how soon a Watch of the health service reports a change.
 	healthPollInterval = 500 * time.Millisecond
-	// maxHealthWatches limits the streams of Watch, which need no token.
-	maxHealthWatches = 4096
 	// finalHealthDelay is the time that a Watch has to report a drain before it ends.
 	finalHealthDelay = 50 * time.Millisecond
 )
 
 // healthService is a grpchealth.Watcher.
 type healthService struct {
-	server     *Server
-	watchCount atomic.Int32
+	server *Server
 }
 
 func (s *Server) registerHealth(options connect.HandlerOption) {
@@ -34,15 +29,6 @@ func (s *Server) registerHealth(options connect.HandlerOption) {
 	path, handler := grpchealth.NewHandler(health, options)
 	s.mux.Handle(path, handler)
 	s.mux.HandleFunc(path+"Watch", func(writer http.ResponseWriter, request *http.Request) {
-		defer health.watchCount.Add(-1)
-		if health.watchCount.Add(1) > maxHealthWatches {
-			writeError(
-				writer,
-				request,
-				txn.ErrOverloaded.Withf("node is serving its limit of %d health watches", maxHealthWatches),
-			)
-			return
-		}
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
@@ -55,7 +41,7 @@ func (h *healthService) Check(_ context.Context, request *grpchealth.CheckReques
 	if request.Service != "" && request.Service != seqkvv1connect.KVServiceName {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("unknown service %.64q", request.Service))
 	}
-	if h.server.draining.Err() != nil || h.server.service.Gateway.CheckReady() != nil {
+	if h.server.draining.Err() != nil || h.server.gateway.CheckReady() != nil {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

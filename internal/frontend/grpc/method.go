@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
@@ -24,7 +25,7 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	_ = errorWriter.Write(writer, request, convert.EncodeError(err))
 }
 
-// callKey is the context key of the *kvservice.Call of a request.
+// callKey is the context key of the *httpCall of a request.
 type callKey struct{}
 
 func serveUnary(ctx context.Context, method frontend.Method, request *envelope) (*envelope, error) {
@@ -35,7 +36,7 @@ func serveUnary(ctx context.Context, method frontend.Method, request *envelope) 
 	if request.err != nil {
 		return nil, convert.EncodeError(request.err)
 	}
-	response, err := ctx.Value(callKey{}).(*kvservice.Call).Serve(ctx, request.message)
+	response, err := ctx.Value(callKey{}).(*httpCall).Serve(ctx, request.message)
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
@@ -57,26 +58,45 @@ func (s *Server) registerMethod(method frontend.Method) {
 		return serveUnary(ctx, method, request)
 	}
 	handler := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options)
-	s.unaryPaths[method.GetPath()] = func(writer http.ResponseWriter, request *http.Request) {
-		token := security.ParseBearerToken(request.Header.Get("Authorization"))
-		call, err := s.service.BeginCall(method, s.service.Gateway.NewSession(token, request.RemoteAddr))
-		defer call.End()
-		if refusal := checkHeaders(request); err == nil && refusal != nil {
-			err = method.CountError(refusal)
-		}
-		if err != nil {
-			writeError(writer, request, err)
-			return
-		}
+	s.addRoute(method, func(call *httpCall, request *http.Request) {
 		if isBinaryGRPC(request) {
-			serveBinaryGRPC(writer, request, method, &call)
+			serveBinaryGRPC(call, request, method)
 			return
 		}
-		request = request.WithContext(context.WithValue(request.Context(), callKey{}, &call))
+		request = call.WrapRequest(context.WithValue(request.Context(), callKey{}, call), request)
 		request.Body = &requestBody{ReadCloser: request.Body, method: method, charge: &call.Charge}
-		handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(call, request)
+	})
+}
+
+// httpCall is an admitted call of KVService, and its http.ResponseWriter.
+type httpCall struct {
+	budget.HTTPCall
+	kvservice.Call
+}
+
+// addRoute passes the calls of method that are authorized and fit the budget to serve.
+func (s *Server) addRoute(method frontend.Method, serve func(*httpCall, *http.Request)) {
+	route := func(writer http.ResponseWriter, request *http.Request) {
+		token := security.ParseBearerToken(request.Header.Get("Authorization"))
+		call := &httpCall{}
+		var err error
+		call.Call, err = kvservice.BeginCall(s.gateway, method, s.gateway.NewSession(token, request.RemoteAddr))
+		if err != nil {
+			s.WriteRefusal(writer, request, txn.AsError(err))
+			return
+		}
+		call.Begin(writer, request, &call.Charge)
+		defer call.End()
+		if refusal := checkHeaders(request); refusal != nil {
+			writeError(call, request, method.CountError(refusal))
+			return
+		}
+		serve(call, request)
 	}
-	s.mux.Handle("POST "+method.GetPath(), s.unaryPaths[method.GetPath()])
+	s.routes[method.GetPath()] = route
+	// mux answers the other HTTP methods with 405.
+	s.mux.HandleFunc("POST "+method.GetPath(), route)
 }
 
 // checkHeaders refuses the content types that a web page may send without a CORS preflight, among

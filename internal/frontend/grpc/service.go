@@ -15,7 +15,6 @@ import (
 	"github.com/seqkv/seqkv/internal/admin"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frames"
-	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -28,10 +27,10 @@ const maxMetadataRequestBytes = 4 << 10
 type Server struct {
 	http    *security.Server
 	frames  *frames.Server
-	service *kvservice.Service
+	gateway *frontend.Gateway
 	mux     *http.ServeMux
-	// unaryPaths has the handlers of the methods, which are found without the cost of mux.
-	unaryPaths map[string]http.HandlerFunc
+	// routes has the handlers of KVService, which charge their own calls.
+	routes map[string]http.HandlerFunc
 	// draining ends when Drain is called. Handlers of endless streams then return.
 	draining   context.Context
 	beginDrain context.CancelFunc
@@ -40,16 +39,16 @@ type Server struct {
 // StartServer serves gateway on listener.
 func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
 	s := &Server{
-		service:    &kvservice.Service{Gateway: gateway},
-		mux:        http.NewServeMux(),
-		unaryPaths: map[string]http.HandlerFunc{},
+		gateway: gateway,
+		mux:     http.NewServeMux(),
+		routes:  map[string]http.HandlerFunc{},
 	}
 	s.draining, s.beginDrain = context.WithCancel(context.Background())
 	for method := range frontend.MethodCount {
 		s.registerMethod(method)
 	}
 	s.registerWatch()
-	s.frames = frames.NewServer(s.service)
+	s.frames = frames.NewServer(gateway)
 	s.mux.Handle("GET "+frames.Path, s.frames)
 
 	options := connect.WithReadMaxBytes(maxMetadataRequestBytes)
@@ -72,16 +71,20 @@ func (l rawListener) Accept() (net.Conn, error) {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if handler := s.unaryPaths[request.URL.Path]; handler != nil && request.Method == http.MethodPost {
+	if handler := s.routes[request.URL.Path]; handler != nil && request.Method == http.MethodPost {
 		handler(writer, request)
-	} else {
+	} else if request.URL.Path == frames.Path && request.ProtoMajor == 1 {
+		// The handler lasts as long as the connection, and charges each call on it.
 		s.mux.ServeHTTP(writer, request)
+	} else {
+		s.gateway.UnauthenticatedBudget.ServeUnauthenticated(writer, request, s.mux)
 	}
 }
 
 // WriteRefusal implements security.RefusalWriter, so that a gRPC client gets a status with a reason.
 func (s *Server) WriteRefusal(writer http.ResponseWriter, request *http.Request, err *txn.Error) {
-	writeError(writer, request, err)
+	refuse := func(writer http.ResponseWriter, request *http.Request) { writeError(writer, request, err) }
+	s.gateway.UnauthenticatedBudget.ServeUnauthenticated(writer, request, http.HandlerFunc(refuse))
 }
 
 // Drain refuses new calls, waits until the running ones finish or ctx ends, and closes s.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
@@ -188,50 +187,6 @@ func TestOversizedRequestIsInvalid(t *testing.T) {
 	}
 }
 
-func TestStalledUploadsHoldBoundedMemory(t *testing.T) {
-	server := startServer(t, security.Policy{}, &frontendtest.Database{})
-	// The server ends an upload after 10 s, and under the race detector it cannot receive the whole limit sooner.
-	// So the uploads fill only its last part.
-	const uploadCount, uploadBytes = 16, 32 << 10
-	const otherBytes = frontend.MaxBufferedBytes - uploadCount*uploadBytes
-	otherCalls := server.gateway.NewCharge()
-	require.NoError(t, otherCalls.Add(otherBytes+frontend.UnchargedBytes))
-	var conns []net.Conn
-	for range uploadCount {
-		conn, err := net.Dial("tcp", server.address)
-		require.NoError(t, err)
-		conns = append(conns, conn)
-		_, err = fmt.Fprintf(
-			conn,
-			"POST /seqkv.v1.KVService/Read HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"+
-				"Content-Length: %d\r\n\r\n%s",
-			9<<20,
-			make([]byte, uploadBytes+frontend.UnchargedBytes),
-		)
-		require.NoError(t, err)
-	}
-	waitForCharge := func(expected int64) {
-		require.Eventually(
-			t,
-			func() bool { return server.gateway.GetBufferedBytes() == expected },
-			10*time.Second,
-			time.Millisecond,
-		)
-	}
-	waitForCharge(frontend.MaxBufferedBytes)
-	largeBody := "{}" + strings.Repeat(" ", 2*frontend.UnchargedBytes)
-	require.Equal(t, "OVERLOADED", server.postJSON(t, "Read", largeBody).header.Get("Seqkv-Reason"))
-	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", "{}").status)
-	for _, conn := range conns {
-		require.NoError(t, conn.Close())
-	}
-	waitForCharge(otherBytes)
-	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", largeBody).status)
-	otherCalls.Release()
-	require.Equal(t, http.StatusOK, server.postJSON(t, "Read", "{}"+strings.Repeat(" ", 2<<20)).status)
-	waitForCharge(0)
-}
-
 func TestWebPagesAreRefused(t *testing.T) {
 	database := &frontendtest.Database{}
 	server := startServer(t, security.Policy{}, database)
@@ -323,19 +278,18 @@ func FuzzDecodeCommit(f *testing.F) {
 	f.Add(binary)
 	gateway := frontend.NewGateway(security.Policy{})
 	gateway.SetDatabase(&frontendtest.Database{})
-	service := &kvservice.Service{Gateway: gateway}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		codecs := []connect.Codec{protoCodec{method: frontend.MethodCommit}, jsonCodec{"json", frontend.MethodCommit}}
 		for _, codec := range codecs {
 			request := &envelope{}
 			require.NoError(t, codec.Unmarshal(bytes.Clone(data), request))
-			call, err := service.BeginCall(frontend.MethodCommit, gateway.NewSession("", ""))
+			call, err := kvservice.BeginCall(gateway, frontend.MethodCommit, gateway.NewSession("", ""))
 			require.NoError(t, err)
 			err = request.err
 			if err == nil {
 				_, err = call.Serve(t.Context(), request.message)
 			}
-			call.End()
+			call.Charge.Release()
 			require.True(t, err == nil || errors.Is(err, txn.ErrInvalidArgument), err)
 		}
 	})

@@ -13,7 +13,6 @@ import (
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
-	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -28,9 +27,8 @@ var errWatchDrained = txn.ErrUnavailable.Withf("node is shutting down")
 
 // watchStream is the response of one Watch call. It sends the events that are ready together.
 type watchStream struct {
-	http.ResponseWriter
-	server  *Server
-	session *frontend.Session
+	*httpCall
+	server *Server
 	// hasMore says that another event follows at once.
 	hasMore bool
 }
@@ -41,7 +39,7 @@ type watchStreamKey struct{}
 // Flush implements http.Flusher.
 func (w *watchStream) Flush() {
 	if !w.hasMore {
-		_ = http.NewResponseController(w.ResponseWriter).Flush()
+		w.httpCall.Flush()
 	}
 }
 
@@ -53,22 +51,13 @@ func (s *Server) registerWatch() {
 	}
 	options := newHandlerOptions(method, maxWatchRequestBytes)
 	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options)
-	s.mux.HandleFunc("POST "+method.GetPath(), func(writer http.ResponseWriter, request *http.Request) {
-		token := security.ParseBearerToken(request.Header.Get("Authorization"))
-		stream := &watchStream{ResponseWriter: writer, server: s}
-		stream.session = s.service.Gateway.NewSession(token, request.RemoteAddr)
-		_, refusal := stream.session.Authorize(method)
-		if refusal == nil {
-			refusal = checkHeaders(request)
-		}
-		switch {
-		case refusal != nil:
-			writeError(writer, request, method.CountError(refusal))
-		case strings.HasPrefix(request.Header.Get("Content-Type"), "application/json"):
+	s.addRoute(method, func(call *httpCall, request *http.Request) {
+		stream := &watchStream{httpCall: call, server: s}
+		request = call.WrapRequest(context.WithValue(request.Context(), watchStreamKey{}, stream), request)
+		if strings.HasPrefix(request.Header.Get("Content-Type"), "application/json") {
 			stream.serveLines(request)
-		default:
-			ctx := context.WithValue(request.Context(), watchStreamKey{}, stream)
-			handler.ServeHTTP(stream, request.WithContext(ctx))
+		} else {
+			handler.ServeHTTP(stream, request)
 		}
 	})
 }
@@ -91,7 +80,7 @@ func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send fu
 		_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
 		cancel()
 	})()
-	watcher, err := w.session.Watch(ctx, convert.DecodeWatchRequest(message))
+	watcher, err := w.GetSession().Watch(ctx, convert.DecodeWatchRequest(message))
 	if err == nil {
 		defer watcher.Close()
 	}
@@ -99,7 +88,11 @@ func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send fu
 		var event *txn.Event
 		if event, err = watcher.Next(ctx); err == nil {
 			w.hasMore = watcher.Buffered() > 0
+			// The event leaves the buffer of the watch, for which it was admitted.
+			byteCount := frontend.GetEventBytes(event)
+			w.Charge.Force(byteCount)
 			err = send(&envelope{message: convert.EncodeEvent(event)})
+			w.Charge.Force(-byteCount)
 		}
 	}
 	w.hasMore = false
@@ -133,7 +126,7 @@ func (w *watchStream) serveLines(request *http.Request) {
 		return err
 	})
 	if !hasStarted {
-		writeError(w.ResponseWriter, request, err)
+		writeError(w, request, err)
 		return
 	}
 	failure := txn.AsError(err)

@@ -86,7 +86,7 @@ func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest
 
 func (c *Call) commit(ctx context.Context, transaction *txn.Transaction) (convert.Message, error) {
 	outcome, err := c.session.Commit(ctx, transaction)
-	return &seqkvv1.CommitResponse{Outcome: convert.EncodeOutcome(outcome)}, err
+	return &seqkvv1.CommitResponse{Outcome: c.encodeOutcome(outcome)}, err
 }
 
 func serveGetOutcome(ctx context.Context, call *Call, request *seqkvv1.GetOutcomeRequest) (convert.Message, error) {
@@ -111,7 +111,14 @@ func (c *Call) queryOutcome(
 		return nil, c.method.CountError(err)
 	}
 	outcome, err := query(ctx, id)
-	return convert.EncodeOutcome(outcome), err
+	return c.encodeOutcome(outcome), err
+}
+
+// encodeOutcome charges outcome, which may be nil. It cannot be refused, because it has had its effect.
+func (c *Call) encodeOutcome(outcome *txn.Outcome) *seqkvv1.Outcome {
+	encoded := convert.EncodeOutcome(outcome)
+	c.Charge.Force(encoded.SizeVT())
+	return encoded
 }
 
 func serveNewTransactionID(_ context.Context, call *Call, _ *seqkvv1.NewTransactionIDRequest) (convert.Message, error) {
@@ -124,5 +131,8 @@ func serveNewTransactionID(_ context.Context, call *Call, _ *seqkvv1.NewTransact
 
 func serveGetStatus(ctx context.Context, call *Call, _ *seqkvv1.GetStatusRequest) (convert.Message, error) {
 	status, err := call.session.GetStatus(ctx)
-	return &seqkvv1.GetStatusResponse{Status: status}, err
+	if err != nil {
+		return nil, err
+	}
+	return chargeResponse(call, &seqkvv1.GetStatusResponse{Status: status})
 }

@@ -3,10 +3,10 @@ package kvservice
 
 import (
 	"context"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -17,42 +17,29 @@ import (
 // takes two bytes on the wire and about a hundred in memory. An operation has at most five fields.
 const maxElements = 6 * txn.MaxOperations
 
-// Service limits the calls of one listener. It is safe for concurrent use.
-type Service struct {
-	Gateway *frontend.Gateway
-	// callCounts includes the calls that are receiving a request or sending a response, which a
-	// frontend.Session does not count.
-	callCounts [frontend.MethodCount]atomic.Int32
-}
-
 // Call is one request, from before its body is read until its response has been sent.
 type Call struct {
-	service *Service
 	method  frontend.Method
 	session *frontend.Session
 	// Charge has the bytes of the request, which the caller adds, and of the response.
-	Charge frontend.Charge
+	Charge budget.Charge
 }
 
-// BeginCall returns an error if the call is not authorized or exceeds the limit. The caller calls
-// Call.End in either case.
-func (s *Service) BeginCall(method frontend.Method, session *frontend.Session) (Call, error) {
-	call := Call{service: s, method: method, session: session, Charge: s.Gateway.NewCharge()}
-	if s.callCounts[method].Add(1)-s.Gateway.GetDelayedCount(method) > frontend.MaxConcurrentCalls {
-		return call, method.CountError(txn.ErrOverloaded.Withf(
-			"node is serving its limit of %d concurrent %s calls", frontend.MaxConcurrentCalls, method))
-	}
+// BeginCall returns an error if the call is not authorized or does not fit gateway.Budget. Otherwise the caller
+// releases Call.Charge when the response has been sent.
+func BeginCall(gateway *frontend.Gateway, method frontend.Method, session *frontend.Session) (Call, error) {
+	call := Call{method: method, session: session, Charge: gateway.Budget.NewCharge()}
 	if _, err := session.Authorize(method); err != nil {
+		return call, method.CountError(err)
+	}
+	if err := call.Charge.AddCall(method.GetPriority()); err != nil {
 		return call, method.CountError(err)
 	}
 	return call, nil
 }
 
-// End releases what c holds.
-func (c *Call) End() {
-	c.Charge.Release()
-	c.service.callCounts[c.method].Add(-1)
-}
+// GetSession returns the argument of BeginCall.
+func (c *Call) GetSession() *frontend.Session { return c.session }
 
 // Serve answers request, which comes from Decode or DecodeProto.
 func (c *Call) Serve(ctx context.Context, request convert.Message) (convert.Message, error) {

@@ -3,6 +3,7 @@ package resp
 import (
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -11,6 +12,7 @@ import (
 // command's reply, is sent as soon as it is ready.
 type asyncCommand struct {
 	command
+	spec       *commandSpec
 	connection *connection
 	session    *frontend.Session
 	isRESP3    bool
@@ -28,12 +30,23 @@ func (c *connection) startAsync(parsed *command) {
 	c.asyncSlots <- struct{}{}
 	c.asyncCommands.Add(1)
 	task := &asyncCommand{command: *parsed, connection: c, session: c.session, isRESP3: c.replies.isRESP3}
-	parsed.charge = c.server.gateway.NewCharge()
+	parsed.charge = c.reader.budget.NewCharge()
 	if c.multi.isOpen {
 		c.failTransaction(parsed)
 		task.err = txn.ErrInvalidArgument.Withf("%s is not supported inside MULTI", asyncCommandName)
 	}
-	if !c.isAuthenticated {
+	task.spec, task.err = findCommand(task.arguments[2:], task.err)
+	if task.err == nil && (task.spec == nil || task.spec.serveNative == nil) {
+		task.err = errNotNative
+	}
+	if task.err == nil {
+		priority := budget.PriorityCall
+		if task.spec.isOutcomeQuery {
+			priority = budget.PriorityOutcome
+		}
+		task.err = task.charge.AddCall(priority)
+	}
+	if task.err != nil || !c.isAuthenticated {
 		// It can only be refused, and must not be able to start goroutines.
 		task.Run()
 		return
@@ -44,28 +57,18 @@ func (c *connection) startAsync(parsed *command) {
 // Run implements workerpool.Task.
 func (a *asyncCommand) Run() {
 	c, reply := a.connection, encoderPool.Get().(*encoder)
-	reply.data, reply.isRESP3 = reply.data[:0], a.isRESP3
+	*reply = encoder{data: reply.data[:0], isRESP3: a.isRESP3, charge: c.server.gateway.Budget.NewCharge()}
 	reply.writeArrayHeader(2)
 	reply.writeBulk(a.arguments[1])
-	headerBytes := len(reply.data)
-	spec, err := findCommand(a.arguments[2:], a.err)
-	if err == nil && (spec == nil || spec.serveNative == nil) {
-		err = errNotNative
-	}
+	err := a.err
 	if err == nil {
-		err = spec.serveNative(c.server.ctx, a.session, a.arguments[3:], reply)
-	}
-	if err == nil && !spec.isCommit {
-		err = c.output.checkSpace(len(reply.data))
+		err = a.spec.serveNative(c.server.ctx, a.session, a.arguments[3:], reply)
 	}
 	if err != nil {
-		reply.data = reply.data[:headerBytes]
 		reply.writeNativeError(err)
 	}
-	c.output.send(reply.data, len(c.asyncSlots) >= minCoalescedCommands)
-	if cap(reply.data) <= maxReusedBytes {
-		encoderPool.Put(reply)
-	}
+	c.output.send(reply, len(c.asyncSlots) >= minCoalescedCommands)
+	encoderPool.Put(reply)
 	a.charge.Release()
 	<-c.asyncSlots
 	c.asyncCommands.Done()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -19,6 +20,8 @@ const (
 	lingerTimeout = 250 * time.Millisecond
 	// maxAsyncCommands limits the SEQKV.ASYNC commands in progress on one connection.
 	maxAsyncCommands = 4096
+	// maxUnauthenticatedBytes limits a command, and the unread replies, before AUTH.
+	maxUnauthenticatedBytes = 16 << 10
 )
 
 // connection serves one client. Only output, asyncCommands and asyncSlots are shared between goroutines.
@@ -54,16 +57,17 @@ func newConnection(server *Server, conn net.Conn, markUsed func()) *connection {
 	gateway := server.gateway
 	c := &connection{
 		server: server, conn: conn, id: server.connectionCount.Add(1), markUsed: markUsed,
-		output: newOutput(conn, gateway), asyncSlots: make(chan struct{}, maxAsyncCommands),
-		pipeline: pipeline{charge: gateway.NewCharge()},
-		multi:    multiState{charge: gateway.NewCharge()},
-		watches:  watchSet{charge: gateway.NewCharge()},
+		output: newOutput(conn, gateway.UnauthenticatedBudget), asyncSlots: make(chan struct{}, maxAsyncCommands),
+		replies:  encoder{charge: gateway.Budget.NewCharge()},
+		pipeline: pipeline{charge: gateway.Budget.NewCharge()},
+		multi:    multiState{charge: gateway.Budget.NewCharge()},
+		watches:  watchSet{charge: gateway.Budget.NewCharge()},
 	}
 	c.session = gateway.NewSession("", conn.RemoteAddr().String())
 	c.reader = commandReader{
-		gateway: gateway, read: c.readInput, maxCommandBytes: frontend.UnchargedBytes,
+		budget: gateway.UnauthenticatedBudget, read: c.readInput, maxCommandBytes: maxUnauthenticatedBytes,
 		errTooLarge: txn.ErrUnauthenticated.Withf("send AUTH before a command of more than %d bytes",
-			frontend.UnchargedBytes),
+			maxUnauthenticatedBytes),
 	}
 	if _, err := c.session.GetPrincipal(); err == nil {
 		c.setAuthenticated()
@@ -72,7 +76,8 @@ func newConnection(server *Server, conn net.Conn, markUsed func()) *connection {
 }
 
 func (c *connection) setAuthenticated() {
-	c.isAuthenticated = true
+	c.isAuthenticated, c.reader.budget = true, c.server.gateway.Budget
+	c.output.setBudget(c.reader.budget)
 	c.reader.maxCommandBytes, c.reader.errTooLarge = frontend.MaxRequestBytes, frontend.ErrRequestTooLarge
 }
 
@@ -100,6 +105,7 @@ func (c *connection) serve() {
 	c.flushReplies()
 	c.multi.reset()
 	c.watches.reset()
+	c.session.CloseWatches()
 	c.asyncCommands.Wait()
 	if halfCloser, ok := c.conn.(interface{ CloseWrite() error }); c.output.waitUntilBelow(0) && ok {
 		_ = halfCloser.CloseWrite()
@@ -122,7 +128,14 @@ func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
 	if c.isQuitting || c.server.isDraining.Load() {
 		return 0, net.ErrClosed
 	}
-	return c.output.raw.Read(buffer)
+	for _, charge := range [...]*budget.Charge{&c.reader.current.charge, &c.multi.charge, &c.watches.charge} {
+		charge.BeginWait(c.output.backlog.Abort)
+	}
+	count, err := c.output.raw.Read(buffer)
+	if !c.reader.current.charge.EndWait() || !c.multi.charge.EndWait() || !c.watches.charge.EndWait() {
+		return 0, net.ErrClosed
+	}
+	return count, err
 }
 
 func (c *connection) flushLargeReplies() {
@@ -133,12 +146,8 @@ func (c *connection) flushLargeReplies() {
 
 // flushReplies hands the replies to the output, and waits while the client is too far behind.
 func (c *connection) flushReplies() {
-	c.output.send(c.replies.data, false)
-	c.replies.data = c.replies.data[:0]
-	if cap(c.replies.data) > maxReusedBytes {
-		c.replies.data = nil
-	}
-	limitBytes := int64(frontend.UnchargedBytes)
+	c.output.send(&c.replies, false)
+	limitBytes := maxUnauthenticatedBytes
 	if c.isAuthenticated {
 		limitBytes = maxOutputBytes
 	}

@@ -37,8 +37,8 @@ type commandSpec struct {
 	serve func(c *connection, arguments [][]byte) error
 	// serveNative is like serve, but uses no state of the connection.
 	serveNative nativeHandler
-	// isCommit marks the command whose reply cannot be refused for its size.
-	isCommit bool
+	// isOutcomeQuery gives the command budget.PriorityOutcome.
+	isOutcomeQuery bool
 	// isPublic allows the command before AUTH, and isTransactionControl lets it run inside MULTI.
 	isPublic, isTransactionControl bool
 }
@@ -89,8 +89,8 @@ var commandSpecs = map[string]*commandSpec{
 
 	"SEQKV.READ":          {minArguments: 1, maxArguments: unlimited, serveNative: serveNativeRead},
 	"SEQKV.SCAN":          {maxArguments: unlimited, serveNative: serveNativeScan},
-	"SEQKV.COMMIT":        {minArguments: 1, maxArguments: unlimited, serveNative: serveCommit, isCommit: true},
-	"SEQKV.GETOUTCOME":    {minArguments: 1, maxArguments: 1, serveNative: serveGetOutcome},
+	"SEQKV.COMMIT":        {minArguments: 1, maxArguments: unlimited, serveNative: serveCommit},
+	"SEQKV.GETOUTCOME":    {minArguments: 1, maxArguments: 1, serveNative: serveGetOutcome, isOutcomeQuery: true},
 	"SEQKV.LOOKUPOUTCOME": {minArguments: 1, maxArguments: 1, serveNative: serveLookupOutcome},
 	"SEQKV.WATCH":         {maxArguments: unlimited, serveNative: serveNativeWatch},
 	"SEQKV.NEWID":         {serveNative: serveNewID},

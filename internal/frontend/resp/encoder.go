@@ -2,9 +2,11 @@ package resp
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -32,6 +34,27 @@ var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 type encoder struct {
 	data    []byte
 	isRESP3 bool
+	// charge has the values of the last reply, until the output has it.
+	charge budget.Charge
+}
+
+// reserveItems charges a reply that has items, or returns txn.ErrOverloaded. The caller has had no effect yet.
+func (e *encoder) reserveItems(items []txn.Item) error {
+	byteCount := getItemBytes(items)
+	if err := e.charge.Add(byteCount); err != nil {
+		return err
+	}
+	e.data = slices.Grow(e.data, byteCount)
+	return nil
+}
+
+// getItemBytes returns at least the encoded size of items.
+func getItemBytes(items []txn.Item) (byteCount int) {
+	const itemOverheadBytes = 64
+	for index := range items {
+		byteCount += len(items[index].Key) + len(items[index].Value) + itemOverheadBytes
+	}
+	return byteCount
 }
 
 func (e *encoder) writeNumberLine(marker byte, number int64) {

@@ -61,6 +61,8 @@ func (c *connection) executeWithRetries(e *execution) error {
 func (c *connection) executeAttempt(e *execution) error {
 	e.script, e.addResults = script{operations: e.operations, replies: encoder{isRESP3: c.replies.isRESP3}}, nil
 	s := &e.script
+	s.charge = &c.replies.charge
+	s.charge.Release()
 	readKeys := s.planReads(e.readsIncrements)
 	if len(s.keys) == 0 && e.watches == nil {
 		return s.evaluate()
@@ -71,9 +73,6 @@ func (c *connection) executeAttempt(e *execution) error {
 	}
 	if err == nil {
 		err = s.evaluate()
-	}
-	if err == nil {
-		err = checkBufferSpace(c.server.gateway, len(s.replies.data))
 	}
 	if err != nil || len(s.mutations) == 0 && e.watches == nil {
 		return err

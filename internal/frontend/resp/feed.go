@@ -21,6 +21,8 @@ func serveNativeWatch(ctx context.Context, session *frontend.Session, arguments 
 	}
 	reply.writeArrayHeader(len(events))
 	for _, event := range events {
+		// The event has left the buffer of the watch, for which it was admitted.
+		reply.charge.Force(frontend.GetEventBytes(event))
 		reply.writeArrayHeader(4)
 		reply.writeVersion(event.Version)
 		reply.writeID(event.ID)

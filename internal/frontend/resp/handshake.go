@@ -25,6 +25,7 @@ func (c *connection) authenticate(token []byte) error {
 	if _, err := session.GetPrincipal(); err != nil {
 		return redisError("WRONGPASS unknown token")
 	}
+	c.session.CloseWatches()
 	c.session = session
 	c.setAuthenticated()
 	return nil

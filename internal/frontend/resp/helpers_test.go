@@ -36,7 +36,7 @@ func startServer(t testing.TB, policy security.Policy, database frontend.Databas
 	server := resp.StartServerWithResolveTimeout(listener, gateway, time.Nanosecond)
 	t.Cleanup(func() {
 		server.Close()
-		require.Zero(t, gateway.GetBufferedBytes(), "bytes that are still charged")
+		require.Zero(t, gateway.Budget.GetUsedBytes(), "bytes that are still charged")
 	})
 	return testServer{server, gateway, listener.Addr().String()}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -14,7 +15,7 @@ type multiState struct {
 	// isFailed is set once a command was refused. Later commands are then answered but not kept.
 	isFailed   bool
 	operations []operation
-	charge     frontend.Charge
+	charge     budget.Charge
 }
 
 const errWatchInsideMulti redisError = "ERR WATCH inside MULTI is not allowed"

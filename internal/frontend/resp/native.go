@@ -26,15 +26,8 @@ func newUnknownOutcomeError(id txn.ID, cause error) error {
 func isRefusal(err error) bool { return convert.IsRefusal(txn.AsError(err)) }
 
 func (c *connection) serveOrderedNative(spec *commandSpec, arguments [][]byte) error {
-	start := len(c.replies.data)
-	err := spec.serveNative(c.server.ctx, c.session, arguments, &c.replies)
-	if err == nil && !spec.isCommit {
-		err = checkBufferSpace(c.server.gateway, len(c.replies.data)-start)
-	}
-	if err != nil {
-		c.replies.data = c.replies.data[:start]
-	}
-	return err
+	c.replies.charge.Release()
+	return spec.serveNative(c.server.ctx, c.session, arguments, &c.replies)
 }
 
 func newFailedOutcome(failure *txn.Failure) *txn.Outcome {
@@ -99,6 +92,9 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 	if response == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
+	if err := reply.reserveItems(response.Entries); err != nil {
+		return err
+	}
 	reply.writeArrayHeader(3 + countDeadlineElements(response.Entries))
 	reply.writeVersion(response.ReadVersion)
 	reply.writeID(response.TransactionID)
@@ -161,6 +157,9 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	page, outcome, err := scanForTransaction(ctx, session, &transaction, request)
 	if page == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
+	}
+	if err := reply.reserveItems(page.Entries); err != nil {
+		return err
 	}
 	reply.writeArrayHeader(6 + countDeadlineElements(page.Entries))
 	reply.writeVersion(page.ReadVersion)

@@ -1,14 +1,14 @@
 package resp
 
 import (
+	"crypto/tls"
 	"net"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/frontend"
-	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -23,41 +23,72 @@ const (
 	maxReusedBytes = 16 << 10
 )
 
-var errOutputFull = txn.ErrOverloaded.Withf("connection has its limit of %d bytes of unread replies", maxOutputBytes)
-
 // output sends the replies of one connection. Replies that arrive during a write share the next one.
 type output struct {
-	conn    net.Conn
-	raw     wire.RawIO
-	gateway *frontend.Gateway
+	conn net.Conn
+	raw  wire.RawIO
 
 	mutex sync.Mutex
 	// written is signaled after each write.
-	written        sync.Cond
-	pending, spare []byte
-	// charge covers pending and the write in progress. chargeErr is the result of its last increase.
-	charge    frontend.Charge
-	chargeErr error
-	isWriting bool
-	isFailed  bool
+	written sync.Cond
+	// pending has the buffers for the next write. Small replies share one, and a large one is not copied.
+	pending [][]byte
+	spare   []byte
+	// unsentBytes is the size of pending and of the write in progress. backlog charges it to budget.
+	unsentBytes int
+	budget      *budget.Budget
+	backlog     budget.Backlog
+	isWriting   bool
+	isFailed    bool
 }
 
-func newOutput(conn net.Conn, gateway *frontend.Gateway) *output {
-	o := &output{conn: conn, raw: wire.NewRawIO(conn), gateway: gateway, charge: gateway.NewCharge()}
+func newOutput(conn net.Conn, initial *budget.Budget) *output {
+	o := &output{conn: conn, raw: wire.NewRawIO(conn), budget: initial}
 	o.written.L = &o.mutex
+	o.backlog.Abort = func() {
+		// Closing a TLS connection writes an alert, which can block.
+		if secured, ok := conn.(*tls.Conn); ok {
+			_ = secured.NetConn().Close()
+		}
+		_ = conn.Close()
+	}
 	return o
 }
 
-// send writes replies, or copies them for a later write. It never waits for the client. With isBusy,
-// other goroutines are likely to have replies too, and get a chance to share the system call.
-func (o *output) send(replies []byte, isBusy bool) {
+func (o *output) setBudget(selected *budget.Budget) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.isFailed || len(replies) == 0 {
-		return
+	o.budget = selected
+}
+
+// addReplies moves the data of replies to pending.
+func (o *output) addReplies(replies *encoder) {
+	data, lastIndex := replies.data, len(o.pending)-1
+	switch {
+	case len(data) > maxReusedBytes:
+		o.pending = append(o.pending, data)
+	case lastIndex >= 0 && len(o.pending[lastIndex]) < maxWriteBytes:
+		o.pending[lastIndex] = append(o.pending[lastIndex], data...)
+	default:
+		o.pending, o.spare = append(o.pending, append(o.spare, data...)), nil
 	}
-	o.pending, o.chargeErr = append(o.pending, replies...), o.charge.Add(len(replies))
-	if o.isWriting {
+	o.unsentBytes += len(data)
+	o.backlog.Take(&replies.charge, o.budget, o.unsentBytes)
+}
+
+// send empties replies, and writes them now or later. It never waits for the client. With isBusy,
+// other goroutines are likely to have replies too, and get a chance to share the system call.
+func (o *output) send(replies *encoder, isBusy bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.isFailed && len(replies.data) > 0 {
+		o.addReplies(replies)
+	}
+	replies.charge.Release()
+	if replies.data = replies.data[:0]; cap(replies.data) > maxReusedBytes {
+		replies.data = nil
+	}
+	if o.isWriting || len(o.pending) == 0 {
 		return
 	}
 	o.isWriting = true
@@ -69,25 +100,12 @@ func (o *output) send(replies []byte, isBusy bool) {
 	o.writePending(false)
 }
 
-// checkSpace returns txn.ErrOverloaded if the reply to a read, of byteCount bytes, should be refused.
-func (o *output) checkSpace(byteCount int) error {
-	if byteCount <= frontend.UnchargedBytes {
-		return nil
-	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.charge.Bytes > maxOutputBytes {
-		return errOutputFull
-	}
-	return checkBufferSpace(o.gateway, byteCount)
-}
-
 // writePending empties pending, with the mutex held except during writes. Unless it may block, it
 // leaves what the kernel does not accept at once to a new goroutine.
 func (o *output) writePending(mayBlock bool) {
 	for len(o.pending) > 0 {
-		data := o.pending
-		o.pending, o.spare = o.spare, nil
+		data := o.pending[0]
+		o.pending = slices.Delete(o.pending, 0, 1)
 		o.mutex.Unlock()
 		unsent := data[o.raw.WriteNonblocking(data):]
 		if len(unsent) > 0 && !mayBlock {
@@ -107,14 +125,14 @@ func (o *output) writePending(mayBlock bool) {
 // finishWrite locks the mutex and releases data, whose write ended with err.
 func (o *output) finishWrite(data []byte, err error) {
 	o.mutex.Lock()
+	o.unsentBytes -= len(data)
 	if err != nil {
-		o.isFailed, o.pending = true, nil
+		o.isFailed, o.pending, o.unsentBytes = true, nil, 0
 	}
 	if cap(data) <= maxReusedBytes {
 		o.spare = data[:0]
 	}
-	o.charge.Release()
-	o.chargeErr = o.charge.Add(len(o.pending))
+	o.backlog.Set(o.budget, o.unsentBytes)
 	o.written.Broadcast()
 }
 
@@ -125,28 +143,23 @@ func (o *output) writeAll(data []byte) error {
 			_ = o.conn.Close()
 			return err
 		}
+		o.mutex.Lock()
+		o.backlog.RecordProgress()
+		o.mutex.Unlock()
 	}
 	return nil
 }
 
-// waitUntilBelow waits until at most limitBytes are unsent and the node's buffers are not full. It
-// reports whether the connection is still usable.
-func (o *output) waitUntilBelow(limitBytes int64) bool {
+// waitUntilBelow waits until at most limitBytes are unsent. It reports whether the connection is still usable.
+func (o *output) waitUntilBelow(limitBytes int) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.charge.Bytes > frontend.UnchargedBytes {
+	if o.unsentBytes > maxReusedBytes {
 		// A client that is still sending its pipeline has not stalled.
 		_ = o.conn.SetWriteDeadline(time.Now().Add(writeStallTimeout))
 	}
-	for o.charge.Bytes > limitBytes || o.chargeErr != nil {
+	for o.unsentBytes > limitBytes {
 		o.written.Wait()
 	}
 	return !o.isFailed
-}
-
-// checkBufferSpace returns txn.ErrOverloaded unless the node can buffer a reply of byteCount bytes.
-func checkBufferSpace(gateway *frontend.Gateway, byteCount int) error {
-	charge := gateway.NewCharge()
-	defer charge.Release()
-	return charge.Add(byteCount)
 }

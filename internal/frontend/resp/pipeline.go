@@ -3,7 +3,7 @@ package resp
 import (
 	"errors"
 
-	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -16,7 +16,7 @@ type pipeline struct {
 	operations         []operation
 	keyCount           int
 	hasWrite, hasWatch bool
-	charge             frontend.Charge
+	charge             budget.Charge
 }
 
 // addOperation adds a command to the open transaction or to the pipeline.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -33,14 +33,16 @@ func (e protocolError) Error() string { return "Protocol error: " + string(e) }
 // command is one request. It has at least one argument, unless err is set.
 type command struct {
 	arguments [][]byte
-	charge    frontend.Charge
+	charge    budget.Charge
 	// err is set if the command exceeded a limit. The arguments from there on were discarded.
 	err error
 }
 
 // commandReader parses commands. It never overwrites a chunk of input, so arguments stay valid.
 type commandReader struct {
-	gateway *frontend.Gateway
+	budget *budget.Budget
+	// current is the command that is being parsed.
+	current command
 	// read receives more input. isPartial tells whether a command has begun.
 	read func(buffer []byte, isPartial bool) (int, error)
 	// maxCommandBytes limits the memory of one command, and errTooLarge answers a larger one.
@@ -64,7 +66,7 @@ func (r *commandReader) fill(requiredBytes int) error {
 	count, err := r.read(free, r.isPartial || len(r.unread) > 0)
 	r.unread = r.unread[:len(r.unread)+count]
 	if count == len(free) && count >= chunkBytes {
-		r.chunkBytes = min(2*chunkBytes, maxChunkBytes)
+		r.chunkBytes = min(2*chunkBytes, maxChunkBytes, int(r.maxCommandBytes))
 	} else if count < len(free) {
 		r.chunkBytes = chunkBytes / 2
 	}
@@ -147,13 +149,15 @@ func (r *commandReader) readCommand() (command, error) {
 			}
 		}
 		r.isPartial = true
-		parsed := command{charge: r.gateway.NewCharge()}
+		r.current = command{charge: r.budget.NewCharge()}
 		var err error
 		if r.unread[0] == '*' {
-			err = r.readArray(&parsed)
+			err = r.readArray(&r.current)
 		} else {
-			err = r.readInline(&parsed)
+			err = r.readInline(&r.current)
 		}
+		parsed := r.current
+		r.current = command{}
 		if err != nil || parsed.err != nil {
 			parsed.charge.Release()
 			return parsed, err

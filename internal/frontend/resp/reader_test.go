@@ -17,7 +17,7 @@ import (
 func parseAll(t *testing.T, input []byte, pieceBytes int) (commands [][][]byte, text string) {
 	source, gateway := bytes.NewReader(input), frontend.NewGateway(security.Policy{})
 	reader := commandReader{
-		gateway: gateway, maxCommandBytes: frontend.MaxRequestBytes, errTooLarge: frontend.ErrRequestTooLarge,
+		budget: gateway.Budget, maxCommandBytes: frontend.MaxRequestBytes, errTooLarge: frontend.ErrRequestTooLarge,
 		read: func(buffer []byte, _ bool) (int, error) {
 			require.NotEmpty(t, buffer)
 			return source.Read(buffer[:min(len(buffer), pieceBytes)])
@@ -27,7 +27,7 @@ func parseAll(t *testing.T, input []byte, pieceBytes int) (commands [][][]byte, 
 		parsed, err := reader.readCommand()
 		parsed.charge.Release()
 		if err != nil {
-			require.Zero(t, gateway.GetBufferedBytes())
+			require.Zero(t, gateway.Budget.GetUsedBytes())
 			return commands, fmt.Sprintf("%q %v", commands, err)
 		}
 		if parsed.err == nil {

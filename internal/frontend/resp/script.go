@@ -3,6 +3,7 @@ package resp
 import (
 	"strconv"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -44,6 +45,9 @@ type script struct {
 	replies    encoder
 	addOffsets []int
 	valueBytes int
+	// charge has the snapshot and the values in replies. err is why a value was not added to replies.
+	charge *budget.Charge
+	err    error
 }
 
 func (s *script) getState(key []byte) *keyState {
@@ -107,6 +111,9 @@ func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 // evaluate computes the mutations and the replies from the snapshot.
 func (s *script) evaluate() error {
 	if s.snapshot != nil {
+		if err := s.charge.Add(getItemBytes(s.snapshot.Entries)); err != nil {
+			return err
+		}
 		for _, item := range s.snapshot.Entries {
 			state := s.getState(item.Key)
 			state.isKnown, state.exists, state.value = true, item.Exists, item.Value
@@ -115,8 +122,8 @@ func (s *script) evaluate() error {
 	}
 	for index := range s.operations {
 		s.evaluateOperation(&s.operations[index])
-		if s.valueBytes > txn.MaxReadBytes {
-			return errReplyTooLarge
+		if s.err != nil {
+			return s.err
 		}
 		if len(s.mutations) > txn.MaxOperations {
 			return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d operations", txn.MaxOperations)
@@ -174,7 +181,12 @@ func (s *script) evaluateOperation(o *operation) {
 func (s *script) writeValue(key []byte) {
 	state := s.getState(key)
 	s.valueBytes += len(state.value)
-	if s.valueBytes <= txn.MaxReadBytes {
+	if s.valueBytes > txn.MaxReadBytes {
+		s.err = errReplyTooLarge
+	} else if s.err == nil {
+		s.err = s.charge.Add(len(state.value))
+	}
+	if s.err == nil {
 		s.replies.writeOptionalBulk(state.value, state.exists)
 	}
 }

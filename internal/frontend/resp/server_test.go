@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -116,11 +115,11 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 	server := startServer(t, security.Policy{}, &frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)})
 	client := connect(t, server.address)
 	client.send(slices.Repeat([]string{"GET a"}, commandCount)...)
-	require.Eventually(t, func() bool { return server.gateway.GetBufferedBytes() > frontend.MaxBufferedBytes/4 },
+	require.Eventually(t, func() bool { return server.gateway.Budget.GetUsedBytes() > 32<<20 },
 		testTimeout, time.Millisecond)
 	require.Equal(t, "+OK", connect(t, server.address).call("SET a 1"))
 	for range commandCount {
-		require.Less(t, server.gateway.GetBufferedBytes(), int64(frontend.MaxBufferedBytes))
+		require.Less(t, server.gateway.Budget.GetUsedBytes(), int64(128<<20))
 		line, err := client.reader.ReadString('\n')
 		require.NoError(t, err)
 		require.Equal(t, "$262144\r\n", line)
@@ -185,6 +184,6 @@ func FuzzCommands(f *testing.F) {
 		require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
 		_, err := io.Copy(io.Discard, client.reader)
 		require.NoError(t, err)
-		require.Zero(t, server.gateway.GetBufferedBytes())
+		require.Zero(t, server.gateway.Budget.GetUsedBytes())
 	})
 }

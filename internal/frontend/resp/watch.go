@@ -3,7 +3,7 @@ package resp
 import (
 	"math"
 
-	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -16,7 +16,7 @@ type watchedKey struct {
 // watchSet has the watched keys of a connection.
 type watchSet struct {
 	keys   map[string]watchedKey
-	charge frontend.Charge
+	charge budget.Charge
 	// isInvalid is set after a WATCH that failed, so that a pipelined EXEC does not run unguarded.
 	isInvalid bool
 	// isTooOld is set once the sequencer's conflict window no longer reaches back to the WATCH.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -26,6 +27,8 @@ type watcher struct {
 	id       uint64
 	keyRange txn.Range
 	changed  chan struct{}
+	// reservation, if not nil, has the bytes of queue.
+	reservation *budget.Reservation
 
 	// queue has the encoded transactions that Next has not returned, and queuedBytes their size.
 	queue       [][]byte
@@ -61,14 +64,28 @@ func (w *watcher) writeRequest(conn *wire.Conn) {
 	})
 }
 
-func (w *watcher) addEvent(encoded []byte) {
+// addEvent returns txn.ErrOverloaded if the reservation refuses encoded.
+func (w *watcher) addEvent(encoded []byte) error {
 	reader := txn.NewReader(encoded)
-	w.version, w.hasProgress = reader.ReadUvarint(), reader.Len() == 0
-	if !w.hasProgress {
+	version, isMark := reader.ReadUvarint(), reader.Len() == 0
+	if !isMark {
+		if w.reservation != nil {
+			if err := w.reservation.Add(getQueuedBytes(encoded), budget.PriorityFirstCall); err != nil {
+				return err
+			}
+		}
 		// The copy keeps a stalled watch from retaining the frames of the others.
 		w.queue, w.queuedBytes = append(w.queue, bytes.Clone(encoded)), w.queuedBytes+int64(len(encoded))
 	}
+	w.version, w.hasProgress = version, isMark
 	wakeup.Notify(w.changed)
+	return nil
+}
+
+// getQueuedBytes returns the memory of encoded as an element of a queue.
+func getQueuedBytes(encoded []byte) int64 {
+	const sliceHeaderBytes = 24
+	return int64(len(encoded)) + sliceHeaderBytes
 }
 
 func (w *watcher) fail(err error) {
@@ -111,6 +128,9 @@ func (w *watcher) takeEvent() (mark *txn.Event, encoded []byte, err error) {
 	case len(w.queue) > 0:
 		encoded, w.queue[0] = w.queue[0], nil
 		w.queue = w.queue[1:]
+		if w.reservation != nil {
+			w.reservation.Force(-getQueuedBytes(encoded))
+		}
 		w.returnCredit(s.conn, int64(len(encoded)))
 	case w.hasProgress:
 		mark, w.hasProgress = &txn.Event{Version: w.version}, false

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -24,7 +25,8 @@ type watchSet struct {
 	conn *wire.Conn
 }
 
-// Watch starts a watch, which resumes by itself on another store process after a failure.
+// Watch starts a watch, which resumes by itself on another store process after a failure. If ctx has a
+// budget.Reservation, the watch ends with txn.ErrOverloaded at the first event that does not fit it.
 func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watcher, error) {
 	keyRange, err := request.GetRange()
 	if err != nil {
@@ -44,6 +46,7 @@ func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watch
 			request.AfterVersion, head.Version)
 	}
 	w := newWatcher(c, keyRange, request.AfterVersion)
+	w.reservation = budget.FromContext(ctx)
 	if err := c.addWatcher(w); err != nil {
 		return nil, err
 	}
@@ -135,8 +138,11 @@ func (s *watchSet) handleFrame(conn *wire.Conn, frame wire.Frame) error {
 		if len(encoded) == 0 {
 			return conn.ReportMalformed(frame, errors.New("event is truncated"))
 		}
-		if w != nil {
-			w.addEvent(encoded)
+		if w == nil {
+			continue
+		}
+		if err := w.addEvent(encoded); err != nil {
+			s.removeWatcher(w, err)
 		}
 	}
 	return nil
