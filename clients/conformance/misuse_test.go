@@ -28,9 +28,11 @@ const lateReplyCount = 2
 // lateReplyCount reads only when the next one has arrived, and before that one.
 type lateDatabase struct {
 	frontendtest.Database
-	readCount   atomic.Int64
-	isAbandoned chan struct{}
-	lateReads   sync.WaitGroup
+	readCount atomic.Int64
+	// held ends with release, or with the test.
+	held      context.Context
+	release   context.CancelFunc
+	lateReads sync.WaitGroup
 }
 
 func (d *lateDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
@@ -41,9 +43,9 @@ func (d *lateDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.
 	number := d.readCount.Add(1)
 	if number <= lateReplyCount {
 		defer d.lateReads.Done()
-		<-d.isAbandoned
+		<-d.held.Done()
 	} else if number == lateReplyCount+1 {
-		close(d.isAbandoned)
+		d.release()
 		d.lateReads.Wait()
 	}
 	response.Entries[0] = txn.Item{Key: request.Keys[0], Value: strconv.AppendInt(nil, number, 10), Exists: true}
@@ -53,7 +55,8 @@ func (d *lateDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.
 func TestLateReplyDoesNotAnswerAnotherRequest(t *testing.T) {
 	t.Parallel()
 	forEachLibrary(t, func(t *testing.T, tested library) {
-		database := &lateDatabase{isAbandoned: make(chan struct{})}
+		database := &lateDatabase{}
+		database.held, database.release = context.WithCancel(t.Context())
 		database.lateReads.Add(lateReplyCount)
 		address := serve(t, tested, security.Policy{}, database)
 		run := tested.start(t, clientConfig{endpoints: []string{address, address}})
