@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,8 +24,8 @@ import (
 const seaweedIdentities = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 	"credentials": [{"accessKey": "test", "secretKey": "test-secret"}]}]}`
 
-// startSeaweedFS returns the options of a server on loopback that has the bucket "archive".
-func startSeaweedFS(t *testing.T) objectstore.BucketOptions {
+// startSeaweedFS returns the options and a client of a server on loopback that has the bucket "archive".
+func startSeaweedFS(t *testing.T) (objectstore.BucketOptions, *minio.Client) {
 	binary, err := exec.LookPath("weed")
 	if err != nil && os.Getenv("SEQKV_REQUIRE_SEAWEEDFS") == "" {
 		t.Skip("SeaweedFS (weed) is not in PATH")
@@ -69,15 +70,25 @@ func startSeaweedFS(t *testing.T) objectstore.BucketOptions {
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		require.NoError(collector, client.MakeBucket(t.Context(), "archive", minio.MakeBucketOptions{}))
 	}, 2*time.Minute, 100*time.Millisecond)
-	return options
+	return options, client
 }
 
 func TestBucketRestoresByTimeAndRefusesDamage(t *testing.T) {
 	t.Parallel()
-	options := startSeaweedFS(t)
+	options, client := startSeaweedFS(t)
 	objects, err := objectstore.Open("s3://archive/game/", options)
 	require.NoError(t, err)
 	checkTimeAndDamage(t, objects)
+
+	require.NoError(t, client.EnableVersioning(t.Context(), "archive"))
+	for _, content := range []string{"first", "second", "third"} {
+		require.NoError(t, objects.Overwrite(t.Context(), "versioned", []byte(content)))
+	}
+	require.Len(t, slices.Collect(client.ListObjectsIter(t.Context(), "archive",
+		minio.ListObjectsOptions{Prefix: "game/versioned", WithVersions: true})), 1)
+	content, err := objects.Get(t.Context(), "versioned")
+	require.NoError(t, err)
+	require.Equal(t, "third", string(content))
 
 	options.SecretAccessKey = "wrong"
 	objects, err = objectstore.Open("s3://archive/game", options)
