@@ -1,11 +1,9 @@
 package reservation
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
-	"sort"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -14,10 +12,8 @@ const (
 	// maxOperations limits the read keys, the read ranges and the writes of a footprint, each. Later
 	// ones of a transaction are not reserved.
 	maxOperations = 1024
-	filterBits    = 1024
-	counterSlots  = 1 << 15
 	// operationBytes is the memory of an operation in a footprint, apart from its keys.
-	operationBytes = 48
+	operationBytes = 56
 )
 
 // Attempt is a queue entry that the sequencer executes. A Table does not retain it.
@@ -26,9 +22,11 @@ type Attempt struct {
 	Transaction *txn.Transaction
 	// ReadHashes and MutationHashes have a hash of each read key and of the Key of each mutation.
 	ReadHashes, MutationHashes []uint64
+	// Signatures is set by ComputeSignatures.
+	Signatures signatures
 }
 
-// signatures are the values by which a later attempt is recognized. Zero is no signature.
+// signatures are the values by which a later attempt is recognized.
 type signatures [2]uint64
 
 // minDistinctReadCount is the number of reads from which equal sets are taken for one transaction,
@@ -37,10 +35,10 @@ const minDistinctReadCount = 4
 
 var rangeSeed = maphash.MakeSeed()
 
-// getSignatures identifies a transaction across attempts, which have different IDs. The first read
+// ComputeSignatures identifies a transaction across attempts, which have different IDs. The first read
 // depends on no data, and the set of reads does not depend on their order or on the node. A wrong
-// match only changes the order of retries.
-func (a *Attempt) getSignatures() signatures {
+// match only changes the order of retries. It needs no Table, so it runs outside the serial stage.
+func (a *Attempt) ComputeSignatures() {
 	var first, sum uint64
 	for _, keyRange := range slices.Backward(a.Transaction.ReadRanges) {
 		first = maphash.Bytes(rangeSeed, keyRange.Start)
@@ -53,131 +51,51 @@ func (a *Attempt) getSignatures() signatures {
 	if len(a.ReadHashes)+len(a.Transaction.ReadRanges) < minDistinctReadCount {
 		sum += a.Origin
 	}
-	return signatures{first + a.Origin, ^sum}
+	a.Signatures = signatures{first + a.Origin, ^sum}
 }
 
 func getIDSignature(id txn.ID) uint64 { return binary.BigEndian.Uint64(id[8:]) }
 
-// footprint has the keys of one attempt. A range delete is represented by its start.
+// write is a key that a reservation writes. A range delete is represented by its start.
+type write struct {
+	hashNode
+	key []byte
+}
+
+// footprint has the keys of one attempt.
 type footprint struct {
-	// readFilter has one bit for each of readHashes, which is sorted.
-	readFilter [filterBits / 64]uint64
 	readHashes []uint64
-	// readRanges is sorted and has no overlaps.
-	readRanges  []txn.Range
-	writeHashes []uint64
-	writeKeys   [][]byte
-	readCount   int
-	size        int
+	readRanges []txn.Range
+	writes     []write
+	keyBytes   []byte
+	size       int
 }
 
 func truncate[T any](list []T) []T { return list[:min(len(list), maxOperations)] }
 
-func (f *footprint) copyFrom(attempt *Attempt) {
+// copyFootprint reuses the memory of the footprint of r, which must be in no index.
+func (r *Reservation) copyFootprint(attempt *Attempt) {
 	ranges, mutations := truncate(attempt.Transaction.ReadRanges), truncate(attempt.Transaction.Mutations)
-	keyBytes := 0
+	byteCount := 0
 	for _, keyRange := range ranges {
-		keyBytes += len(keyRange.Start) + len(keyRange.End)
+		byteCount += len(keyRange.Start) + len(keyRange.End)
 	}
 	for index := range mutations {
-		keyBytes += len(mutations[index].Key)
+		byteCount += len(mutations[index].Key)
 	}
-	buffer := make([]byte, 0, keyBytes)
+	r.keyBytes = slices.Grow(r.keyBytes[:0], byteCount)
 	copyKey := func(key []byte) []byte {
-		buffer = append(buffer, key...)
-		return buffer[len(buffer)-len(key):]
+		r.keyBytes = append(r.keyBytes, key...)
+		return r.keyBytes[len(r.keyBytes)-len(key):]
 	}
-	*f = footprint{
-		readHashes:  append(f.readHashes[:0], truncate(attempt.ReadHashes)...),
-		writeHashes: append(f.writeHashes[:0], truncate(attempt.MutationHashes)...),
-		writeKeys:   slices.Grow(f.writeKeys[:0], len(mutations)),
-	}
-	slices.Sort(f.readHashes)
-	for _, hash := range f.readHashes {
-		f.readFilter[hash%filterBits/64] |= 1 << (hash % 64)
-	}
+	r.readHashes = append(r.readHashes[:0], truncate(attempt.ReadHashes)...)
+	r.writes, r.readRanges = slices.Grow(r.writes[:0], len(mutations)), r.readRanges[:0]
 	for index := range mutations {
-		f.writeKeys = append(f.writeKeys, copyKey(mutations[index].Key))
+		node := hashNode{hash: attempt.MutationHashes[index], owner: r}
+		r.writes = append(r.writes, write{hashNode: node, key: copyKey(mutations[index].Key)})
 	}
 	for _, keyRange := range ranges {
-		f.readRanges = append(f.readRanges, txn.Range{Start: copyKey(keyRange.Start), End: copyKey(keyRange.End)})
+		r.readRanges = append(r.readRanges, txn.Range{Start: copyKey(keyRange.Start), End: copyKey(keyRange.End)})
 	}
-	f.readRanges = mergeRanges(f.readRanges)
-	f.readCount = len(f.readHashes) + len(ranges)
-	f.size = keyBytes + operationBytes*(f.readCount+len(mutations))
-}
-
-// mergeRanges sorts ranges in place and joins those that overlap.
-func mergeRanges(ranges []txn.Range) []txn.Range {
-	slices.SortFunc(ranges, func(a, b txn.Range) int { return bytes.Compare(a.Start, b.Start) })
-	merged := ranges[:0]
-	for _, next := range ranges {
-		last := len(merged) - 1
-		switch {
-		case last < 0 || !merged[last].Contains(next.Start):
-			merged = append(merged, next)
-		case len(merged[last].End) > 0 && next.Contains(merged[last].End):
-			merged[last].End = next.End
-		}
-	}
-	return merged
-}
-
-// hasRead reports whether f reads key, whose hash is given.
-func (f *footprint) hasRead(key []byte, hash uint64) bool {
-	if f.readFilter[hash%filterBits/64]&(1<<(hash%64)) != 0 {
-		if _, isFound := slices.BinarySearch(f.readHashes, hash); isFound {
-			return true
-		}
-	}
-	if len(f.readRanges) == 0 {
-		return false
-	}
-	index := sort.Search(len(f.readRanges), func(index int) bool {
-		return bytes.Compare(f.readRanges[index].Start, key) > 0
-	})
-	return index > 0 && f.readRanges[index-1].Contains(key)
-}
-
-// readsWriteOf reports whether f reads a key that other writes.
-func (f *footprint) readsWriteOf(other *footprint) bool {
-	for index, hash := range other.writeHashes {
-		if f.hasRead(other.writeKeys[index], hash) {
-			return true
-		}
-	}
-	return false
-}
-
-// isWrittenBy reports whether attempt writes a key that f reads.
-func (f *footprint) isWrittenBy(attempt *Attempt) bool {
-	for index, hash := range attempt.MutationHashes {
-		if f.hasRead(attempt.Transaction.Mutations[index].Key, hash) {
-			return true
-		}
-	}
-	return false
-}
-
-// readCounter is a counting filter of the reads of several footprints. It spares most attempts a
-// comparison with each of them.
-type readCounter struct {
-	keyCount, rangeCount int
-	countByHash          [counterSlots]int16
-}
-
-// add counts the reads of f if delta is 1, and removes them if it is -1.
-func (c *readCounter) add(f *footprint, delta int) {
-	c.keyCount += delta * len(f.readHashes)
-	c.rangeCount += delta * len(f.readRanges)
-	for _, hash := range f.readHashes {
-		c.countByHash[hash%counterSlots] += int16(delta)
-	}
-}
-
-// mayBeWrittenBy returns false only if attempt writes no key that a counted footprint reads.
-func (c *readCounter) mayBeWrittenBy(attempt *Attempt) bool {
-	return c.rangeCount > 0 || c.keyCount > 0 && slices.ContainsFunc(attempt.MutationHashes, func(hash uint64) bool {
-		return c.countByHash[hash%counterSlots] != 0
-	})
+	r.size = max(r.size, byteCount+operationBytes*(len(r.readHashes)+len(ranges)+len(mutations)))
 }

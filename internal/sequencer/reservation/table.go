@@ -12,7 +12,6 @@
 package reservation
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -41,9 +40,13 @@ const (
 	// Beyond maxCount or maxBytes a loser gets its verdict at once and no entry is deferred.
 	maxCount = 4096
 	maxBytes = 8 << 20
-	// maxActiveCount and maxExclusiveCount bound the comparisons per loser and per winner.
-	maxActiveCount    = 256
-	maxExclusiveCount = 64
+	// These bound the indexes. Beyond them a reservation does not become active, or not exclusive.
+	maxActiveCount     = 256
+	maxActiveWrites    = 16 << 10
+	maxExclusiveCount  = 64
+	maxExclusiveRanges = 2 * maxOperations
+	// maxSpareBytes is the size of the largest footprint whose memory is reused.
+	maxSpareBytes = 2 << 10
 )
 
 // NoDeadline is the deadline of a Table that waits for nothing.
@@ -62,40 +65,54 @@ const (
 
 // Reservation is the state of one transaction across its attempts.
 type Reservation struct {
-	footprint
-	// order is lower for an older reservation.
-	order      uint64
-	createTime time.Duration
-	state      state
-	deadline   time.Duration
-	// blocker is the active reservation for which a waiting one was last found to wait.
-	blocker *Reservation
-	verdict store.Verdict
-	// releaseTime and releaseVersion describe the batch with which the verdict was published.
-	releaseTime    time.Duration
-	releaseVersion uint64
-	// attemptDuration is the time that the last retry took from releaseTime to its decision.
-	attemptDuration time.Duration
-	signatures      signatures
-	lossCount       int
+	// order is lower for an older reservation, and index is that in Table.all.
+	order       uint64
+	index       int
+	state       state
+	isExclusive bool
 	// isDeferred says that verdict is a request to resend, first issued at deferTime.
 	isDeferred bool
-	deferTime  time.Duration
+	// releaseVersion and releaseTime describe the batch with which the verdict was published.
+	releaseVersion uint64
+	releaseTime    time.Duration
+	signatureNodes [len(signatures{})]hashNode
+	deadline       time.Duration
+	// blocker is the active reservation for which a waiting one was last found to wait. It has that in waiters.
+	blocker *Reservation
+	waiters []*Reservation
+	footprint
+	// readNodes has readHashes while the reservation is exclusive.
+	readNodes             []hashNode
+	verdict               store.Verdict
+	createTime, deferTime time.Duration
+	// attemptDuration is the time that the last retry took from releaseTime to its decision.
+	attemptDuration time.Duration
+	lossCount       int
+}
+
+// timer says when FinishBatch must look at a reservation. Timers are adjacent in memory, and reservations are not.
+type timer struct {
+	time      time.Duration
+	isWaiting bool
 }
 
 // Table has the reservations of one sequencer. For each batch the caller calls Find for each entry
 // that it executes, then one of AddLoss, Defer and End, and at last FinishBatch. The zero Table is
-// empty. It is not safe for concurrent use.
+// empty. It must not be copied, and is not safe for concurrent use.
 type Table struct {
-	// all is in order of age, and active and exclusive in order of activation.
-	all, active, exclusive []*Reservation
-	exclusiveReads         readCounter
-	activeByWrite          reservationIndex
-	bySignature            reservationIndex
-	size                   int
-	lastOrder              uint64
-	deadline               time.Duration
-	attemptDurations       durationEstimator
+	// all is in order of age, and has ended reservations until they are the majority. timers is parallel to it.
+	all, spare         []*Reservation
+	timers             []timer
+	count, activeCount int
+	// activeSignatures has the active reservations. inactiveSignatures has the inactive ones, and by its ID each
+	// deferred entry.
+	activeSignatures, inactiveSignatures hashIndex
+	activeWrites                         writeIndex
+	exclusiveReads                       readIndex
+	size                                 int
+	lastOrder                            uint64
+	deadline                             time.Duration
+	attemptDurations                     durationEstimator
 	// released has verdicts for the current batch.
 	released []store.Verdict
 	// Counts accumulates until the caller resets it.
@@ -112,11 +129,31 @@ type Counts struct {
 
 // Find returns the reservation that attempt continues, or nil.
 func (t *Table) Find(attempt *Attempt, now time.Duration) *Reservation {
-	if len(t.all) == 0 {
+	if t.count == 0 {
 		return nil
 	}
-	for _, r := range t.bySignature[getIDSignature(attempt.Transaction.ID)] {
-		if r.isDeferred && r.verdict.Record.ID() == attempt.Transaction.ID {
+	if r := t.findDeferred(attempt); r != nil {
+		return r
+	}
+	found := findRetried(&t.activeSignatures, attempt)
+	if found == nil {
+		found = findRetried(&t.inactiveSignatures, attempt)
+	}
+	if found != nil {
+		found.attemptDuration = now - found.releaseTime
+		t.attemptDurations.observe(min(found.attemptDuration, MaxDelay))
+		if found.state == stateActive {
+			t.Counts.Used++
+		}
+	}
+	return found
+}
+
+func (t *Table) findDeferred(attempt *Attempt) *Reservation {
+	id := attempt.Transaction.ID
+	signature, s := getIDSignature(id), search{}
+	for node := t.inactiveSignatures.getChain(signature); node != nil && s.takeStep(); node = node.next {
+		if r := node.owner; node.hash == signature && r.isDeferred && r.verdict.Record.ID() == id {
 			if r.state == stateWaiting && r.verdict.Origin != attempt.Origin {
 				// Another node has sent the ID, and the first one still needs a verdict.
 				t.released = append(t.released, r.verdict)
@@ -124,21 +161,26 @@ func (t *Table) Find(attempt *Attempt, now time.Duration) *Reservation {
 			return r
 		}
 	}
-	var found *Reservation
-	for _, signature := range attempt.getSignatures() {
-		for _, r := range t.bySignature[signature] {
+	return nil
+}
+
+// findRetried returns the oldest reservation in x of which attempt can be the retry, or nil.
+func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
+	for _, signature := range attempt.Signatures {
+		s := search{}
+		for node := x.getChain(signature); node != nil; node = node.next {
+			if node.hash != signature {
+				continue
+			}
 			// A retry reads after its verdict has arrived.
-			isRetry := !r.isDeferred && r.state != stateWaiting && attempt.Transaction.ReadVersion >= r.releaseVersion
-			if isRetry && (found == nil || r.state < found.state || r.state == found.state && r.order < found.order) {
+			r := node.owner
+			if !r.isDeferred && attempt.Transaction.ReadVersion >= r.releaseVersion &&
+				(found == nil || r.order < found.order) {
 				found = r
 			}
-		}
-	}
-	if found != nil {
-		found.attemptDuration = now - found.releaseTime
-		t.attemptDurations.observe(min(found.attemptDuration, MaxDelay))
-		if found.state == stateActive {
-			t.Counts.Used++
+			if !s.takeStep() {
+				break
+			}
 		}
 	}
 	return found
@@ -151,12 +193,15 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 		t.End(r)
 		r = nil
 	}
-	r = t.withhold(r, attempt, verdict, attempt.getSignatures(), now)
+	r = t.withhold(r, attempt, verdict, now)
 	if r == nil {
 		return false
 	}
 	r.lossCount++
 	r.isDeferred = false
+	for index, signature := range attempt.Signatures {
+		r.signatureNodes[index] = hashNode{hash: signature, owner: r}
+	}
 	return true
 }
 
@@ -164,18 +209,18 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 // If it returns true, FinishBatch later returns the verdict that asks for that.
 func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool {
 	wasDeferred := r != nil && r.isDeferred
-	if wasDeferred && now-r.deferTime >= MaxDelay || !t.exclusiveReads.mayBeWrittenBy(attempt) {
+	if t.exclusiveReads.ownerCount == 0 || wasDeferred && now-r.deferTime >= MaxDelay {
 		return false
 	}
-	index := slices.IndexFunc(t.exclusive, func(other *Reservation) bool {
-		return (r == nil || other.order < r.order) && other.isWrittenBy(attempt)
-	})
-	if index < 0 {
+	s := search{order: math.MaxUint64}
+	if r != nil {
+		s.order = r.order
+	}
+	blocker, id := s.findReader(&t.exclusiveReads, attempt), attempt.Transaction.ID
+	if blocker == nil {
 		return false
 	}
-	blocker, id := t.exclusive[index], attempt.Transaction.ID
-	verdict := store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}
-	r = t.withhold(r, attempt, verdict, signatures{getIDSignature(id)}, now)
+	r = t.withhold(r, attempt, store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}, now)
 	if r == nil {
 		return false
 	}
@@ -183,29 +228,40 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 		r.isDeferred, r.deferTime = true, now
 	}
 	r.blocker, r.deadline = blocker, r.deferTime+MaxDelay
+	r.signatureNodes[0] = hashNode{hash: getIDSignature(id), owner: r}
+	t.inactiveSignatures.add(&r.signatureNodes[0])
 	t.Counts.Deferred++
 	return true
 }
 
 // withhold makes r, or a new reservation if r is nil, wait with verdict. At a limit it returns nil.
-func (t *Table) withhold(
-	r *Reservation, attempt *Attempt, verdict store.Verdict, signatures signatures, now time.Duration,
-) *Reservation {
-	if t.size >= maxBytes || r == nil && len(t.all) >= maxCount {
+func (t *Table) withhold(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) *Reservation {
+	if t.size >= maxBytes || r == nil && t.count >= maxCount {
 		t.End(r)
 		return nil
 	}
 	if r == nil {
-		t.lastOrder++
-		r = &Reservation{order: t.lastOrder, createTime: now}
-		t.all = append(t.all, r)
+		r = t.addReservation(now)
 	}
+	r.unlinkSignatures()
 	t.setState(r, stateWaiting, now+maxWait)
-	t.setSignatures(r, signatures)
 	t.size -= r.size
-	r.copyFrom(attempt)
+	r.copyFootprint(attempt)
 	t.size += r.size
-	r.verdict, r.blocker = store.Verdict{Origin: verdict.Origin, Record: bytes.Clone(verdict.Record)}, nil
+	r.verdict, r.blocker = store.Verdict{Origin: verdict.Origin, Record: slices.Clone(verdict.Record)}, nil
+	return r
+}
+
+func (t *Table) addReservation(now time.Duration) (r *Reservation) {
+	if last := len(t.spare) - 1; last >= 0 {
+		r, t.spare = t.spare[last], t.spare[:last]
+		*r = Reservation{footprint: r.footprint, readNodes: r.readNodes}
+	} else {
+		r = &Reservation{}
+	}
+	t.lastOrder++
+	r.order, r.index, r.createTime = t.lastOrder, len(t.all), now
+	t.all, t.timers, t.count, t.size = append(t.all, r), append(t.timers, timer{}), t.count+1, t.size+r.size
 	return r
 }
 
@@ -214,89 +270,110 @@ func (t *Table) End(r *Reservation) {
 	if r == nil || r.state == stateEnded {
 		return
 	}
-	t.setState(r, stateEnded, 0)
-	t.setSignatures(r, signatures{})
-	t.size -= r.size
-	r.blocker = nil
+	r.unlinkSignatures()
+	t.setState(r, stateEnded, NoDeadline)
+	t.count, t.size, r.blocker, r.verdict = t.count-1, t.size-r.size, nil, store.Verdict{}
+	if r.size > maxSpareBytes {
+		r.footprint, r.readNodes = footprint{}, nil
+	}
 }
 
+func (r *Reservation) unlinkSignatures() {
+	for index := range r.signatureNodes {
+		r.signatureNodes[index].unlink()
+	}
+}
+
+// setState also makes FinishBatch look at r at deadline, or in the current batch if r waits.
 func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 	if r.state == stateActive {
-		t.active = removeReservation(t.active, r)
-		for _, hash := range r.writeHashes {
-			t.activeByWrite.remove(hash, r)
-		}
-		if slices.Contains(t.exclusive, r) {
-			t.exclusive = removeReservation(t.exclusive, r)
-			t.exclusiveReads.add(&r.footprint, -1)
-		}
+		t.deactivate(r)
 	}
-	r.state, r.deadline = next, deadline
-}
-
-func (t *Table) setSignatures(r *Reservation, next signatures) {
-	for index, signature := range next {
-		previous := r.signatures[index]
-		if signature == previous {
-			continue
-		}
-		t.bySignature.remove(previous, r)
-		if signature != 0 {
-			t.bySignature.add(signature, r)
-		}
-	}
-	r.signatures = next
-}
-
-// reservationIndex has the reservations of each hash, in order of insertion. The zero value is empty.
-type reservationIndex map[uint64][]*Reservation
-
-func (i *reservationIndex) add(hash uint64, r *Reservation) {
-	if *i == nil {
-		*i = reservationIndex{}
-	}
-	(*i)[hash] = append((*i)[hash], r)
-}
-
-func (i *reservationIndex) remove(hash uint64, r *Reservation) {
-	if remaining := removeReservation((*i)[hash], r); len(remaining) > 0 {
-		(*i)[hash] = remaining
-	} else {
-		delete(*i, hash)
+	r.state, r.deadline, t.timers[r.index] = next, deadline, timer{time: deadline}
+	if next == stateWaiting {
+		t.timers[r.index] = timer{isWaiting: true}
 	}
 }
 
-func removeReservation(list []*Reservation, r *Reservation) []*Reservation {
-	if index := slices.Index(list, r); index >= 0 {
-		return slices.Delete(list, index, index+1)
+func (t *Table) deactivate(r *Reservation) {
+	t.activeCount--
+	t.activeWrites.remove(r)
+	if r.isExclusive {
+		r.isExclusive = false
+		t.exclusiveReads.remove(r)
 	}
-	return list
+	for _, waiter := range r.waiters {
+		if waiter.blocker == r {
+			t.timers[waiter.index].time = 0
+		}
+	}
+	r.waiters = nil
+}
+
+// linkSignatures moves r, unless it is deferred, to x.
+func (r *Reservation) linkSignatures(x *hashIndex) {
+	if !r.isDeferred {
+		r.unlinkSignatures()
+		for index := range r.signatureNodes {
+			x.add(&r.signatureNodes[index])
+		}
+	}
 }
 
 // FinishBatch appends the verdicts to publish once the batch whose last version is version is durable.
 // A retry's read then sees every write that was decided before its reservation became active.
 func (t *Table) FinishBatch(verdicts []store.Verdict, version uint64, now time.Duration) []store.Verdict {
 	verdicts, t.released, t.deadline = append(verdicts, t.released...), nil, NoDeadline
-	for _, r := range t.all {
-		switch {
-		case r.state == stateWaiting:
-			if t.advanceWaiting(r, now) {
+	t.activeWrites.compact()
+	for index := range t.timers {
+		if now >= t.timers[index].time {
+			if r := t.all[index]; t.advance(r, now) {
 				r.releaseTime, r.releaseVersion, r.blocker = now, version, nil
 				verdicts = append(verdicts, r.verdict)
 			}
-		case now < r.deadline:
-		case r.state == stateActive:
-			t.Counts.Expired++
-			t.setState(r, stateInactive, now+MaxDelay)
-		default:
-			t.End(r)
 		}
-		if r.state == stateWaiting {
-			t.deadline = min(t.deadline, r.deadline, r.blocker.deadline)
+		if t.timers[index].isWaiting {
+			t.deadline = min(t.deadline, t.timers[index].time)
 		}
 	}
-	t.all = slices.DeleteFunc(t.all, func(r *Reservation) bool { return r.state == stateEnded })
+	if len(t.all) > 2*t.count {
+		t.removeEnded()
+	}
 	return verdicts
+}
+
+// advance handles the timer of r, and reports whether its verdict is released.
+func (t *Table) advance(r *Reservation, now time.Duration) bool {
+	switch r.state {
+	case stateWaiting:
+		if t.advanceWaiting(r, now) {
+			return true
+		}
+		r.blocker.waiters, t.timers[r.index].time = append(r.blocker.waiters, r), min(r.deadline, r.blocker.deadline)
+	case stateActive:
+		t.Counts.Expired++
+		t.setState(r, stateInactive, now+MaxDelay)
+		r.linkSignatures(&t.inactiveSignatures)
+	default:
+		t.End(r)
+	}
+	return false
+}
+
+// removeEnded requires that no reservation waits for an ended one.
+func (t *Table) removeEnded() {
+	t.activeWrites.compact()
+	count := 0
+	for index, r := range t.all {
+		if t.timers[index].time != NoDeadline {
+			r.index, t.all[count], t.timers[count] = count, r, t.timers[index]
+			count++
+		} else if len(t.spare) < maxCount {
+			t.spare = append(t.spare, r)
+		}
+	}
+	clear(t.all[count:])
+	t.all, t.timers = t.all[:count], t.timers[:count]
 }
 
 // advanceWaiting reports whether r has stopped waiting. Every older reservation is up to date.
@@ -318,58 +395,48 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 			}
 			return false
 		}
-		if len(t.active) < maxActiveCount {
+		if t.activeCount < maxActiveCount && t.activeWrites.count+len(r.writes) <= maxActiveWrites {
 			t.activate(r, now)
 			return true
 		}
 	}
 	t.setState(r, stateInactive, now+2*MaxDelay)
+	r.linkSignatures(&t.inactiveSignatures)
 	return true
 }
 
 // findBlocker returns an older active reservation that writes a key that r reads, or nil. A younger one
 // does not block, so the oldest transaction never waits.
 func (t *Table) findBlocker(r *Reservation) *Reservation {
-	if len(r.readRanges) == 0 {
-		for _, hash := range r.readHashes {
-			for _, other := range slices.Backward(t.activeByWrite[hash]) {
-				if other.order < r.order {
-					return other
-				}
-			}
-		}
-		return nil
+	s := search{order: r.order}
+	blocker := s.findHashes(&t.activeWrites.byHash, r.readHashes)
+	for index := 0; index < len(r.readRanges) && blocker == nil; index++ {
+		blocker = s.findWriteInRange(&t.activeWrites, r.readRanges[index])
 	}
-	for _, other := range slices.Backward(t.active) {
-		if other.order < r.order && r.readsWriteOf(&other.footprint) {
-			return other
-		}
-	}
-	return nil
+	return blocker
 }
 
 func (t *Table) activate(r *Reservation, now time.Duration) {
 	timeout := max(minTimeout, t.attemptDurations.getUpperBound())
 	// A retry that is known to outlast the reservation would delay other entries for nothing.
 	hasLostRepeatedly := r.lossCount > 1 && now-r.createTime < maxExclusiveAge
-	isExclusive := (hasLostRepeatedly || r.readCount >= largeReadCount) && r.attemptDuration < MaxDelay &&
-		len(t.exclusive) < maxExclusiveCount
+	isExclusive := (hasLostRepeatedly || len(r.readHashes)+len(r.readRanges) >= largeReadCount) &&
+		r.attemptDuration < MaxDelay && t.exclusiveReads.ownerCount < maxExclusiveCount &&
+		len(t.exclusiveReads.ranges)+len(r.readRanges) <= maxExclusiveRanges
 	if isExclusive {
-		timeout = 2 * max(timeout, r.attemptDuration)
-		t.exclusive = append(t.exclusive, r)
-		t.exclusiveReads.add(&r.footprint, 1)
+		timeout, r.isExclusive = 2*max(timeout, r.attemptDuration), true
+		t.exclusiveReads.add(r)
 	}
 	t.setState(r, stateActive, now+min(timeout, MaxDelay))
-	t.active = append(t.active, r)
-	for _, hash := range r.writeHashes {
-		t.activeByWrite.add(hash, r)
-	}
+	t.activeCount++
+	t.activeWrites.add(r)
+	r.linkSignatures(&t.activeSignatures)
 }
 
 // GetDeadline returns the time at which a batch is due, even an empty one, because a verdict may
 // stop waiting.
 func (t *Table) GetDeadline() time.Duration {
-	if len(t.all) == 0 {
+	if t.count == 0 {
 		return NoDeadline
 	}
 	return t.deadline

@@ -3,6 +3,7 @@ package reservation
 import (
 	"fmt"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ func newAttempt(origin uint64, keys ...string) *Attempt {
 		attempt.ReadHashes = append(attempt.ReadHashes, maphash.String(rangeSeed, key))
 	}
 	attempt.MutationHashes = attempt.ReadHashes
+	attempt.ComputeSignatures()
 	return attempt
 }
 
@@ -78,6 +80,7 @@ func TestExclusiveReservationCoversRanges(t *testing.T) {
 			keyRange := txn.Range{Start: []byte(bounds[:1]), End: []byte(bounds[1:])}
 			attempt.Transaction.ReadRanges = append(attempt.Transaction.ReadRanges, keyRange)
 		}
+		attempt.ComputeSignatures()
 		addLoss(&table, attempt, 0)
 		finishBatch(&table, 0)
 	}
@@ -126,10 +129,12 @@ func TestTableIsBoundedAndEmptiesItself(t *testing.T) {
 		require.Equal(t, index < maxCount, addLoss(&table, newAttempt(1, fmt.Sprint(index)), 0))
 	}
 	require.Len(t, finishBatch(&table, 0), maxCount)
-	require.Len(t, table.active, maxActiveCount)
+	require.Equal(t, maxActiveCount, table.activeCount)
 	finishBatch(&table, MaxDelay)
 	finishBatch(&table, 2*MaxDelay)
-	require.Zero(t, len(table.all)+len(table.active)+len(table.bySignature)+table.size)
+	require.Zero(t, len(table.all)+table.activeCount+table.activeWrites.count+table.size)
+	require.True(t, table.activeSignatures == hashIndex{} && table.inactiveSignatures == hashIndex{} &&
+		table.activeWrites.byHash == hashIndex{}, "an index still has nodes")
 }
 
 // BenchmarkLoss measures one loss and its retry in an overload, where the limit of active reservations is reached.
@@ -151,4 +156,91 @@ func BenchmarkLoss(b *testing.B) {
 			table.FinishBatch(nil, 0, 0)
 		}
 	}
+}
+
+// newRandomAttempt draws read keys, read ranges and writes over a few keys.
+func newRandomAttempt(random *rand.Rand) *Attempt {
+	drawKey := func() []byte { return fmt.Appendf(nil, "%02d", random.IntN(60)) }
+	attempt := &Attempt{Origin: random.Uint64N(4), Transaction: &txn.Transaction{ID: txn.NewID(1e15)}}
+	t := attempt.Transaction
+	for range random.IntN(3) {
+		t.ReadKeys = append(t.ReadKeys, drawKey())
+		attempt.ReadHashes = append(attempt.ReadHashes, maphash.Bytes(rangeSeed, t.ReadKeys[len(t.ReadKeys)-1]))
+	}
+	for range random.IntN(3) {
+		start := random.IntN(60)
+		keyRange := txn.Range{Start: fmt.Appendf(nil, "%02d", start), End: fmt.Appendf(nil, "%02d", start+random.IntN(6))}
+		if start > 55 {
+			keyRange.End = nil
+		}
+		t.ReadRanges = append(t.ReadRanges, keyRange)
+	}
+	for range random.IntN(3) {
+		key := drawKey()
+		t.Mutations = append(t.Mutations, txn.Mutation{Key: key})
+		attempt.MutationHashes = append(attempt.MutationHashes, maphash.Bytes(rangeSeed, key))
+	}
+	attempt.ComputeSignatures()
+	return attempt
+}
+
+func (f *footprint) hasRead(key []byte) bool {
+	return slices.Contains(f.readHashes, maphash.Bytes(rangeSeed, key)) ||
+		slices.ContainsFunc(f.readRanges, func(keyRange txn.Range) bool { return keyRange.Contains(key) })
+}
+
+// checkAgainstLinearSearch compares the blocker and the timer of each reservation with their definitions.
+func checkAgainstLinearSearch(t *testing.T, table *Table, now time.Duration) {
+	expectedDeadline := NoDeadline
+	for index, r := range table.all {
+		if r.state == stateEnded {
+			continue
+		}
+		require.Less(t, now, r.deadline)
+		isBlocker := func(other *Reservation) bool {
+			return other.state == stateActive &&
+				slices.ContainsFunc(other.writes, func(w write) bool { return r.hasRead(w.key) })
+		}
+		actual := table.findBlocker(r)
+		require.Equal(t, slices.ContainsFunc(table.all[:index], isBlocker), actual != nil)
+		require.True(t, actual == nil || isBlocker(actual))
+		if r.state == stateWaiting {
+			require.Equal(t, stateActive, r.blocker.state)
+			expectedDeadline = min(expectedDeadline, r.deadline, r.blocker.deadline)
+		}
+	}
+	require.Equal(t, expectedDeadline, table.GetDeadline())
+}
+
+func TestIndexesEqualLinearSearches(t *testing.T) {
+	var table Table
+	var sent []*Attempt
+	random, deferredCount := rand.New(rand.NewPCG(1, 1)), 0
+	for now := time.Duration(0); now < 3*time.Second; now += time.Duration(random.IntN(8000)) * time.Microsecond {
+		for range random.IntN(8) {
+			attempt := newRandomAttempt(random)
+			if len(sent) > 0 && random.IntN(3) > 0 {
+				attempt = sent[len(sent)-1-random.IntN(min(len(sent), 30))]
+			}
+			sent = append(sent, attempt)
+			if random.IntN(3) > 0 {
+				addLoss(&table, attempt, now)
+				continue
+			}
+			r := table.Find(attempt, now)
+			expected := slices.ContainsFunc(table.all, func(other *Reservation) bool {
+				return other.isExclusive && (r == nil || other.order < r.order) && slices.ContainsFunc(
+					attempt.Transaction.Mutations, func(m txn.Mutation) bool { return other.hasRead(m.Key) })
+			}) && (r == nil || !r.isDeferred || now-r.deferTime < MaxDelay)
+			require.Equal(t, expected, table.Defer(r, attempt, now))
+			if expected {
+				deferredCount++
+			} else {
+				table.End(r)
+			}
+		}
+		finishBatch(&table, now)
+		checkAgainstLinearSearch(t, &table, now)
+	}
+	require.Positive(t, deferredCount)
 }

@@ -106,7 +106,7 @@ type Resolver struct {
 	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
 	deferredIDs map[txn.ID]struct{}
 	// attempt and reservation belong to the entry that is being decided.
-	attempt     reservation.Attempt
+	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
 
 	prepared, unacknowledged, spareBatches []*Batch

@@ -24,9 +24,8 @@ type replayedSkip struct {
 
 // findReservation sets r.attempt and r.reservation for it.
 func (r *Resolver) findReservation(it *item) {
-	r.attempt.Origin, r.attempt.Transaction = it.entry.Origin(), &it.transaction
-	r.attempt.ReadHashes, r.attempt.MutationHashes = it.getHashes()
-	r.reservation = r.reservations.Find(&r.attempt, r.now)
+	r.attempt = &it.attempt
+	r.reservation = r.reservations.Find(r.attempt, r.now)
 }
 
 // canRequestResend reports whether every node knows the verdict that asks for a resend.
@@ -34,7 +33,7 @@ func (r *Resolver) canRequestResend() bool { return r.clusterVersion >= wire.Clu
 
 // deferAttempt reports whether r.attempt, which would commit, is deferred.
 func (r *Resolver) deferAttempt() bool {
-	return r.canRequestResend() && r.reservations.Defer(r.reservation, &r.attempt, r.now)
+	return r.canRequestResend() && r.reservations.Defer(r.reservation, r.attempt, r.now)
 }
 
 // rememberDeferral spares the resend of id an outcome lookup, for which its whole batch would wait.
@@ -49,7 +48,7 @@ func (r *Resolver) rememberDeferral(id txn.ID) {
 func (r *Resolver) updateReservation(verdict store.Verdict) bool {
 	// Only a conflict with a write has a version.
 	if r.outcome.Status == txn.StatusConflict && r.outcome.Conflict.Version != 0 {
-		return r.reservations.AddLoss(r.reservation, &r.attempt, verdict, r.now)
+		return r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
 	}
 	r.reservations.End(r.reservation)
 	return false

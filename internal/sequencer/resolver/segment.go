@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -19,7 +20,8 @@ const (
 // item is one decoded queue entry.
 type item struct {
 	// hashes has the hashKey of each read key and then of each mutation.
-	hashes []uint64
+	hashes  []uint64
+	attempt reservation.Attempt
 	// entry is nil if its header is malformed.
 	entry       txn.Entry
 	enqueueTime int64
@@ -83,6 +85,10 @@ func DecodeSegment(entries [][]byte, enqueueTimes []int64) *Segment {
 		s.decodeItem(&s.items[index], entries[index])
 		s.size += s.items[index].size
 	}
+	// The items no longer move.
+	for index := range s.items {
+		s.items[index].attempt.Transaction = &s.items[index].transaction
+	}
 	return s
 }
 
@@ -112,6 +118,9 @@ func (s *Segment) decodeItem(it *item, entry txn.Entry) {
 	if s.decoder.Decode(entry, &it.transaction) != nil || !s.hashKeys(it) {
 		it.transaction, it.isAborted, it.isMalformed = txn.Transaction{ID: entry.ID()}, true, true
 	}
+	it.attempt = reservation.Attempt{Origin: entry.Origin(), Transaction: &it.transaction}
+	it.attempt.ReadHashes, it.attempt.MutationHashes = it.getHashes()
+	it.attempt.ComputeSignatures()
 }
 
 // hashKeys sets the hashes and the size of it. It returns false if it is not in summary form.
