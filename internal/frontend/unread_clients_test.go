@@ -37,10 +37,10 @@ const (
 
 // testNode serves every protocol on loopback, with a small budget.
 type testNode struct {
-	t                       *testing.T
-	gateway                 *frontend.Gateway
-	apiAddress, respAddress string
-	initialHeapBytes        int
+	t                             *testing.T
+	gateway                       *frontend.Gateway
+	apiAddress, respAddress       string
+	budgetBytes, initialHeapBytes int
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -49,10 +49,11 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func startNode(t *testing.T, database frontend.Database) *testNode {
+func startNode(t *testing.T, database frontend.Database, budgetBytes int) *testNode {
 	policy, _ := frontendtest.NewPolicy(t, "read-write "+testToken)
 	gateway := frontend.NewGateway(policy)
-	gateway.Budget, gateway.RefusalDelay = budget.New(testBudgetBytes), 0
+	gateway.Budget, gateway.RefusalDelay = budget.New(int64(budgetBytes)), 0
+	gateway.UnauthenticatedBudget = budget.New(min(int64(budgetBytes), budget.UnauthenticatedBytes))
 	gateway.SetDatabase(database)
 	// Cleanups run in reverse order, so the clients have closed their connections by then.
 	apiListener, respListener := listenOnLoopback(t), listenOnLoopback(t)
@@ -63,7 +64,7 @@ func startNode(t *testing.T, database frontend.Database) *testNode {
 			return gateway.Budget.GetUsedBytes()+gateway.UnauthenticatedBudget.GetUsedBytes() == 0
 		})
 	})
-	return &testNode{t, gateway, apiListener.Addr().String(), respListener.Addr().String(), getLiveBytes()}
+	return &testNode{t, gateway, apiListener.Addr().String(), respListener.Addr().String(), budgetBytes, getLiveBytes()}
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
@@ -84,7 +85,7 @@ func getLiveBytes() int {
 func (n *testNode) requireBoundedMemory() {
 	n.t.Helper()
 	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
-		require.Less(t, (getLiveBytes()-n.initialHeapBytes)>>20, 3*testBudgetBytes>>20, "growth of memory in MiB")
+		require.Less(t, (getLiveBytes()-n.initialHeapBytes)>>20, 3*n.budgetBytes>>20, "growth of memory in MiB")
 	}, 5*time.Second, 10*time.Millisecond)
 }
 

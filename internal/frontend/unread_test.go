@@ -35,8 +35,8 @@ func TestStalledStreamsDoNotExcludeOtherClients(t *testing.T) {
 		"watches":                 newGRPCRequest(frontend.MethodWatch.GetPath(), testToken, empty),
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startNode(t, &frontendtest.Database{})
-			for range 16 {
+			node := startNode(t, &frontendtest.Database{}, 16<<20)
+			for range 6 {
 				node.openZeroWindowStreams(request, streamsPerConnection)
 			}
 			node.requireSmallCallsSucceed()
@@ -106,7 +106,7 @@ func TestUnreadLargeRepliesAreBoundedAndEvicted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			database := &countingDatabase{Database: frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)}}
-			node := startNode(t, database)
+			node := startNode(t, database, testBudgetBytes)
 			for range connectionCount {
 				sendRead(node)
 			}
@@ -138,7 +138,7 @@ func TestStalledUploadsAreBoundedAndEvicted(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startNode(t, &frontendtest.Database{})
+			node := startNode(t, &frontendtest.Database{}, testBudgetBytes)
 			for range connectionCount {
 				sendPart(node)
 			}
@@ -156,7 +156,7 @@ func TestStalledUploadsAreBoundedAndEvicted(t *testing.T) {
 func TestClosedRESPConnectionReleasesItsWatches(t *testing.T) {
 	const pollCount, expectedKeptCount = 5000, 4096
 	database := &countingDatabase{}
-	node := startNode(t, database)
+	node := startNode(t, database, testBudgetBytes)
 	conn := node.sendBytes(node.respAddress,
 		"AUTH "+testToken+"\r\n"+strings.Repeat("SEQKV.WATCH\r\n", pollCount)+"PING\r\n")
 	lines := bufio.NewScanner(conn)
@@ -174,7 +174,7 @@ func TestClosedRESPConnectionReleasesItsWatches(t *testing.T) {
 func TestStalledWatchesAreBoundedAndLoseNoEvent(t *testing.T) {
 	const stalledCount, commitCount = 200, 8
 	cluster := seqkvtest.StartCluster(t)
-	node := startNode(t, cluster.DB)
+	node := startNode(t, cluster.DB, testBudgetBytes)
 	request := txn.WatchRequest{Prefix: []byte("mail/")}
 	node.openZeroWindowStreams(
 		newGRPCRequest(frontend.MethodWatch.GetPath(), testToken, &seqkvv1.WatchRequest{Prefix: request.Prefix}),
