@@ -192,7 +192,8 @@ func (c *respConnection) receiveReplies(address string, config client.Config) (e
 	c.raw = wire.NewRawIO(c.conn)
 	decoder := respDecoder{reader: bufio.NewReaderSize(c.raw, 16<<10)}
 	if config.Token != "" {
-		auth := appendRESPBulk(appendRESPBulk(appendRESPLength(nil, '*', 2), "AUTH"), config.Token)
+		auth := appendRESPBulk(appendRESPLength(nil, '*', 3), "AUTH")
+		auth = appendRESPBulk(appendRESPBulk(auth, "default"), config.Token)
 		if _, err := c.conn.Write(auth); err != nil {
 			return err
 		}

@@ -37,6 +37,7 @@ type HTTPCall struct {
 	isAlwaysEvictable bool
 	// untilProgressBytes is positive during a wait for the body.
 	untilProgressBytes int
+	hasWritten         bool
 	hasEnded           atomic.Bool
 }
 
@@ -102,6 +103,7 @@ func (c *HTTPCall) Read(buffer []byte) (int, error) {
 // Write implements http.ResponseWriter.
 func (c *HTTPCall) Write(data []byte) (writtenBytes int, err error) {
 	defer c.endWait()
+	c.hasWritten = true
 	for part := range slices.Chunk(data, progressBytes) {
 		if !c.charge.BeginWait(c.abort) {
 			return writtenBytes, errEvicted
@@ -114,9 +116,10 @@ func (c *HTTPCall) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, nil
 }
 
-// Flush implements http.Flusher.
+// Flush implements http.Flusher. Before the first Write it has no effect, so that a gRPC stream that fails without
+// a message is Trailers-Only.
 func (c *HTTPCall) Flush() {
-	if c.charge.BeginWait(c.abort) {
+	if c.hasWritten && c.charge.BeginWait(c.abort) {
 		_ = http.NewResponseController(c.ResponseWriter).Flush()
 		c.endWait()
 	}

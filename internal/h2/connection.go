@@ -26,7 +26,13 @@ const (
 	initialWindowBytes = 1<<16 - 1
 	maxWindowBytes     = 1<<31 - 1
 
+	maxStreamID = 1<<31 - 1
+
 	readBufferBytes = 16 << 10
+	// headerLimitFactor times Limits.MaxHeaderBytes is decoded in order to answer 431. More closes the connection.
+	headerLimitFactor = 4
+	// drainPingTimeout limits the wait for the streams that a client started before it learned of a drain.
+	drainPingTimeout = time.Second
 	// lingerTimeout is how long a client may take to close a connection that has no further use. Closing
 	// it here with unread input would discard the last response.
 	lingerTimeout = 250 * time.Millisecond
@@ -67,8 +73,9 @@ type connection struct {
 	// the last update of that window.
 	receiveWindow, unreturnedBytes int
 	sendWindow, initialSendWindow  int64
-	isDraining, isClosed           bool
-	idleTimer                      *time.Timer
+	// isDrainAnnounced follows the first GOAWAY, and isDraining the second.
+	isDrainAnnounced, isDraining, isClosed bool
+	idleTimer                              *time.Timer
 	// idleStreamID is lastStreamID when idleTimer was set.
 	idleStreamID uint32
 }
@@ -121,7 +128,7 @@ func (c *connection) serve() {
 	c.reader.SetMaxReadFrameSize(maxFrameBytes)
 	c.reader.SetReuseFrames()
 	c.reader.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	c.reader.MaxHeaderListSize = uint32(c.limits.MaxHeaderBytes)
+	c.reader.MaxHeaderListSize = uint32(headerLimitFactor * c.limits.MaxHeaderBytes)
 
 	handshakeTimer := time.AfterFunc(c.limits.HandshakeTimeout, c.close)
 	err := c.receivePreface(input)
@@ -163,14 +170,32 @@ func (c *connection) receivePreface(input io.Reader) error {
 	return errProtocol
 }
 
-// beginDrain tells the client to start no further stream.
+// drainPing is the data of the ping that follows the first GOAWAY.
+var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
+
+// beginDrain tells the client to start no further stream. Those that are on their way are still served, as
+// section 6.8 of RFC 9113 recommends.
 func (c *connection) beginDrain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isDrainAnnounced {
+		return
+	}
+	c.isDrainAnnounced = true
+	_, _ = c.writer.WriteGoAway(maxStreamID, http2.ErrCodeNo, nil), c.writer.WritePing(false, drainPing)
+	time.AfterFunc(drainPingTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.refuseFurtherStreams()
+		c.flush()
+	})
+	c.flush()
+}
+
+func (c *connection) refuseFurtherStreams() {
 	if !c.isDraining {
 		c.isDraining = true
 		_ = c.writer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
-		c.flush()
 	}
 }
 

@@ -69,6 +69,9 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 		if !frame.IsAck() {
 			return c.writer.WritePing(true, frame.Data)
 		}
+		if c.isDrainAnnounced && frame.Data == drainPing {
+			c.refuseFurtherStreams()
+		}
 	case *http2.PushPromiseFrame:
 		return errProtocol
 	}

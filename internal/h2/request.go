@@ -15,8 +15,8 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// fieldOverheadBytes is the memory of an entry of an http.Header besides its name and value.
-const fieldOverheadBytes = 96
+// fieldOverheadBytes is the memory of an entry of an http.Header besides its size in HPACK.
+const fieldOverheadBytes = 64
 
 // connectionHeaders belong to HTTP/1 and must not occur in HTTP/2.
 var connectionHeaders = map[string]bool{
@@ -35,9 +35,9 @@ type stream struct {
 	id         uint32
 	request    *http.Request
 	cancel     context.CancelFunc
-	// isHeaderTruncated says that the request exceeds Limits.MaxHeaderBytes.
-	isHeaderTruncated bool
-	headerBytes       int
+	// isHeaderTooLarge says that the request exceeds Limits.MaxHeaderBytes.
+	isHeaderTooLarge bool
+	headerBytes      int
 	// hasSlot says that the stream counts toward maxUnadmittedStreams.
 	hasSlot bool
 	response
@@ -67,17 +67,23 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 		RemoteAddr:    c.remoteAddress,
 		ContentLength: -1,
 	}
+	listBytes := 0
+	for _, field := range frame.Fields {
+		listBytes += int(field.Size())
+	}
+	isTooLarge := frame.Truncated || listBytes > c.limits.MaxHeaderBytes
 	var err error
-	if request.URL, err = url.ParseRequestURI(request.RequestURI); !frame.Truncated &&
+	if request.URL, err = url.ParseRequestURI(request.RequestURI); !isTooLarge &&
 		(err != nil || request.Method == "" || frame.PseudoValue("scheme") == "" || frame.PseudoValue("status") != "") {
 		return nil
 	}
 	fields := frame.RegularFields()
+	if isTooLarge {
+		fields = nil
+	}
 	request.Header = make(http.Header, len(fields))
 	values := make([]string, len(fields))
-	headerBytes := len(request.RequestURI) + len(request.Host) + len(request.Method)
 	for index, field := range fields {
-		headerBytes += len(field.Name) + len(field.Value) + fieldOverheadBytes
 		name, ok := commonHeaders[field.Name]
 		if !ok {
 			name = http.CanonicalHeaderKey(field.Name)
@@ -102,8 +108,9 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 	}
 	now := time.Now()
 	s := &stream{
-		connection: c, id: frame.StreamID, isHeaderTruncated: frame.Truncated, expectedBytes: request.ContentLength,
-		sendWindow: c.initialSendWindow, headerBytes: headerBytes, hasSlot: true,
+		connection: c, id: frame.StreamID, isHeaderTooLarge: isTooLarge, expectedBytes: request.ContentLength,
+		sendWindow: c.initialSendWindow, hasSlot: true,
+		headerBytes:  listBytes + fieldOverheadBytes*len(fields),
 		readDeadline: now.Add(c.limits.RequestTimeout), writeDeadline: now.Add(c.limits.ResponseTimeout),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -122,7 +129,7 @@ func (s *stream) Run() {
 		s.releaseSlot()
 		s.finish(cause != nil)
 	}()
-	if s.isHeaderTruncated {
+	if s.isHeaderTooLarge {
 		s.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}

@@ -1,8 +1,10 @@
 package h2
 
 import (
+	"cmp"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,7 +13,9 @@ import (
 
 // response is the state of a stream that only its handler uses.
 type response struct {
-	header     http.Header
+	header http.Header
+	// status is 0 unless WriteHeader was called.
+	status     int
 	hasHeaders bool
 	// trailerNames is what the header Trailer declared.
 	trailerNames []string
@@ -26,11 +30,7 @@ func (s *stream) Header() http.Header {
 }
 
 // WriteHeader implements http.ResponseWriter. Like Write, it sends nothing by itself.
-func (s *stream) WriteHeader(status int) {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	s.writeHeaders(status)
-}
+func (s *stream) WriteHeader(status int) { s.status = cmp.Or(s.status, status) }
 
 // waitUntilWritable returns the positive number of body bytes that the next frame can have. After an error s is
 // aborted.
@@ -59,30 +59,31 @@ func (s *stream) reset(code http2.ErrCode) {
 }
 
 // writeHeaders does not wait, so a stream ends with its handler. The reader starts no stream while the output is full.
-func (s *stream) writeHeaders(status int) {
-	if s.hasHeaders {
-		return
+func (s *stream) writeHeaders() {
+	if !s.hasHeaders && !s.isAborted {
+		s.addHeaders()
+		s.connection.writeHeaderBlock(s.id, false)
 	}
+}
+
+// addHeaders adds the status and the headers to the next header block.
+func (s *stream) addHeaders() {
 	s.hasHeaders = true
-	if s.isAborted {
-		return
-	}
 	c, statusText := s.connection, "200"
-	if status != http.StatusOK {
-		statusText = strconv.Itoa(status)
+	if s.status != 0 && s.status != http.StatusOK {
+		statusText = strconv.Itoa(s.status)
 	}
 	c.addField(":status", statusText)
-	for name, values := range s.header {
-		if !strings.HasPrefix(name, http.TrailerPrefix) {
-			c.addHeader(name, values)
-		}
-	}
 	for _, names := range s.header["Trailer"] {
 		for name := range strings.SplitSeq(names, ",") {
 			s.trailerNames = append(s.trailerNames, http.CanonicalHeaderKey(strings.TrimSpace(name)))
 		}
 	}
-	c.writeHeaderBlock(s.id, false)
+	for name, values := range s.header {
+		if name != "Trailer" && !strings.HasPrefix(name, http.TrailerPrefix) && !slices.Contains(s.trailerNames, name) {
+			c.addHeader(name, values)
+		}
+	}
 }
 
 // Write implements http.ResponseWriter. It blocks while flow control or a slow client leaves no capacity.
@@ -90,7 +91,7 @@ func (s *stream) Write(data []byte) (int, error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.writeHeaders(http.StatusOK)
+	s.writeHeaders()
 	for offset := 0; offset < len(data) && s.request.Method != http.MethodHead; {
 		count, err := s.waitUntilWritable()
 		if err != nil {
@@ -107,7 +108,7 @@ func (s *stream) Write(data []byte) (int, error) {
 func (s *stream) Flush() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.writeHeaders(http.StatusOK)
+	s.writeHeaders()
 	s.flush()
 }
 
@@ -125,8 +126,11 @@ func (s *stream) finish(hasPanicked bool) {
 	if hasPanicked {
 		s.reset(http2.ErrCodeInternal)
 	}
-	s.writeHeaders(http.StatusOK)
 	if !s.isAborted {
+		if !s.hasHeaders {
+			// A response without a body is one header block, which gRPC calls Trailers-Only.
+			s.addHeaders()
+		}
 		s.writeTrailers()
 	}
 	if !s.hasRequestEnded {

@@ -70,7 +70,7 @@ func (s *Server) ServeConn(conn net.Conn, input io.Reader, handler http.Handler)
 	delete(s.connections, c)
 }
 
-// Drain refuses new streams, and closes each connection when its streams have ended or ctx ends.
+// Drain tells the clients to start no further stream, and closes each connection when its streams have ended or ctx ends.
 func (s *Server) Drain(ctx context.Context) {
 	var drains sync.WaitGroup
 	s.mutex.Lock()

@@ -35,6 +35,8 @@ type testClient struct {
 	// events describes each frame of a stream, and the end of the connection.
 	events chan event
 	done   chan struct{}
+	// lastStreamIDs has the field of each GOAWAY.
+	lastStreamIDs []uint32
 }
 
 type event struct {
@@ -74,6 +76,9 @@ func (c *testClient) receiveFrames() {
 		switch frame := frame.(type) {
 		case *http2.MetaHeadersFrame:
 			c.events <- event{streamID: frame.StreamID, text: frame.Fields[0].Name + " " + frame.Fields[0].Value}
+			if frame.StreamEnded() && frame.PseudoValue("status") != "" {
+				c.events <- event{streamID: frame.StreamID, text: "end"}
+			}
 		case *http2.DataFrame:
 			text := map[bool]string{false: "data", true: "end"}[frame.StreamEnded()]
 			c.events <- event{streamID: frame.StreamID, text: text, data: bytes.Clone(frame.Data())}
@@ -81,6 +86,7 @@ func (c *testClient) receiveFrames() {
 			c.events <- event{streamID: frame.StreamID, text: "reset " + frame.ErrCode.String()}
 		case *http2.GoAwayFrame:
 			c.events <- event{text: "goaway " + frame.ErrCode.String()}
+			c.lastStreamIDs = append(c.lastStreamIDs, frame.LastStreamID)
 		}
 		if err != nil {
 			c.events <- event{text: "closed"}
@@ -252,8 +258,10 @@ func TestBadRequestsEndOnlyTheirStream(t *testing.T) {
 		c.requireEvents(5, "reset PROTOCOL_ERROR")
 		c.sendRequest(7, false, "abort", "1")
 		c.requireEvents(7, "reset INTERNAL_ERROR")
-		c.sendRequest(9, false)
-		c.requireEvents(9, ":status 200", "end")
+		c.sendRequest(9, false, "a", strings.Repeat("a", testLimits.MaxHeaderBytes+1000))
+		c.requireEvents(9, ":status 431", "end")
+		c.sendRequest(11, false)
+		c.requireEvents(11, ":status 200", "end")
 	})
 }
 
@@ -265,7 +273,12 @@ func TestDrainFinishesStreamsAndRefusesNewOnes(t *testing.T) {
 		go c.server.Drain(context.WithoutCancel(t.Context()))
 		c.requireEvents(1, "goaway NO_ERROR")
 		c.sendRequest(3, false)
-		c.requireEvents(3, "reset REFUSED_STREAM")
+		c.requireEvents(3, ":status 200", "end")
+		require.NoError(t, c.WritePing(true, drainPing))
+		c.requireEvents(0, "goaway NO_ERROR")
+		require.Equal(t, []uint32{maxStreamID, 3}, c.lastStreamIDs)
+		c.sendRequest(5, false)
+		c.requireEvents(5, "reset REFUSED_STREAM")
 		time.Sleep(2 * lingerTimeout)
 		require.NoError(t, c.WriteData(1, true, []byte("a")))
 		require.Equal(t, []byte("a"), c.requireEvents(1, ":status 200", "data", "end"))
@@ -281,7 +294,7 @@ func TestUnusedConnectionsClose(t *testing.T) {
 		time.Sleep(3 * testLimits.IdleTimeout)
 		c.requireEvents(0)
 		require.NoError(t, c.WriteRSTStream(1, http2.ErrCodeCancel))
-		time.Sleep(2 * testLimits.IdleTimeout)
+		time.Sleep(2*testLimits.IdleTimeout + drainPingTimeout)
 		c.requireEvents(0, "goaway NO_ERROR", "closed")
 	})
 	runInBubble(t, "client does not read", func(t *testing.T) {

@@ -123,7 +123,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Authenticate() {
     ReadInput();
     is_ready_ = token_.empty();
-    if (!is_ready_) Command().Add("AUTH", token_).Encode({}, writing_);
+    if (!is_ready_) Command().Add("AUTH", "default", token_).Encode({}, writing_);
     is_writing_ = true;
     Write();
   }

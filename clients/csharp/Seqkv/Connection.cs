@@ -161,7 +161,7 @@ namespace Seqkv
                 var reader = new ReplyReader(connected);
                 if (!string.IsNullOrEmpty(options.Token))
                 {
-                    new Command().Add("AUTH").Add(options.Token).Encode(new Command(), writing);
+                    new Command().Add("AUTH").Add("default").Add(options.Token).Encode(new Command(), writing);
                     await connected.WriteAsync(writing.WrittenMemory).ConfigureAwait(false);
                     ThrowIfError(await reader.ReadAsync().ConfigureAwait(false));
                 }

@@ -15,7 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// withoutCompression is for connect, which would not charge the bytes that it decompresses.
+// withoutCompression is for unary calls through connect, which would not charge the bytes that it decompresses.
 var withoutCompression = connect.WithCompression("gzip", nil, nil)
 
 var errorWriter = connect.NewErrorWriter()
@@ -45,7 +45,7 @@ func serveUnary(ctx context.Context, method frontend.Method, request *envelope) 
 
 func newHandlerOptions(method frontend.Method, maxRequestBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		withoutCompression, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCodec(protoCodec{method: method}),
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCodec(protoCodec{method: method}),
 		connect.WithCodec(jsonCodec{"json", method}), connect.WithCodec(jsonCodec{"json; charset=utf-8", method}),
 	)
 }
@@ -57,7 +57,7 @@ func (s *Server) registerMethod(method frontend.Method) {
 	serve := func(ctx context.Context, request *envelope) (*envelope, error) {
 		return serveUnary(ctx, method, request)
 	}
-	handler := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options)
+	handler := connect.NewUnaryHandlerSimple(method.GetPath(), serve, options, withoutCompression)
 	s.addRoute(method, func(call *httpCall, request *http.Request) {
 		if isBinaryGRPC(request) {
 			serveBinaryGRPC(call, request, method)

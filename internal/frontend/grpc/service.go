@@ -51,7 +51,7 @@ func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
 	s.frames = frames.NewServer(gateway)
 	s.mux.Handle("GET "+frames.Path, s.frames)
 
-	options := connect.WithReadMaxBytes(maxMetadataRequestBytes)
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMetadataRequestBytes), withCompressedRequests)
 	reflector := grpcreflect.NewStaticReflector(seqkvv1connect.KVServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))

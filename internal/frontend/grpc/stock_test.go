@@ -2,11 +2,13 @@ package grpc
 
 import (
 	"bytes"
+	"compress/zlib"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,7 @@ import (
 	grpcgo "google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -78,8 +81,8 @@ func TestMalformedGRPCBodiesNameTheCause(t *testing.T) {
 		_, err = io.ReadAll(response.Body)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		require.Contains(t, response.Trailer.Get("Grpc-Message"), test.expected)
-		require.Equal(t, "INVALID_ARGUMENT", response.Trailer.Get("Seqkv-Reason"))
+		require.Contains(t, response.Header.Get("Grpc-Message"), test.expected)
+		require.Equal(t, "INVALID_ARGUMENT", response.Header.Get("Seqkv-Reason"))
 	}
 	require.Equal(
 		t,
@@ -87,6 +90,74 @@ func TestMalformedGRPCBodiesNameTheCause(t *testing.T) {
 		server.postJSON(t, "Read", "{}", "Content-Encoding", "gzip").header.Get("Seqkv-Reason"),
 	)
 }
+
+// deflateCompressor is what the C core of gRPC calls deflate.
+type deflateCompressor struct{}
+
+func (deflateCompressor) Name() string { return "deflate" }
+
+func (deflateCompressor) Compress(output io.Writer) (io.WriteCloser, error) {
+	return zlib.NewWriter(output), nil
+}
+
+func (deflateCompressor) Decompress(input io.Reader) (io.Reader, error) { return zlib.NewReader(input) }
+
+func init() { encoding.RegisterCompressor(deflateCompressor{}) }
+
+func receiveFirstEvent(ctx context.Context, channel *grpcgo.ClientConn, request *seqkvv1.WatchRequest) (uint64, error) {
+	stream, err := channel.NewStream(ctx, &grpcgo.StreamDesc{ServerStreams: true}, frontend.MethodWatch.GetPath())
+	if err != nil {
+		return 0, err
+	}
+	_ = stream.SendMsg(request)
+	var event seqkvv1.WatchResponse
+	err = stream.RecvMsg(&event)
+	return event.Version, err
+}
+
+func TestWatchAndHealthAcceptCompressedRequests(t *testing.T) {
+	server := startServer(t, security.Policy{}, &frontendtest.Database{})
+	for _, name := range []string{gzip.Name, "deflate"} {
+		channel := openChannel(t, server, grpcgo.WithDefaultCallOptions(grpcgo.UseCompressor(name)))
+		version, err := receiveFirstEvent(t.Context(), channel, &seqkvv1.WatchRequest{AfterVersion: new(uint64(7))})
+		require.NoError(t, err, name)
+		require.EqualValues(t, 7, version)
+		_, err = receiveFirstEvent(t.Context(), channel, &seqkvv1.WatchRequest{Prefix: make([]byte, 1<<20)})
+		require.ErrorContains(t, err, "larger than configured max", name)
+
+		request := &grpc_health_v1.HealthCheckRequest{Service: "seqkv.v1.KVService"}
+		response, err := grpc_health_v1.NewHealthClient(channel).Check(t.Context(), request)
+		require.NoError(t, err, name)
+		require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, response.Status)
+	}
+}
+
+// A client retries only an error that is Trailers-Only.
+func TestRetryPolicyOfStockClientApplies(t *testing.T) {
+	var attemptCount atomic.Int32
+	channel := openChannel(t, startServer(t, security.Policy{}, nil),
+		grpcgo.WithPerRPCCredentials(credentialsFunc(func() { attemptCount.Add(1) })),
+		grpcgo.WithDefaultServiceConfig(`{"methodConfig": [{"name": [{}], "retryPolicy": {"maxAttempts": 3,
+			"initialBackoff": "0.001s", "maxBackoff": "0.001s", "backoffMultiplier": 1,
+			"retryableStatusCodes": ["UNAVAILABLE"]}}]}`))
+	_, reason, err := callRead(t.Context(), channel, nil)
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	require.Equal(t, "UNAVAILABLE", reason)
+	require.EqualValues(t, 3, attemptCount.Swap(0))
+	_, err = receiveFirstEvent(t.Context(), channel, &seqkvv1.WatchRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	require.EqualValues(t, 3, attemptCount.Load())
+}
+
+// credentialsFunc is called for each attempt of a call.
+type credentialsFunc func()
+
+func (f credentialsFunc) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	f()
+	return map[string]string{}, nil
+}
+
+func (credentialsFunc) RequireTransportSecurity() bool { return false }
 
 func TestAuthorityMayListLoopbackAddresses(t *testing.T) {
 	server := startServer(t, security.Policy{}, &frontendtest.Database{})

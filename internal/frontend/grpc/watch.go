@@ -50,7 +50,7 @@ func (s *Server) registerWatch() {
 		return convert.EncodeError(ctx.Value(watchStreamKey{}).(*watchStream).sendEvents(ctx, request, stream.Send))
 	}
 	options := newHandlerOptions(method, maxWatchRequestBytes)
-	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options)
+	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options, withCompressedRequests)
 	s.addRoute(method, func(call *httpCall, request *http.Request) {
 		stream := &watchStream{httpCall: call, server: s}
 		request = call.WrapRequest(context.WithValue(request.Context(), watchStreamKey{}, stream), request)

@@ -31,8 +31,13 @@ func (c *connection) authenticate(token []byte) error {
 	return nil
 }
 
-// serveAuth serves "AUTH [user] token". The user is ignored.
+// serveAuth serves "AUTH [user] token". The user is ignored. Like Redis, a node without tokens accepts any token
+// only in the form with a user.
 func (c *connection) serveAuth(arguments [][]byte) error {
+	if len(arguments) == 1 && c.server.gateway.Policy.Tokens == nil {
+		return redisError("ERR AUTH <password> called without any password configured for the default user. " +
+			"Are you sure your configuration is correct?")
+	}
 	err := c.authenticate(arguments[len(arguments)-1])
 	if err == nil {
 		c.replies.writeStatus("OK")

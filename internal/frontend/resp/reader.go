@@ -95,19 +95,27 @@ func (r *commandReader) readLine() ([]byte, error) {
 	}
 }
 
-// readLength parses a line that consists of marker and a decimal length.
+// readLength parses a line that consists of marker and a decimal length. As in Redis, an array with a
+// negative length is empty.
 func (r *commandReader) readLength(marker byte) (int, error) {
 	line, err := r.readLine()
 	if err != nil {
 		return 0, err
 	}
-	length, isValid := 0, len(line) > 1 && len(line) <= 1+maxLengthDigits && line[0] == marker
-	for index := 1; isValid && index < len(line); index++ {
+	firstIndex := 1
+	if marker == '*' && bytes.HasPrefix(line, []byte("*-")) {
+		firstIndex++
+	}
+	length, isValid := 0, len(line) > firstIndex && len(line) <= firstIndex+maxLengthDigits && line[0] == marker
+	for index := firstIndex; isValid && index < len(line); index++ {
 		digit := line[index] - '0'
 		length, isValid = 10*length+int(digit), digit <= 9
 	}
 	if !isValid {
 		return 0, protocolError(fmt.Sprintf("found %.32q, expected '%c' and a length", line, marker))
+	}
+	if firstIndex > 1 {
+		return 0, nil
 	}
 	return length, nil
 }

@@ -62,6 +62,20 @@ func TestTokens(t *testing.T) {
 		testTimeout, 20*time.Millisecond, "the revoked token still works")
 }
 
+func TestAuthWithoutTokensIsRefusedUnlessItNamesAUser(t *testing.T) {
+	client := connect(t, startServer(t, security.Policy{}, &frontendtest.Database{}).address)
+	require.Contains(t, client.call("AUTH secret"), "-ERR AUTH <password> called without any password configured")
+	require.Equal(t, "+OK", client.call("AUTH default secret"))
+}
+
+func TestArrayWithNegativeLengthIsIgnored(t *testing.T) {
+	client := connect(t, startServer(t, security.Policy{}, &frontendtest.Database{}).address)
+	client.write("*-1\r\n*-25\r\n")
+	require.Equal(t, "+PONG", client.call("PING"))
+	client.write("*1\r\n$-1\r\n")
+	require.Contains(t, client.receive(), "-ERR Protocol error")
+}
+
 func TestTLS(t *testing.T) {
 	var policy security.Policy
 	authority, err := security.LoadAuthority(addIdentity(t, &policy))

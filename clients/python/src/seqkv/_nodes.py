@@ -63,7 +63,7 @@ class Node:
         connection = Connection(self._host, self._port, self._tls, timeout)
         try:
             if self._token:
-                connection.call(encode_command(("AUTH", self._token)), timeout)
+                connection.call(encode_command(("AUTH", "default", self._token)), timeout)
         except BaseException:
             connection.close()
             raise
