@@ -175,22 +175,3 @@ func TestRestoreKeepsDeadlines(t *testing.T) {
 		})
 	}
 }
-
-// TestTTLRequiresClusterVersion4 keeps a rollback possible until the upgrade is finalized.
-func TestTTLRequiresClusterVersion4(t *testing.T) {
-	t.Parallel()
-	c := startMixedCluster(t)
-	c.swapBinary(c.newBinary, c.GetProcesses()...)
-	putWithTTL := func() (string, error) {
-		return c.runCommand(c.newBinary, "put", "key", "value", "--ttl", "1h", "--endpoint", c.Nodes[0].Address)
-	}
-	output, err := putWithTTL()
-	require.Error(t, err)
-	require.Contains(t, output, "a TTL requires cluster version 4, but the cluster has version 3")
-	require.False(t, read(t, c.Clients[0], "key").Items[0].Exists)
-
-	output, err = c.finalize()
-	require.NoError(t, err, output)
-	require.Eventually(t, func() bool { _, err := putWithTTL(); return err == nil }, time.Minute, 50*time.Millisecond)
-	require.Positive(t, read(t, c.Clients[0], "key").Items[0].ExpireTime)
-}

@@ -224,7 +224,7 @@ func TestRollingUpgrade(t *testing.T) {
 	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores",
 		strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Regexp(t, `"late" speaks protocol versions 1 to 3, but "store-\d" speaks 5 to 5`, output)
+	require.Regexp(t, `"late" speaks protocol versions 3 to 4, but "store-\d" speaks 5 to 5`, output)
 	stop()
 	checkHistory(t, c.Cluster, withFaults)
 }

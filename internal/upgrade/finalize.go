@@ -23,14 +23,13 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 	if version := status.State.GetClusterVersion(); version >= wire.MaxVersion {
 		return version, nil
 	}
-	var nodes *pb.SequencerStatus
-	// Every node is linked to the holder. Without a holder, no candidate is running.
-	if holder := status.State.GetHolder(); holder != nil {
-		if nodes, err = verdict.FetchStatus(ctx, source.GetEndpoint(), holder.Candidate.GetAddress()); err != nil {
-			return 0, fmt.Errorf("ask sequencer %q for the versions of the nodes: %w", holder.Candidate.GetName(), err)
+	blockers := listStoreBlockers(status)
+	if len(blockers) == 0 {
+		if blockers, err = listNodeBlockers(ctx, source); err != nil {
+			return 0, err
 		}
 	}
-	if blockers := listBlockers(status, nodes); len(blockers) > 0 {
+	if len(blockers) > 0 {
 		return 0, txn.ErrIncompatible.Withf("cannot finalize cluster version %d: %s", wire.MaxVersion,
 			strings.Join(blockers, "; "))
 	}
@@ -40,7 +39,7 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 	return state.GetClusterVersion(), err
 }
 
-func listBlockers(stores *pb.StoreStatus, nodes *pb.SequencerStatus) (blockers []string) {
+func listStoreBlockers(stores *pb.StoreStatus) (blockers []string) {
 	for _, member := range stores.Members {
 		if member.MaxVersion == 0 {
 			blockers = append(blockers, fmt.Sprintf("store %q does not answer", member.Name))
@@ -48,11 +47,16 @@ func listBlockers(stores *pb.StoreStatus, nodes *pb.SequencerStatus) (blockers [
 			blockers = append(blockers, fmt.Sprintf("store %q speaks up to version %d", member.Name, member.MaxVersion))
 		}
 	}
-	for _, version := range nodes.GetVersions() {
+	return blockers
+}
+
+func listNodeBlockers(ctx context.Context, source *client.Client) (blockers []string, err error) {
+	versions, err := verdict.FetchNodeVersions(ctx, source.GetEndpoint(), source.GetView())
+	for _, version := range versions {
 		if version.MaxVersion < wire.MaxVersion {
 			blockers = append(blockers, fmt.Sprintf("%d nodes of build %q speak up to version %d", version.NodeCount,
 				version.Build, version.MaxVersion))
 		}
 	}
-	return blockers
+	return blockers, err
 }

@@ -166,14 +166,3 @@ func (r *Receiver) GetStatus(ctx context.Context) (*pb.SequencerStatus, error) {
 	}
 	return nil, ErrNoLink
 }
-
-// FetchStatus asks the node at address for its status without subscribing.
-func FetchStatus(ctx context.Context, endpoint *wire.Endpoint, address string) (*pb.SequencerStatus, error) {
-	conn, err := endpoint.Dial(ctx, address, Service)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	status := &pb.SequencerStatus{}
-	return status, wire.NewCaller(conn, nil).Call(ctx, TypeStatus, nil, status)
-}

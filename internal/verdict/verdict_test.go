@@ -162,7 +162,6 @@ func BenchmarkFrameBytes(b *testing.B) {
 }
 
 func FuzzDecodeVerdictFrame(f *testing.F) {
-	f.Add(encodeFrames(3, listSampleRecords()))
 	f.Add(encodeFrames(4, listSampleRecords()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, err := wire.ReadFrame(bufio.NewReader(bytes.NewReader(data)), wire.MaxFrameBytes)

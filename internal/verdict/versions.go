@@ -2,9 +2,12 @@ package verdict
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -14,6 +17,38 @@ func CountVersions(connections []*wire.Conn) (counts []*pb.SequencerStatus_Versi
 		counts = addVersionCount(counts, conn.Peer.MaxVersion, conn.Peer.Build, 1)
 	}
 	return counts
+}
+
+// FetchNodeVersions counts the nodes of every store process of view. The sequencer's report would
+// omit those of a store process to which it has no link, and all of them while there is no sequencer.
+func FetchNodeVersions(ctx context.Context, endpoint *wire.Endpoint, view *pb.View,
+) (counts []*pb.SequencerStatus_Version, err error) {
+	addresses := slices.Concat(view.StoreAddresses, view.LogAddresses)
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		report, err := fetchRelayReport(ctx, endpoint, address)
+		if err != nil {
+			return nil, fmt.Errorf("ask store %s for the versions of its nodes: %w", address, err)
+		}
+		for _, count := range report.Versions {
+			counts = addVersionCount(counts, count.MaxVersion, count.Build, count.NodeCount)
+		}
+	}
+	return counts, nil
+}
+
+func fetchRelayReport(ctx context.Context, endpoint *wire.Endpoint, address string) (*pb.RelayReport, error) {
+	// The origin of a candidate is odd, so no relay takes this connection for the holder's link.
+	const origin = 2
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	conn, err := endpoint.Dial(ctx, address, store.Service)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	report := &pb.RelayReport{}
+	return report, wire.NewCaller(conn, nil).Call(ctx, store.TypeAnnounce, &pb.Announcement{Origin: origin}, report)
 }
 
 func addVersionCount(counts []*pb.SequencerStatus_Version, version uint32, build string, nodeCount uint32,

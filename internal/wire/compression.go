@@ -51,9 +51,9 @@ func AppendDecompressed(buffer, block []byte, maxBytes int) ([]byte, error) {
 	return result, nil
 }
 
-// SendCompressed is Send, but compresses the frame if the peer can read that and it saves bytes.
+// SendCompressed is Send, but compresses the frame if that saves bytes.
 func (c *Conn) SendCompressed(frame Frame, message Message) {
-	if c.Version < ClusterVersion4 || message.SizeVT() < minCompressedBytes {
+	if message.SizeVT() < minCompressedBytes {
 		c.Send(frame, message)
 		return
 	}

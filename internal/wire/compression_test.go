@@ -18,20 +18,17 @@ func newRandomBytes(size int) []byte {
 	return data
 }
 
-func TestSendCompressedDependsOnVersionAndContent(t *testing.T) {
+func TestSendCompressedDependsOnContent(t *testing.T) {
 	for name, test := range map[string]struct {
-		version      uint8
 		value        []byte
 		expectedType Type
 	}{
-		"compressible":   {4, bytes.Repeat([]byte("item"), 1000), TypeCompressed},
-		"incompressible": {4, newRandomBytes(4000), TypeReply},
-		"old peer":       {3, bytes.Repeat([]byte("item"), 1000), TypeReply},
+		"compressible":   {bytes.Repeat([]byte("item"), 1000), TypeCompressed},
+		"incompressible": {newRandomBytes(4000), TypeReply},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := &pb.Row{Value: test.value}
 			conn, err := new(Endpoint).Dial(t.Context(), startEndpoint(t, &Endpoint{}, func(conn *Conn) {
-				conn.Version = test.version
 				conn.SendCompressed(Frame{Type: TypeReply, RequestID: 7, IDs: []txn.ID{{1}}}, expected)
 				conn.SendCompressed(Frame{Type: TypeReply, RequestID: 7, IDs: []txn.ID{{1}}}, expected)
 				_, _ = conn.Receive()
@@ -45,7 +42,7 @@ func TestSendCompressedDependsOnVersionAndContent(t *testing.T) {
 			require.NoError(t, err)
 			body, _ := expected.MarshalVT()
 			require.Equal(t,
-				Frame{Type: TypeReply, Version: test.version, RequestID: 7, IDs: []txn.ID{{1}}, Body: body}, inner)
+				Frame{Type: TypeReply, Version: MaxVersion, RequestID: 7, IDs: []txn.ID{{1}}, Body: body}, inner)
 		})
 	}
 }

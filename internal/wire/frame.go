@@ -15,7 +15,7 @@ import (
 
 // The range of protocol versions that this release speaks.
 const (
-	MinVersion = 3
+	MinVersion = 4
 	MaxVersion = 5
 )
 
@@ -38,12 +38,11 @@ const (
 	TypeReply
 	// TypePing is answered with an empty TypeReply by Conn.Receive.
 	TypePing
-	// TypeCompressed has another frame as one S2 block, from protocol version 4. Conn.Receive returns
-	// that frame.
+	// TypeCompressed has another frame as one S2 block. Conn.Receive returns that frame.
 	TypeCompressed
 	// TypeFragment has the next bytes of a large frame, and is answered with TypeAcknowledgement.
 	// TypeReserve has the request ID and the size of a large request, and is answered once that may be
-	// sent. All three require protocol version 4, and are handled by Conn.Receive.
+	// sent. All three are handled by Conn.Receive.
 	TypeFragment
 	TypeAcknowledgement
 	TypeReserve

@@ -11,7 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// From protocol version 4, a large frame can travel in fragments between which other frames pass. The
+// A large frame can travel in fragments between which other frames pass. The
 // receiver acknowledges each fragment, so the sender's window also covers the queues of the kernel and
 // of the network. See package lane.
 
@@ -65,11 +65,6 @@ func (f Frame) Release() {
 // SendLarge sends a frame that later frames may pass. It blocks until the last fragment is sent or the
 // connection has closed.
 func (c *Conn) SendLarge(frame Frame, message Message) {
-	if c.Version < ClusterVersion4 {
-		c.Send(frame, message)
-		_ = c.WaitWritable(c.ctx)
-		return
-	}
 	frame.Version = c.Version
 	c.sendFragments(AppendFrame(nil, frame, message))
 }
@@ -202,9 +197,6 @@ func (l *largeLane) setReservation(requestID uint64, held *reservation) {
 // StartLarge is Start for a request of more than lane.MaxSmallBytes, which later requests may pass. The
 // request waits for the peer's gate, and ends with txn.ErrOverloaded, unsent, if that refuses it.
 func (c *Caller) StartLarge(frame Frame, message Message, done func(Frame, error)) uint64 {
-	if c.Version < ClusterVersion4 {
-		return c.Start(frame, message, done)
-	}
 	frame.RequestID, frame.Version = c.addCall(done), c.Version
 	if frame.RequestID == 0 {
 		return 0

@@ -99,18 +99,6 @@ func TestPausedSenderLosesItsSlots(t *testing.T) {
 	}
 }
 
-func TestOldPeerGetsWholeFrames(t *testing.T) {
-	caller := dialCaller(t, startEndpoint(t, &Endpoint{}, func(conn *Conn) {
-		frame, _ := conn.ReceiveLimited(MaxFrameBytes)
-		if len(frame.Body) == largeBytes {
-			conn.Reply(frame, nil, nil)
-			_, _ = conn.Receive()
-		}
-	}))
-	caller.Version = MinVersion
-	require.NoError(t, <-startLargeCall(caller, make([]byte, largeBytes)))
-}
-
 func FuzzReceiveFragment(f *testing.F) {
 	encoded := AppendFrame(nil, sampleFrame, nil)
 	f.Add(encoded[:20], encoded[20:])
