@@ -117,6 +117,12 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 			require.NoError(t, cluster.SaveHistory())
 		}
 	})
+	waitForSettledSequencer(t, cluster)
+	return cluster
+}
+
+func waitForSettledSequencer(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		status, err := cluster.GetStatus(ctx)
 		if err == nil && !cluster.IsSequencerSettled(status) {
@@ -124,7 +130,6 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 		}
 		return err
 	}))
-	return cluster
 }
 
 // startWorkload runs the random workload until the returned function is called or the test ends.

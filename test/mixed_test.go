@@ -40,22 +40,26 @@ func TestFaultsInMixedCluster(t *testing.T) {
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
-	for name, getOrder := range map[string]func(c *mixedCluster, random *rand.Rand) []*devcluster.Process{
-		"stores first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
+	shuffle := func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
+		order := slices.Concat(c.Stores, c.Nodes)
+		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		return order
+	}
+	for name, test := range map[string]struct {
+		layout   string
+		getOrder func(*mixedCluster, *rand.Rand) []*devcluster.Process
+	}{
+		"stores first": {"plain", func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
 			return slices.Concat(c.Stores, c.Nodes)
-		},
-		"nodes first": func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
+		}},
+		"nodes first": {"plain", func(c *mixedCluster, _ *rand.Rand) []*devcluster.Process {
 			return slices.Concat(c.Nodes, c.Stores)
-		},
-		"shuffled": func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
-			order := slices.Concat(c.Stores, c.Nodes)
-			random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-			return order
-		},
+		}},
+		"shuffled": {"plain", shuffle}, "sharded": {"sharded", shuffle}, "postgres": {"postgres", shuffle},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, random := startMixedCluster(t), rand.New(rand.NewPCG(*mixedSeed, 0))
+			c, random := previousLayouts[test.layout](t), rand.New(rand.NewPCG(*mixedSeed, 0))
 			stop := startWorkload(t, c.Clients, 1)
 			// A restart resets the counter, so all are read before each.
 			requireNoFallbackLookup := func() {
@@ -65,15 +69,14 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 				}
 			}
 			for _, binary := range []string{c.newBinary, c.oldBinary, c.newBinary} {
-				for _, process := range getOrder(c, random) {
+				for _, process := range test.getOrder(c, random) {
 					requireNoFallbackLookup()
 					c.swapBinary(binary, process)
 				}
 			}
-			epoch := getStatus(t, c.Cluster).epoch
 			output, err := c.finalize()
 			require.NoError(t, err, output)
-			waitForEpochAfter(t, c.Cluster, epoch)
+			requireNoFallbackLookup()
 			// This waits for the calls in progress, and so for any timer that would end one.
 			stop()
 			requireNoFallbackLookup()

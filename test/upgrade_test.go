@@ -185,7 +185,13 @@ func (c *mixedCluster) finalize() (string, error) {
 // TestRollingUpgrade runs real processes of the previous and of this release together under load.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t)
+	t.Run("sequencer in store", func(t *testing.T) { checkRollingUpgrade(t, devcluster.Options{}) })
+	t.Run("sequencer in node", func(t *testing.T) { checkRollingUpgrade(t, withNodeSequencer(devcluster.Options{})) })
+}
+
+func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
+	t.Parallel()
+	c := startMixedLayout(t, options)
 	stop := startWorkload(t, c.Clients, 1)
 	c.checkPairings()
 
@@ -194,6 +200,11 @@ func TestRollingUpgrade(t *testing.T) {
 	c.swapBinary(c.newBinary, c.Stores[0], c.Nodes[0])
 	for _, binaries := range [][2]string{{c.newBinary, c.oldBinary}, {c.oldBinary, c.newBinary}} {
 		c.moveStoreLeader(binaries[0], binaries[1])
+		waitForSettledSequencer(t, c.Cluster)
+		if getStatus(t, c.Cluster).sequencer.Role == devcluster.RoleStore {
+			c.checkPairings()
+			continue
+		}
 		for _, sequencerBinary := range []string{c.newBinary, c.oldBinary} {
 			c.moveSequencer(sequencerBinary)
 			c.checkPairings()
@@ -206,17 +217,16 @@ func TestRollingUpgrade(t *testing.T) {
 	c.LogEvent("roll back")
 	c.swapBinary(c.oldBinary, c.GetProcesses()...)
 	c.checkPairings()
-	c.swapBinary(c.newBinary, c.GetProcesses()...)
+	c.swapBinary(c.newBinary, c.Stores...)
+	output, err = c.finalize()
+	require.Error(t, err)
+	require.Regexp(t, fmt.Sprintf(`%d nodes of build .* up to version %d`, len(c.Nodes), wire.MinVersion), output)
+	c.swapBinary(c.newBinary, c.Nodes...)
 	c.checkPairings()
 
 	output, err = c.finalize()
 	require.NoError(t, err, output)
-	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-		if status := getStatus(t, c.Cluster); status.sequencer != status.storeLeader {
-			return fmt.Errorf("sequencer %s has not moved to the store leader", status.sequencer.Name)
-		}
-		return nil
-	}))
+	waitForSettledSequencer(t, c.Cluster)
 	c.checkPairings()
 	getStatus(t, c.Cluster).sequencer.Kill()
 	require.NoError(t, c.WaitForRecovery(t.Context()))
@@ -233,7 +243,7 @@ func TestRollingUpgrade(t *testing.T) {
 // only the new one read them.
 func TestUpgradeOpensQueuedTransactions(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t)
+	c := startMixedLayout(t, withNodeSequencer(devcluster.Options{}))
 	c.decideEveryStatus()
 	submitter := c.Nodes[0]
 	submitter.Command = append(submitter.Command, "--priority", "0")
