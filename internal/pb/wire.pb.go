@@ -2047,7 +2047,9 @@ type ReadRequest struct {
 	// If not zero, lowers the limits on the values of keys and on the rows of scan. A store may ignore it.
 	MaxBytes uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Not valid with keys, scan, outcome_ids or version.
-	ExpiryScan    *ExpiryScan `protobuf:"bytes,30,opt,name=expiry_scan,json=expiryScan,proto3" json:"expiry_scan,omitempty"`
+	ExpiryScan *ExpiryScan `protobuf:"bytes,30,opt,name=expiry_scan,json=expiryScan,proto3" json:"expiry_scan,omitempty"`
+	// Between stores: fail with CACHE_MISS instead of reading rows from the disk. A store may ignore it.
+	IsMemoryOnly  bool `protobuf:"varint,8,opt,name=is_memory_only,json=isMemoryOnly,proto3" json:"is_memory_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2143,6 +2145,13 @@ func (x *ReadRequest) GetExpiryScan() *ExpiryScan {
 		return x.ExpiryScan
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetIsMemoryOnly() bool {
+	if x != nil {
+		return x.IsMemoryOnly
+	}
+	return false
 }
 
 type ScanRange struct {
@@ -3235,7 +3244,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xec\x02\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x92\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -3248,7 +3257,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"snapshotId\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12:\n" +
 	"\vexpiry_scan\x18\x1e \x01(\v2\x19.seqkv.wire.v1.ExpiryScanR\n" +
-	"expiryScanB\n" +
+	"expiryScan\x12$\n" +
+	"\x0eis_memory_only\x18\b \x01(\bR\fisMemoryOnlyB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +

@@ -607,6 +607,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.SnapshotId = m.SnapshotId
 	r.MaxBytes = m.MaxBytes
 	r.ExpiryScan = m.ExpiryScan.CloneVT()
+	r.IsMemoryOnly = m.IsMemoryOnly
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1852,6 +1853,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.MaxBytes != that.MaxBytes {
+		return false
+	}
+	if this.IsMemoryOnly != that.IsMemoryOnly {
 		return false
 	}
 	if this.SnapshotId != that.SnapshotId {
@@ -3957,6 +3961,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.IsMemoryOnly {
+		i--
+		if m.IsMemoryOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -5525,6 +5539,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
+	}
+	if m.IsMemoryOnly {
+		n += 2
 	}
 	if m.SnapshotId != 0 {
 		n += 10
@@ -10237,6 +10254,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMemoryOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMemoryOnly = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)
@@ -16751,6 +16788,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMemoryOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMemoryOnly = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -35,6 +36,19 @@ var ErrReadTooLarge = txn.MarkResultTooLarge(txn.ErrInvalidArgument.Withf(
 // ErrLargeResult answers a node's read that exceeds its max_bytes. The node sends it again with more.
 var ErrLargeResult = &txn.Error{
 	Code: txn.CodeOutOfRange, Reason: "LARGE_RESULT", Message: "result exceeds max_bytes",
+}
+
+// ErrCacheMiss answers a read with is_memory_only that needs the disk. It never reaches a node.
+var ErrCacheMiss = &txn.Error{Code: txn.CodeFailedPrecondition, Reason: "CACHE_MISS", Message: "rows are not in memory"}
+
+// IsCacheMiss reports whether result is ErrCacheMiss.
+func IsCacheMiss(result *pb.ReadResult) bool { return result.Error.GetReason() == ErrCacheMiss.Reason }
+
+// CanDeferMiss reports whether request is a node's read of rows in the small lane, which may first be tried with
+// is_memory_only.
+func CanDeferMiss(request *pb.ReadRequest) bool {
+	return request.MaxBytes > 0 && request.MaxBytes <= lane.MaxSmallBytes && request.SnapshotId == 0 &&
+		!request.Summarize && len(request.OutcomeIds) == 0 && request.ExpiryScan == nil
 }
 
 // MaxOutcomeBytes limits the outcomes that one copy returns for one read. It exceeds the largest

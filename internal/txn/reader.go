@@ -66,6 +66,16 @@ func (r *Reader) ReadFixed(size uint64) []byte {
 // ReadBytes reads a field written by AppendBytes.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadUvarint()) }
 
+// ReadPrefixOf reads a length and returns that much of source.
+func (r *Reader) ReadPrefixOf(source []byte) []byte {
+	length := r.ReadUvarint()
+	if length > uint64(len(source)) {
+		r.fail()
+		return nil
+	}
+	return source[:length]
+}
+
 // readCount reads the length of a list whose elements take at least one byte each.
 func (r *Reader) readCount() int {
 	count := r.ReadUvarint()

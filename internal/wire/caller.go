@@ -69,15 +69,15 @@ func (c *Caller) failCalls() {
 // It is called once, never on the calling goroutine, with the reply or an error, unless Forget
 // removes it first.
 func (c *Caller) Start(frame Frame, message Message, done func(Frame, error)) uint64 {
-	frame.RequestID = c.addCall(done)
+	frame.RequestID = c.ExpectReply(done)
 	if frame.RequestID != 0 {
 		c.Write(frame, message)
 	}
 	return frame.RequestID
 }
 
-// addCall returns the ID of a new request, or 0 if the connection has closed.
-func (c *Caller) addCall(done func(Frame, error)) uint64 {
+// ExpectReply returns an ID for a reply, or 0 if the connection has closed. done is as in Start.
+func (c *Caller) ExpectReply(done func(Frame, error)) uint64 {
 	c.callMutex.Lock()
 	defer c.callMutex.Unlock()
 	if c.calls == nil {

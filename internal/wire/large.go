@@ -197,7 +197,7 @@ func (l *largeLane) setReservation(requestID uint64, held *reservation) {
 // StartLarge is Start for a request of more than lane.MaxSmallBytes, which later requests may pass. The
 // request waits for the peer's gate, and ends with txn.ErrOverloaded, unsent, if that refuses it.
 func (c *Caller) StartLarge(frame Frame, message Message, done func(Frame, error)) uint64 {
-	frame.RequestID, frame.Version = c.addCall(done), c.Version
+	frame.RequestID, frame.Version = c.ExpectReply(done), c.Version
 	if frame.RequestID == 0 {
 		return 0
 	}

@@ -27,6 +27,10 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.barrier.ServeProbe(conn, frame)
 		case transport.TypeRead:
 			err = b.shards.ServeReads(conn, frame)
+		case transport.TypeShareRanges:
+			b.shards.ServeSharedRanges(conn, frame)
+		case transport.TypeCachePage:
+			err = b.shards.ServeCachePage(conn, frame)
 		case transport.TypeStream:
 			err = b.feed.ServeStream(conn, frame)
 		case transport.TypeExport:

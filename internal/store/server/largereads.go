@@ -18,8 +18,13 @@ import (
 // largeReadTimeout limits the wait for slots, and leaves the rest of a call's 5 s for the transfer.
 const largeReadTimeout = 3 * time.Second
 
-// writeResult buffers the reply to request, and returns the size of result.
+// writeResult buffers the reply to request, and returns the size of result. After a cache miss the reply follows
+// later.
 func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result *pb.ReadResult) int64 {
+	if request.IsMemoryOnly && store.IsCacheMiss(result) {
+		s.serveMiss(requestID, request)
+		return 0
+	}
 	byteCount := result.SizeVT()
 	if store.ExceedsMaxBytes(request, result, byteCount) {
 		result = store.NewFailedResult(store.ErrLargeResult)

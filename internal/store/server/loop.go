@@ -116,7 +116,7 @@ func (l *receiveLoop) dispatch() {
 }
 
 func (l *receiveLoop) serveGroup(ctx context.Context, group *readGroup) {
-	results := l.server.read(ctx, group.requests)
+	results := l.server.readGroup(ctx, group.requests)
 	var cost, byteCount int64
 	unavailableCount := 0
 	for index, result := range results {

@@ -19,6 +19,8 @@ const (
 	maxReadWorkers = 16
 	// maxQueuedReads limits the reads of one connection that wait for a worker.
 	maxQueuedReads = 16384
+	// maxSessionMisses limits the reads of one connection that wait for the disk apart from their group.
+	maxSessionMisses = 512
 	// The cost of a read is its size limit in units of txn.MaxValueBytes. One backend call takes
 	// reads up to the cost at which the previous call would have returned targetGroupBytes.
 	targetGroupBytes = 4 << 20
@@ -54,6 +56,7 @@ func (s *session) handleRead(frame wire.Frame) error {
 	if err := validateRead(request); err != nil {
 		return err
 	}
+	request.IsMemoryOnly = false
 	if request.MinSequence != nil {
 		// It may wait for a future batch, which must not delay other reads.
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
@@ -156,6 +159,30 @@ func (q *readQueue) observeReplies(cost, byteCount int64) {
 	q.groupCost.Store(min(1+cost*targetGroupBytes/(byteCount+1), maxGroupCost))
 }
 
+// readGroup is read, but answers store.ErrCacheMiss for a read that would make the others wait for the disk. The
+// caller passes such a request to serveMiss.
+func (s *Server) readGroup(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	for _, request := range requests {
+		request.IsMemoryOnly = len(requests) > 1 && store.CanDeferMiss(request)
+	}
+	return s.read(ctx, requests)
+}
+
+// serveMiss answers request on a goroutine of its own, unless the connection has too many of those.
+func (s *session) serveMiss(requestID uint64, request *pb.ReadRequest) {
+	serve := func() {
+		defer s.missCount.Add(-1)
+		s.writeResult(requestID, request, s.server.readGroup(s.conn.Context(), []*pb.ReadRequest{request})[0])
+		s.conn.Flush()
+	}
+	if s.missCount.Add(1) > maxSessionMisses {
+		serve()
+		return
+	}
+	// A shared group may outlast the session, so this is not one of its tasks.
+	go serve()
+}
+
 func (s *Server) read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
 	results := s.backend.Read(ctx, requests)
 	if s.view.Load().GetState().GetRestoring() {
@@ -174,7 +201,7 @@ func (q *readQueue) serveReads() {
 		if requests, requestIDs = q.take(requests[:0], requestIDs[:0]); len(requests) == 0 {
 			return
 		}
-		results := server.read(conn.Context(), requests)
+		results := server.readGroup(conn.Context(), requests)
 		var bufferedBytes, totalBytes, totalCost int64
 		for index, result := range results {
 			size := q.session.writeResult(requestIDs[index], requests[index], result)

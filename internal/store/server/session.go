@@ -42,6 +42,8 @@ type session struct {
 	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
 	loop       *receiveLoop
 	sharedCost atomic.Int64
+	// missCount is the number of reads in serveMiss.
+	missCount atomic.Int32
 
 	// decoder and transaction validate entries on the receiving goroutine.
 	decoder     txn.Decoder

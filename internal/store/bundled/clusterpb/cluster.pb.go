@@ -131,7 +131,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type ExportRequest_Kind int32
@@ -185,7 +185,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -2014,8 +2014,11 @@ func (x *Vote) GetVoters() []string {
 
 // ShardReads are requests that each lie within one shard. They may have both version and min_sequence.
 type ShardReads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*pb.ReadRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*pb.ReadRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// If not zero, the reply may have CACHE_MISS for requests without is_memory_only. A second reply with this
+	// request ID then has their results.
+	MissReplyId   uint64 `protobuf:"varint,2,opt,name=miss_reply_id,json=missReplyId,proto3" json:"miss_reply_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2060,181 @@ func (x *ShardReads) GetRequests() []*pb.ReadRequest {
 	return nil
 }
 
+func (x *ShardReads) GetMissReplyId() uint64 {
+	if x != nil {
+		return x.MissReplyId
+	}
+	return 0
+}
+
+// SharedRanges is rows that a copy has loaded from its disk, as they are after the batch with sequence.
+type SharedRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Ranges        []*SharedRange         `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedRanges) Reset() {
+	*x = SharedRanges{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedRanges) ProtoMessage() {}
+
+func (x *SharedRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedRanges.ProtoReflect.Descriptor instead.
+func (*SharedRanges) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SharedRanges) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SharedRanges) GetRanges() []*SharedRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// SharedRange is all rows in [start, end), in key order.
+type SharedRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Rows          []*pb.Row              `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedRange) Reset() {
+	*x = SharedRange{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedRange) ProtoMessage() {}
+
+func (x *SharedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedRange.ProtoReflect.Descriptor instead.
+func (*SharedRange) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SharedRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SharedRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SharedRange) GetRows() []*pb.Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// CachePage is a page of a store's cache list.
+type CachePage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []byte                 `protobuf:"bytes,1,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	// Empty after the last page.
+	NextStart     []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachePage) Reset() {
+	*x = CachePage{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachePage) ProtoMessage() {}
+
+func (x *CachePage) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachePage.ProtoReflect.Descriptor instead.
+func (*CachePage) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CachePage) GetRanges() []byte {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *CachePage) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
 type ShardResults struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*pb.ReadResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -2066,7 +2244,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2256,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2269,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2116,7 +2294,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2306,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2319,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2199,7 +2377,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2389,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2402,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -2286,7 +2464,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2476,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2489,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -2336,7 +2514,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2526,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2539,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -2416,7 +2594,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2606,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2619,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -2469,7 +2647,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2659,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2672,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -2559,7 +2737,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2749,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2762,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -2766,10 +2944,22 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04Vote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
 	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"D\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"h\n" +
 	"\n" +
 	"ShardReads\x126\n" +
-	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\"C\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\x12\"\n" +
+	"\rmiss_reply_id\x18\x02 \x01(\x04R\vmissReplyId\"a\n" +
+	"\fSharedRanges\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1d.seqkv.cluster.v1.SharedRangeR\x06ranges\"]\n" +
+	"\vSharedRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12&\n" +
+	"\x04rows\x18\x03 \x03(\v2\x12.seqkv.wire.v1.RowR\x04rows\"B\n" +
+	"\tCachePage\x12\x16\n" +
+	"\x06ranges\x18\x01 \x01(\fR\x06ranges\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\"C\n" +
 	"\fShardResults\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xa3\x02\n" +
 	"\rStreamRequest\x128\n" +
@@ -2844,7 +3034,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -2873,18 +3063,22 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*Head)(nil),            // 24: seqkv.cluster.v1.Head
 	(*Vote)(nil),            // 25: seqkv.cluster.v1.Vote
 	(*ShardReads)(nil),      // 26: seqkv.cluster.v1.ShardReads
-	(*ShardResults)(nil),    // 27: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 28: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 29: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 30: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 31: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 32: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 33: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 34: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 35: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 36: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 37: seqkv.wire.v1.ReadRequest
-	(*pb.ReadResult)(nil),   // 38: seqkv.wire.v1.ReadResult
+	(*SharedRanges)(nil),    // 27: seqkv.cluster.v1.SharedRanges
+	(*SharedRange)(nil),     // 28: seqkv.cluster.v1.SharedRange
+	(*CachePage)(nil),       // 29: seqkv.cluster.v1.CachePage
+	(*ShardResults)(nil),    // 30: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 31: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 32: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 33: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 34: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 35: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 36: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 37: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 38: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 39: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 40: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 41: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 42: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -2894,7 +3088,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	35, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	38, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -2907,7 +3101,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
 	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	8,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	35, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	38, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
@@ -2917,24 +3111,26 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 27: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
 	13, // 28: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	20, // 29: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	36, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	35, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	39, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	38, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
 	24, // 32: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	37, // 33: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	38, // 34: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 35: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 36: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 37: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 38: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 39: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 40: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 41: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	17, // 42: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	40, // 33: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	28, // 34: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	41, // 35: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	42, // 36: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 37: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 38: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 39: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 40: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 41: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 42: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 43: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	17, // 44: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -2943,15 +3139,15 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 		return
 	}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,9 @@ import (
 // is the same in the base and in every snapshot.
 type baseSnapshot struct {
 	stamp rowcache.Stamp
-	data  *pebble.Snapshot
+	// sequence is that of the last batch in the checkpoint.
+	sequence uint64
+	data     *pebble.Snapshot
 }
 
 // advanceBase makes next the base, unless a concurrent call has installed a later one.
@@ -38,6 +40,11 @@ type storedReader struct {
 	base              *baseSnapshot
 	lower, upper      []byte
 	ignoresTombstones bool
+	// isSequential is set for ascending ranges that are close to each other. Each change of the prefix filter
+	// would discard the blocks that the iterator has read.
+	isSequential bool
+	// filter is that of the iterator, if its prefix is not empty.
+	filter prefixFilter
 }
 
 func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, error) {
@@ -58,6 +65,25 @@ func (e *Engine) openBase(space keyspace) (*storedReader, error) {
 
 func (r *storedReader) close() { _ = r.iterator.Close() }
 
+// applyBounds limits the iterator to [r.lower, r.upper), and to the tables that may have keys there.
+func (r *storedReader) applyBounds() {
+	var prefix []byte
+	if r.keyspace == rowKeyspace && !r.isSequential {
+		prefix = findFilteredPrefix(r.lower, r.upper)
+	}
+	if bytes.Equal(prefix, r.filter.prefix) {
+		r.iterator.SetBounds(r.lower, r.upper)
+		return
+	}
+	r.filter.prefix = append(r.filter.prefix[:0], prefix...)
+	options := pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper}
+	if len(prefix) > 0 {
+		// Pebble appends a filter of its own.
+		options.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), &r.filter)
+	}
+	r.iterator.SetOptions(&options)
+}
+
 // iterate calls visit for the rows in [start, end) until it returns false.
 func (r *storedReader) iterate(
 	start, end []byte,
@@ -68,7 +94,7 @@ func (r *storedReader) iterate(
 		return nil
 	}
 	r.lower, r.upper = r.keyspace.appendKey(r.lower[:0], start), r.keyspace.appendEnd(r.upper[:0], end)
-	r.iterator.SetBounds(r.lower, r.upper)
+	r.applyBounds()
 	first, next := r.iterator.First, r.iterator.Next
 	if reverse {
 		first, next = r.iterator.Last, r.iterator.Prev
@@ -103,16 +129,27 @@ func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
 	r.engine.reportTombstones(getKeyInRun(key, start, end, reverse), tombstonesInPebble)
 }
 
-// get returns versionAbsent for a missing key. The value is valid until the next call.
+// get returns VersionAbsent for a missing key. The value is valid until the next call.
 func (r *storedReader) get(key []byte) (version uint64, value []byte, err error) {
 	r.lower = r.keyspace.appendKey(r.lower[:0], key)
 	// The bounds keep Pebble from opening the next table of each level that has none for key.
 	r.upper = append(append(r.upper[:0], r.lower...), 0)
-	r.iterator.SetBounds(r.lower, r.upper)
+	r.applyBounds()
 	if !r.iterator.SeekPrefixGE(r.lower) {
 		return rowcache.VersionAbsent, nil, r.iterator.Error()
 	}
 	return decodeStoredValue(r.iterator.Value())
+}
+
+// readKey fills w with key alone.
+func (r *storedReader) readKey(w *rowcache.Window, key []byte) error {
+	w.Reset()
+	w.Start, w.End = key, rowcache.GetSuccessor(key)
+	version, value, err := r.get(key)
+	if version != rowcache.VersionAbsent {
+		w.Append(key, value, version)
+	}
+	return err
 }
 
 // readWindow fills w from one end of [start, end). It stops after maxRows rows or once it has

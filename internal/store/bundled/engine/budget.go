@@ -21,7 +21,7 @@ const (
 
 // Thresholds in percent of the page pool's budget. Above 100, writes wait.
 const (
-	// warmPercent leaves room for history when the cache is warmed.
+	// warmPercent leaves room for history when rows are loaded that may not be in use.
 	warmPercent = 70
 	// Eviction runs from evictionStartPercent down to evictionStopPercent.
 	evictionStopPercent  = 88

@@ -196,7 +196,7 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		return e.reportError(err)
 	}
 	e.durableStamp = s.stamp
-	checkpoint, h := &baseSnapshot{stamp: s.stamp, data: e.db.NewSnapshot()}, &e.history
+	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, data: e.db.NewSnapshot()}, &e.history
 	h.mutex.Lock()
 	h.durable, h.dirtySince = s.Position, s.supersededAt
 	isOldest := s == h.snapshots[0]
@@ -213,5 +213,6 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		e.options.Logger.Error("storage could not remove expired outcomes and will retry", "error", e.reportError(err))
 	}
 	wakeup.Notify(e.metricsSignal)
+	wakeup.Notify(e.cacheListSignal)
 	return nil
 }

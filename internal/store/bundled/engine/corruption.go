@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -61,7 +62,8 @@ func (f *pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil || !strings.HasSuffix(name, tableFileSuffix) {
 		return file, err
 	}
-	return &tableFile{File: file, path: name, engine: f.engine}, nil
+	isRandom := slices.Contains(options, vfs.RandomReadsOption)
+	return &tableFile{File: file, path: name, engine: f.engine, isRandom: isRandom}, nil
 }
 
 // tableFile is a table file that is open for reading.
@@ -69,6 +71,8 @@ type tableFile struct {
 	vfs.File
 	path   string
 	engine *Engine
+	// isRandom is false for the files from which compactions and scrubs read their blocks in order.
+	isRandom bool
 }
 
 func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
@@ -77,6 +81,9 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	// engine is known to be corrupt, it reads no table file.
 	if first := f.engine.corruption.Load(); first != nil {
 		return 0, *first
+	}
+	if f.isRandom {
+		tableReadCounter.Inc()
 	}
 	failures, address := &f.engine.readFailures, blockAddress{path: f.path, offset: offset}
 	length, err := f.File.ReadAt(data, offset)

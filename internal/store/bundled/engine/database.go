@@ -71,6 +71,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		MaxOpenFiles:               getMaxOpenTables(platform.GetOpenFileLimit()),
 		MaxManifestFileSize:        maxManifestBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{e.newPrefixCollector},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = e.reportError(newDamageError(info.Path, info.Details))

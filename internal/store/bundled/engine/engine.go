@@ -57,6 +57,8 @@ type Options struct {
 	tableBytes uint64
 	// isUnpaced lets benchmarks write at the speed of the disk.
 	isUnpaced bool
+	// hasAllFilters gives the small tables of tests a prefix filter.
+	hasAllFilters bool
 }
 
 func (o *Options) getTableBytes() uint64 { return cmp.Or(o.tableBytes, defaultTableBytes) }
@@ -69,7 +71,8 @@ type table struct {
 
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
-	isWarming, isDiskFull atomic.Bool
+	// isOpen is set once Pebble and the history exist.
+	isOpen, isWarming, isDiskFull atomic.Bool
 
 	options Options
 	// lifetime ends when Close is called.
@@ -84,6 +87,10 @@ type Engine struct {
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
 	missLimiter   *semaphore.Weighted
+	loads         loadSet
+	loadedRanges  chan txn.Range
+	// cacheListMutex is held while the cache list is saved.
+	cacheListMutex sync.Mutex
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
 	// isExcising is set while a repair removes a span.
@@ -107,7 +114,7 @@ type Engine struct {
 	// stagedFileCount names the files for ingestion.
 	stagedFileCount atomic.Int64
 
-	evictionSignal, checkpointSignal, metricsSignal, compactionSignal chan struct{}
+	evictionSignal, checkpointSignal, metricsSignal, compactionSignal, cacheListSignal chan struct{}
 
 	tombstoneHints chan tombstoneHint
 
@@ -147,6 +154,7 @@ func Open(options Options) (*Engine, error) {
 		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1),
 		metricsSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
 		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints), missLimiter: newMissLimiter(),
+		cacheListSignal: make(chan struct{}, 1), loadedRanges: make(chan txn.Range, maxLoadedRanges),
 	}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(); err != nil {
@@ -170,8 +178,9 @@ func (e *Engine) open() error {
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.history.exportHorizons = map[*Export]int64{}
 	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))
-	e.base.Store(&baseSnapshot{data: e.db.NewSnapshot()})
+	e.base.Store(&baseSnapshot{sequence: position.Sequence, data: e.db.NewSnapshot()})
 	budgetGauge.Set(float64(e.poolBytes))
+	e.isOpen.Store(true)
 	e.users.Go(e.runCheckpoints)
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
@@ -181,11 +190,20 @@ func (e *Engine) open() error {
 	if hasCheckpoint {
 		warmingGauge.Inc()
 		e.isWarming.Store(true)
-		e.users.Go(func() {
-			defer e.shrinkBlockCache()()
-			e.warmCache()
-		})
+		e.users.Go(e.warmCache)
 	}
+	e.users.Go(e.runCacheListSaves)
+	return nil
+}
+
+// addUser keeps the engine open until e.users.Done is called.
+func (e *Engine) addUser() error {
+	e.history.mutex.Lock()
+	defer e.history.mutex.Unlock()
+	if e.history.isClosed {
+		return ErrClosed
+	}
+	e.users.Add(1)
 	return nil
 }
 

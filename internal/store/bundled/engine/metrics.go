@@ -26,6 +26,9 @@ func newHistogram(name, help string, buckets []float64) prometheus.Histogram {
 var (
 	cacheHitCounter          = newCounter("cache_hits_total", "Keys and scans answered from memory.")
 	cacheMissCounter         = newCounter("cache_misses_total", "Keys and scans that read Pebble.")
+	sharedRangeCounter       = newCounter("shared_ranges_total", "Ranges cached from another copy's read of its disk.")
+	diskLoadCounter          = newCounter("loads_total", "Ranges and single keys that reads loaded from Pebble.")
+	tableReadCounter         = newCounter("table_reads_total", "Reads of table files, except sequential ones of compactions.")
 	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints and imports.")
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
 	importTableCounter       = newCounter("import_tables_total", "Tables that imports wrote, bypassing memory.")
@@ -74,14 +77,6 @@ func getCheckpointAgeSeconds() (seconds float64) {
 		seconds = max(seconds, key.(*Engine).history.getCheckpointAge().Seconds())
 	}
 	return seconds
-}
-
-func countLookup(isMiss bool) {
-	if isMiss {
-		cacheMissCounter.Inc()
-	} else {
-		cacheHitCounter.Inc()
-	}
 }
 
 // watchDatabase samples Pebble after each change of its files. Pebble's event callbacks cannot do

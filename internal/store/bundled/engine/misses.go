@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -32,3 +33,20 @@ func (e *Engine) admitMiss() (weight int64) {
 }
 
 func (e *Engine) finishMiss(weight int64) { e.missLimiter.Release(weight) }
+
+// loadSet has the loads in progress, by the start of their range. Each value is a channel that the end closes.
+type loadSet struct{ loads sync.Map }
+
+// startOrWait begins the load from start, and returns the function that ends it. If another read is loading from
+// there, it waits for that instead and returns nil, and the caller reads memory again.
+func (s *loadSet) startOrWait(start []byte) (finish func()) {
+	key, done := string(start), make(chan struct{})
+	if running, isRunning := s.loads.LoadOrStore(key, done); isRunning {
+		<-running.(chan struct{})
+		return nil
+	}
+	return func() {
+		s.loads.Delete(key)
+		close(done)
+	}
+}

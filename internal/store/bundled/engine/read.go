@@ -42,7 +42,7 @@ type reader struct {
 	misses                    []miss
 	sortedMisses              []*miss
 	valueBytes, maxValueBytes int
-	summarize                 bool
+	summarize, isMemoryOnly   bool
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -68,7 +68,7 @@ func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult
 		result.Sequence = s.Sequence
 	}
 	r := readerPool.Get().(*reader)
-	r.engine, r.snapshot = e, s
+	r.engine, r.snapshot, r.isMemoryOnly = e, s, request.IsMemoryOnly
 	err := r.read(request, result)
 	bufferBytes := max(cap(r.values), cap(r.loadedValues))
 	if max(bufferBytes, r.scanner.Result.GetCapacity(), r.scanner.window.GetCapacity()) <= maxPooledBytes {
@@ -110,6 +110,7 @@ func validateRequest(request *pb.ReadRequest) error {
 
 func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error) {
 	if request.ExpiryScan != nil {
+		r.scanner.isMemoryOnly = false
 		return r.scanDeadlines(request.ExpiryScan, result)
 	}
 	if len(request.Keys) > 0 {
@@ -126,7 +127,7 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 	}
 	if scan, s := request.Scan, &r.scanner; scan != nil {
 		s.configure(r.engine.rows, r.snapshot.stamp, int(scan.Limit), store.GetByteLimit(request, txn.MaxScanBytes))
-		s.Reverse, s.IsCached = scan.Reverse, true
+		s.Reverse, s.IsCached, s.isMemoryOnly = scan.Reverse, true, request.IsMemoryOnly
 		s.Prefetch(scan.Start)
 		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
 		result.Rows, result.More = s.Result.CloneRows(), s.HasMore
@@ -162,6 +163,9 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 		return !r.isTooLarge()
 	})
 	if t.keyspace == rowKeyspace {
+		if len(r.misses) > 0 && r.isMemoryOnly {
+			return nil, store.ErrCacheMiss
+		}
 		cacheHitCounter.Add(float64(len(keys) - len(r.misses)))
 		if len(r.misses) > 0 {
 			cacheMissCounter.Add(float64(len(r.misses)))
@@ -213,24 +217,8 @@ func (r *reader) loadMisses(t table) error {
 	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
 	for misses := r.sortedMisses; len(misses) > 0; {
 		siblingCount, prefix := countSiblings(misses)
-		w := &r.scanner.window
-		w.End = nil
-		if siblingCount > 1 && t.keyspace == rowKeyspace {
-			if err := r.loadSiblings(stored, prefix); err != nil {
-				return err
-			}
-		}
-		for _, m := range misses[:siblingCount] {
-			if r.isTooLarge() {
-				return nil
-			}
-			version, value, err := r.loadRow(stored, m.key)
-			if err != nil {
-				return err
-			}
-			start := len(r.loadedValues)
-			r.loadedValues = r.appendRecord(r.loadedValues, version, value)
-			m.record = r.loadedValues[start:]
+		if err := r.loadSiblings(stored, misses[:siblingCount], prefix); err != nil {
+			return err
 		}
 		misses = misses[siblingCount:]
 	}
@@ -250,33 +238,71 @@ func countSiblings(misses []*miss) (count int, prefix []byte) {
 	return count, prefix
 }
 
-// loadSiblings reads the rows with prefix into the window, and caches them if they all fit.
-func (r *reader) loadSiblings(stored *storedReader, prefix []byte) error {
+// loadSiblings sets the records of siblings, whose common prefix is prefix.
+func (r *reader) loadSiblings(stored *storedReader, siblings []*miss, prefix []byte) error {
+	w := &r.scanner.window
+	w.End = nil
+	if stored.keyspace == rowKeyspace {
+		if finishLoad := r.engine.loads.startOrWait(prefix); finishLoad == nil {
+			siblings = slices.DeleteFunc(siblings, r.readCachedMiss)
+		} else {
+			defer finishLoad()
+		}
+		if len(siblings) > 1 {
+			if err := r.loadPrefix(stored, prefix); err != nil {
+				return err
+			}
+		}
+	}
+	for _, m := range siblings {
+		if r.isTooLarge() {
+			return nil
+		}
+		if rowcache.IsBelow(m.key, w.Start) || !rowcache.IsBelow(m.key, w.End) {
+			if err := stored.readKey(w, m.key); err != nil {
+				return err
+			}
+			if stored.keyspace == rowKeyspace {
+				r.engine.cacheMiss(stored.base, w)
+			}
+		}
+		index, isFound := sort.Find(w.GetRowCount(), func(index int) int { return bytes.Compare(m.key, w.GetKey(index)) })
+		if isFound {
+			r.setRecord(m, w.GetVersion(index), w.GetValue(index))
+		} else {
+			r.setRecord(m, rowcache.VersionAbsent, nil)
+		}
+	}
+	return nil
+}
+
+func (r *reader) setRecord(m *miss, version uint64, value []byte) {
+	start := len(r.loadedValues)
+	r.loadedValues = r.appendRecord(r.loadedValues, version, value)
+	m.record = r.loadedValues[start:]
+}
+
+// readCachedMiss sets the record of m if another read has cached its row, and reports whether it did.
+func (r *reader) readCachedMiss(m *miss) bool {
+	r.keyReader.ReadKeys(r.engine.rows.Table, r.snapshot.stamp, [][]byte{m.key}, func(_, value []byte, version uint64) bool {
+		if version != rowcache.VersionUncached && !r.isTooLarge() {
+			r.setRecord(m, version, value)
+		}
+		return true
+	})
+	return m.record != nil
+}
+
+// loadPrefix reads the first rows with prefix into the window, and caches them if they are all.
+func (r *reader) loadPrefix(stored *storedReader, prefix []byte) error {
 	w, end := &r.scanner.window, rowcache.NormalizeEnd(txn.PrefixRange(prefix).End)
 	if err := stored.readWindow(w, prefix, end, false, maxSiblingRows, maxSiblingBytes); err != nil {
 		return err
 	}
-	if !bytes.Equal(w.End, end) {
+	if bytes.Equal(w.End, end) {
+		r.engine.cacheMiss(stored.base, w)
+	} else {
 		w.End = nil
-		return nil
 	}
-	r.engine.populateWindow(stored.base, w, true)
 	return nil
-}
-
-// loadRow reads key from the window if that is set, and otherwise from stored.
-func (r *reader) loadRow(stored *storedReader, key []byte) (version uint64, value []byte, err error) {
-	if w := &r.scanner.window; w.End != nil {
-		if index, isFound := sort.Find(
-			w.GetRowCount(),
-			func(index int) int { return bytes.Compare(key, w.GetKey(index)) },
-		); isFound {
-			return w.GetVersion(index), w.GetValue(index), nil
-		}
-		return rowcache.VersionAbsent, nil, nil
-	}
-	if version, value, err = stored.get(key); err == nil && stored.keyspace == rowKeyspace {
-		r.engine.populateRow(stored.base, key, version, value)
-	}
-	return version, value, err
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -23,6 +24,8 @@ type scanner struct {
 	// isMerging is set for the scans of a merge of tombstones. If they reported the run again, a merge that
 	// changes nothing would repeat without end.
 	isMerging bool
+	// isMemoryOnly makes a scan fail with store.ErrCacheMiss instead of reading the base.
+	isMemoryOnly bool
 }
 
 // configure sets the table and the snapshot that s reads, and the limits of its result.
@@ -52,32 +55,49 @@ func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
 		boundary, isComplete := s.ScanCached(start, end)
 		if isComplete {
 			break
+		} else if s.isMemoryOnly {
+			return store.ErrCacheMiss
 		}
 		if s.Reverse {
 			end = boundary
 		} else {
 			start = boundary
 		}
-		if err := e.mergeWindow(s, start, end); err != nil {
+		switch isMerged, err := e.loadWindow(s, start, end, !isMiss); {
+		case err != nil:
 			return err
-		}
-		if s.Reverse {
+		case isMerged && s.Reverse:
 			end = s.window.Start
-		} else {
+		case isMerged:
 			start = s.window.End
 		}
 		isMiss = true
 	}
-	if s.IsCached {
-		countLookup(isMiss)
+	if s.IsCached && isMiss {
+		cacheMissCounter.Inc()
+	} else if s.IsCached {
+		cacheHitCounter.Inc()
 	}
 	return nil
 }
 
-func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
+// loadWindow is mergeWindow within the limits of clients' reads. With mayWait it may instead wait for another
+// read of the range, and return false.
+func (e *Engine) loadWindow(s *scanner, start, end []byte, mayWait bool) (isMerged bool, err error) {
 	if s.IsCached {
 		defer e.finishMiss(e.admitMiss())
+		if mayWait {
+			finishLoad := e.loads.startOrWait(start)
+			if finishLoad == nil {
+				return false, nil
+			}
+			defer finishLoad()
+		}
 	}
+	return true, e.mergeWindow(s, start, end)
+}
+
+func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 	for {
 		reader, err := e.openBase(s.keyspace)
 		if err != nil {
@@ -99,7 +119,7 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 			if s.Reverse {
 				s.window.Reverse()
 			}
-			e.populateWindow(reader.base, &s.window, true)
+			e.cacheMiss(reader.base, &s.window)
 		}
 		return nil
 	}

@@ -1,12 +1,14 @@
 package router
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
@@ -73,50 +75,103 @@ func (f *forwarder) sendQueuedCalls() {
 	f.sendCalls(calls)
 }
 
-// sendCalls sends calls in one frame.
+// sendCalls sends calls in one frame. The peer answers the requests that need its disk in a second reply, for which
+// only their calls wait.
 func (f *forwarder) sendCalls(calls []*partCall) {
 	caller := f.peer.GetLink(membership.LinkRead)
 	if caller == nil {
-		returnCalls(calls, nil, errNoCopyAnswered)
+		failCalls(calls, errNoCopyAnswered)
 		return
 	}
-	var requests []*pb.ReadRequest
+	shared := &sharedFrame{caller: caller, calls: calls}
+	reads := &clusterpb.ShardReads{}
 	for _, call := range calls {
-		requests = append(requests, call.requests...)
+		reads.Requests = append(reads.Requests, call.requests...)
+	}
+	if len(reads.Requests) > 1 {
+		reads.MissReplyId = caller.ExpectReply(shared.receiveMisses)
 	}
 	start := time.Now()
-	caller.Start(
-		wire.Frame{Type: transport.TypeRead},
-		&clusterpb.ShardReads{Requests: requests},
-		func(frame wire.Frame, err error) {
-			var reply clusterpb.ShardResults
-			if err == nil {
-				err = caller.Parse(frame, &reply)
-			}
-			if err == nil && len(reply.Results) != len(requests) {
-				err = caller.ReportMalformed(
-					frame,
-					txn.ErrMalformed.Withf("%d results for %d requests", len(reply.Results), len(requests)),
-				)
-			}
-			// Only the link's receiving goroutine gets here without an error.
-			if latency := time.Since(start); err == nil {
-				forwardDuration.Observe(latency.Seconds())
-				f.readLatency.Add((int64(min(latency, busyHedgeDelay)) - f.readLatency.Load()) / 64)
-			}
-			returnCalls(calls, reply.Results, err)
-		},
-	)
+	caller.Start(wire.Frame{Type: transport.TypeRead}, reads, func(frame wire.Frame, err error) {
+		results, err := shared.parseResults(frame, err, len(reads.Requests))
+		// Only the link's receiving goroutine gets here without an error.
+		if latency := time.Since(start); err == nil {
+			forwardDuration.Observe(latency.Seconds())
+			f.readLatency.Add((int64(min(latency, busyHedgeDelay)) - f.readLatency.Load()) / 64)
+		}
+		shared.receiveHits(results, err, reads.MissReplyId)
+	})
 	caller.Flush()
 }
 
-// returnCalls gives each of calls err, or else its share of results.
-func returnCalls(calls []*partCall, results []*pb.ReadResult, err error) {
+// sharedFrame is the calls that wait for the replies to one frame.
+type sharedFrame struct {
+	caller *wire.Caller
+	// mutex orders the two callbacks, which a closing link calls in any order.
+	mutex sync.Mutex
+	calls []*partCall
+	// misses points at the results of calls that the second reply has, in its order.
+	misses []**pb.ReadResult
+}
+
+func (s *sharedFrame) parseResults(frame wire.Frame, err error, expectedCount int) ([]*pb.ReadResult, error) {
+	var reply clusterpb.ShardResults
+	if err == nil {
+		err = s.caller.Parse(frame, &reply)
+	}
+	if err == nil && len(reply.Results) != expectedCount {
+		err = s.caller.ReportMalformed(frame,
+			txn.ErrMalformed.Withf("%d results for %d requests", len(reply.Results), expectedCount))
+	}
+	return reply.Results, err
+}
+
+// receiveHits returns the calls that the first reply completes.
+func (s *sharedFrame) receiveHits(results []*pb.ReadResult, err error, missReplyID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		failCalls(s.calls, err)
+		s.calls = nil
+	}
+	s.calls = slices.DeleteFunc(s.calls, func(call *partCall) bool {
+		missCount := len(s.misses)
+		call.results, results = results[:len(call.requests)], results[len(call.requests):]
+		for index, result := range call.results {
+			if store.IsCacheMiss(result) && !call.requests[index].IsMemoryOnly {
+				s.misses = append(s.misses, &call.results[index])
+			}
+		}
+		if len(s.misses) == missCount {
+			call.returned <- call
+		}
+		return len(s.misses) == missCount
+	})
+	if len(s.calls) == 0 && missReplyID != 0 {
+		s.caller.Forget(missReplyID)
+	}
+}
+
+// receiveMisses returns the remaining calls.
+func (s *sharedFrame) receiveMisses(frame wire.Frame, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if results, err := s.parseResults(frame, err, len(s.misses)); err != nil {
+		failCalls(s.calls, err)
+	} else {
+		for index, result := range results {
+			*s.misses[index] = result
+		}
+		for _, call := range s.calls {
+			call.returned <- call
+		}
+	}
+	s.calls = nil
+}
+
+func failCalls(calls []*partCall, err error) {
 	for _, call := range calls {
 		call.err = err
-		if err == nil {
-			call.results, results = results[:len(call.requests)], results[len(call.requests):]
-		}
 		call.returned <- call
 	}
 }

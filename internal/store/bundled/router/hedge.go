@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -15,8 +16,7 @@ import (
 
 const (
 	// silentHedgeDelay is the wait after which a part goes to another copy if its peer has sent
-	// nothing at all, and busyHedgeDelay the wait in any case. The second is long so that hedges
-	// do not add to an overload.
+	// nothing at all, and busyHedgeDelay the wait in any case, within the budget.
 	silentHedgeDelay = 25 * time.Millisecond
 	// silentHedgeFactor raises silentHedgeDelay to a multiple of the peer's usual latency.
 	silentHedgeFactor = 4
@@ -24,7 +24,29 @@ const (
 	// partTimeout is a last resort. A copy that is behind fails within transport.ReadTimeout and a silent
 	// peer within linkTimeout, so a longer call is producing a large result.
 	partTimeout = 30 * time.Second
+	// Of partsPerHedge parts, one may be hedged for a busy copy, and maxSavedHedges can be saved up. More would
+	// add to an overload, in which every copy is busy.
+	partsPerHedge  = 20
+	maxSavedHedges = 1000
 )
+
+// hedgeBudget counts the parts that have been sent. Its zero value has maxSavedHedges.
+type hedgeBudget struct{ missingPartCount atomic.Int64 }
+
+func (b *hedgeBudget) addParts(partCount int) {
+	if b.missingPartCount.Load() > 0 {
+		b.missingPartCount.Add(-int64(partCount))
+	}
+}
+
+// takeHedges reports whether partCount parts may be hedged, and charges them if so.
+func (b *hedgeBudget) takeHedges(partCount int) bool {
+	if b.missingPartCount.Load() >= maxSavedHedges*partsPerHedge {
+		return false
+	}
+	b.missingPartCount.Add(int64(partCount) * partsPerHedge)
+	return true
+}
 
 var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
 
@@ -63,6 +85,7 @@ type partCall struct {
 // partExecution reads parts from the first copies that answer.
 type partExecution struct {
 	shards         LocalShards
+	budget         *hedgeBudget
 	ctx            context.Context
 	table          *routingTable
 	calls          []*partCall
@@ -78,11 +101,13 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 	}
 	e := &partExecution{
 		shards:         r.config.Shards,
+		budget:         &r.hedges,
 		ctx:            ctx,
 		table:          table,
 		returned:       make(chan *partCall, maxCallCount),
 		remainingCount: len(parts),
 	}
+	r.hedges.addParts(len(parts))
 	e.sendParts(parts)
 	timer := time.NewTimer(silentHedgeDelay)
 	defer timer.Stop()
@@ -116,9 +141,7 @@ func isDamaged(result *pb.ReadResult) bool {
 func (e *partExecution) selectCopy(part *readPart, now time.Time) (target *membership.Peer, isFound bool) {
 	selected := -1
 	copies := e.table.copies[part.shard]
-	first := e.table.drawFirstCopy(part.shard)
-	for offset := range copies {
-		index := (first + offset) % len(copies)
+	for index := range copies {
 		if part.triedCopies&(1<<index) != 0 {
 			continue
 		}
@@ -217,7 +240,7 @@ func (e *partExecution) hedgeCalls() {
 		if isSilent {
 			call.target.MarkSuspect()
 		}
-		if isSilent || age >= busyHedgeDelay {
+		if isSilent || (age >= busyHedgeDelay && e.budget.takeHedges(len(call.parts))) {
 			call.isSettled = true
 			e.sendParts(call.parts)
 		}

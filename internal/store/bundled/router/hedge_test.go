@@ -28,10 +28,22 @@ func TestDamageIsFinalOnlyIfEveryCopyReportsIt(t *testing.T) {
 		layout := &clusterpb.Topology{Shards: []*clusterpb.Shard{{Placement: &clusterpb.Placement{Members: members}}}}
 		table := &routingTable{
 			View: &membership.View{Topology: layout}, copies: [][]*membership.Peer{{nil}},
-			firstCopyShares: []float64{1},
 		}
 		part := &readPart{request: &pb.ReadRequest{}}
 		(&Router{config: Config{Shards: damagedShards{}}}).executeParts(t.Context(), table, []*readPart{part})
 		require.ErrorIs(t, wire.DecodeError(part.result.Error), expected, "members %q", members)
 	}
+}
+
+func TestHedgesOfBusyCopiesAreAShareOfAllParts(t *testing.T) {
+	var budget hedgeBudget
+	const partCount = 1_000_000
+	hedgeCount := 0
+	for range partCount {
+		budget.addParts(1)
+		if budget.takeHedges(1) {
+			hedgeCount++
+		}
+	}
+	require.InDelta(t, maxSavedHedges+partCount/partsPerHedge, hedgeCount, 1)
 }

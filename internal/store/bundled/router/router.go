@@ -45,6 +45,7 @@ type Router struct {
 	renewals renewalTimes
 	table    atomic.Pointer[routingTable]
 	latency  latencyMeter
+	hedges   hedgeBudget
 }
 
 // New returns a Router for the current view of config.Cluster.

@@ -89,7 +89,9 @@ func (s *Speculation) Confirm(ctx context.Context, fresh partition.Head, results
 	}
 	for offset, read := range s.reads {
 		read.mergeParts()
-		if read.result.Error == nil && !slices.ContainsFunc(read.parts, isStale) {
+		if store.IsCacheMiss(read.result) {
+			results[s.indexes[offset]] = read.result
+		} else if read.result.Error == nil && !slices.ContainsFunc(read.parts, isStale) {
 			read.result.Version, read.result.Sequence = fresh.Version, fresh.Sequence
 			results[s.indexes[offset]] = read.result
 		} else {

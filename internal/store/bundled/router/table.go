@@ -19,8 +19,6 @@ type routingTable struct {
 	shards topology.ExtentSet
 	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
 	copies [][]*membership.Peer
-	// firstCopyShares has, per shard, the share of reads that start with the first copy.
-	firstCopyShares []float64
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
 	// isCoalescing reports that some shard is read from a peer whose requests share frames.
@@ -46,7 +44,6 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	for _, assignment := range view.Topology.Shards {
 		copies := r.orderCopies(assignment)
 		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
-		r.firstCopyShares = append(r.firstCopyShares, r.getFirstCopyShare(assignment, copies))
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
 		r.isCoalescing = r.isCoalescing ||
 			(len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)

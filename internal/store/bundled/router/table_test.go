@@ -53,19 +53,6 @@ func TestReadsLeaveSlowLocalStorageWhileItLags(t *testing.T) {
 	require.Nil(t, r.orderCopies(assignment)[2])
 }
 
-func TestImportedCopyGetsReadsGradually(t *testing.T) {
-	r, assignment := newTestTable()
-	copies, report := r.orderCopies(assignment), r.Reports["d"]
-	require.InDelta(t, 1, r.getFirstCopyShare(assignment, copies), 0)
-	report.Extents[0].FromSequence, report.Extents[0].FromVersion = 100, 5
-	for batchCount, expected := range map[uint64]float64{0: 0, warmUpBatches / 4: 0.25, 2 * warmUpBatches: 1} {
-		report.AppliedSequence = 100 + batchCount
-		require.InDelta(t, expected, r.getFirstCopyShare(assignment, copies), 0.001)
-	}
-	report.AppliedSequence, r.Reports["e"].Readiness = 100, clusterpb.Readiness_READINESS_WARMING
-	require.InDelta(t, 1, r.getFirstCopyShare(assignment, copies), 0)
-}
-
 func TestReadsPreferWarmCopies(t *testing.T) {
 	assignment := &clusterpb.Shard{
 		Extent:    &clusterpb.Extent{},

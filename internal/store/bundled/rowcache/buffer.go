@@ -92,3 +92,8 @@ type Window struct {
 
 // Reverse reverses the order of the rows. No row may be added afterwards.
 func (w *Window) Reverse() { slices.Reverse(w.rows) }
+
+// HasOneKey reports whether Start is the only key in the range of w.
+func (w *Window) HasOneKey() bool {
+	return len(w.End) == len(w.Start)+1 && w.End[len(w.Start)] == 0 && bytes.HasPrefix(w.End, w.Start)
+}

@@ -9,27 +9,37 @@ func fillRow(c *cursor, key []byte, version uint64, value []byte, accessedFlag u
 	c.store(true, header, key, value)
 }
 
-// PopulateRow caches the state that the base has for key. canPopulate runs under the lock of the key's
-// segment, and must return false once another base has replaced the one that was read.
-func (t *Table) PopulateRow(key []byte, version uint64, value []byte, canPopulate func() bool) {
+// populateKey is PopulateWindow for a window of one key, which needs no row for its end.
+func (t *Table) populateKey(w *Window, accessedFlag uint32, canPopulate func() bool) bool {
 	c := cursor{table: t, stamp: stampLatest}
 	defer c.release()
-	isExact := c.seek(key)
-	switch {
-	case !canPopulate():
-	case isExact && c.getRow().version == VersionUncached:
-		fillRow(&c, key, version, value, flagAccessed)
-	case !isExact && c.getRow().getGap() == gapUncached:
-		header := newRow(version, gapUncached)
-		header.markAccessed()
-		c.store(false, header, key, value)
+	isExact := c.seek(w.Start)
+	if !canPopulate() {
+		return false
 	}
+	var value []byte
+	header := newRow(VersionAbsent, gapUncached)
+	if w.GetRowCount() > 0 {
+		header.version, value = w.GetVersion(0), w.GetValue(0)
+	}
+	switch {
+	case isExact && c.getRow().version == VersionUncached:
+		fillRow(&c, w.Start, header.version, value, accessedFlag)
+	case !isExact && c.getRow().getGap() == gapUncached:
+		header.flagsAndValueLength = accessedFlag
+		c.store(false, header, w.Start, value)
+	}
+	return true
 }
 
-// PopulateWindow caches the rows of w, which is in ascending order, and records that the gaps
-// between them are empty. It reports whether it reached the end of w. canPopulate is as in PopulateRow.
+// PopulateWindow caches the rows of w, which is in ascending order, and records that the gaps between them are
+// empty. It reports whether it reached the end of w. canPopulate runs under the lock of each segment, and must
+// return false once another base has replaced the one that w agrees with.
 func (t *Table) PopulateWindow(w *Window, isAccessed bool, canPopulate func() bool) bool {
 	accessedFlag := getAccessedFlag(isAccessed)
+	if w.HasOneKey() {
+		return t.populateKey(w, accessedFlag, canPopulate)
+	}
 	c := cursor{table: t, stamp: stampLatest}
 	defer c.release()
 	index := 0

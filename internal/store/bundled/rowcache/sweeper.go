@@ -69,8 +69,11 @@ func (w *Sweeper) SweepSegment(policy EvictionPolicy, minDelete Stamp) (freedPag
 		// A merge first lets the segment's leaves be packed together with those of its neighbour.
 		s = w.mergeWithNext(s)
 		w.prefetcher.loadLeaves(w.table.pool, s.leaves[:s.leafCount])
-		// The base is read under the lock: see PopulateRow.
+		// The base is read under the lock: see PopulateWindow.
 		base := w.table.getBaseStamp()
+		if policy == EvictUnaccessed {
+			w.table.shareAccess(s)
+		}
 		if w.isWorthPacking(s, policy, base) {
 			freedPages = w.pack(s, policy, base)
 		}

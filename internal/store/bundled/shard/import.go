@@ -168,6 +168,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 	if err := j.target.Close(d.ctx); err != nil {
 		return err
 	}
+	d.warmCopy(j.extent)
 	d.publishCopies(served, loss)
 	slog.Info("copied shard", "start", string(j.extent.Start), "bytes", j.copiedBytes, "duration", time.Since(start))
 	return nil

@@ -142,6 +142,7 @@ func (m *Manager) getEngineOptions() engine.Options {
 func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner()}
 	defer d.joiner.Close()
+	d.receivedRanges = make(chan *clusterpb.SharedRanges, maxReceivedFrames)
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.cancel(waitlist.ErrClosed)
 	options := m.getEngineOptions()
@@ -174,17 +175,20 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(d.runScrubs)
 	tasks.Go(d.runPinExpiry)
 	tasks.Go(d.runSampling)
+	tasks.Go(d.runSharing)
+	tasks.Go(d.runSharedRangeCaching)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
 	return context.Cause(d.ctx)
 }
 
-// Checkpoint makes the applied batches durable in storage, which shortens the next start.
+// Checkpoint makes the applied batches and the cache list durable in storage, which shortens the next start.
 func (m *Manager) Checkpoint(ctx context.Context) error {
 	data := m.data.Load()
 	if data == nil {
 		return nil
 	}
 	_, err := data.engine.Checkpoint(ctx)
+	data.engine.SaveCacheList()
 	return err
 }

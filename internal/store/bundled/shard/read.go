@@ -3,7 +3,10 @@ package shard
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -17,6 +20,8 @@ import (
 const (
 	// maxPeerReads limits the frames of reads that this process serves for its peers at a time.
 	maxPeerReads = 8192
+	// maxConcurrentMisses limits the reads of one frame that wait for the disk at a time.
+	maxConcurrentMisses = 16
 	// maxResultBytes limits the results in one frame to a peer.
 	maxResultBytes = wire.MaxFrameBytes - 1<<20
 )
@@ -74,26 +79,73 @@ func (d *Store) hasPassedVersion(version uint64) bool {
 	return position.Version > version || (position.Version == version && position.RestoreTime == 0)
 }
 
-// ReadParts serves requests that each lie within one shard and carry a MinSequence.
+// ReadParts serves requests that each lie within one shard and carry a MinSequence. Those that need the disk read
+// it concurrently.
 func (m *Manager) ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
-	results := make([]*pb.ReadResult, len(requests))
-	data, byteCount, timeout := m.data.Load(), 0, transport.ReadTimeout
+	results, missIndexes := m.readMemory(ctx, requests)
+	m.readMisses(ctx, requests, results, missIndexes)
+	return results
+}
+
+// readMemory returns the results of requests, except for those at missIndexes, which have store.ErrCacheMiss.
+func (m *Manager) readMemory(
+	ctx context.Context, requests []*pb.ReadRequest,
+) (results []*pb.ReadResult, missIndexes []int) {
+	results = make([]*pb.ReadResult, len(requests))
+	var limit resultLimit
+	timeout := transport.ReadTimeout
 	for index, request := range requests {
-		if data == nil {
-			results[index] = store.NewFailedResult(errNotHeld)
-			continue
+		isDeferrable := len(requests) > 1 && !request.IsMemoryOnly && store.CanDeferMiss(request)
+		if isDeferrable {
+			// A hedge may be sending request at the same time.
+			request = &pb.ReadRequest{
+				Keys: request.Keys, Scan: request.Scan, Version: request.Version, MinSequence: request.MinSequence,
+				MaxBytes: request.MaxBytes, IsMemoryOnly: true,
+			}
 		}
-		results[index] = data.Read(ctx, request, request.GetMinSequence(), timeout)
-		if results[index].Error != nil {
+		results[index] = limit.checkResult(m.readPart(ctx, request, timeout))
+		if store.IsCacheMiss(results[index]) {
+			if isDeferrable {
+				missIndexes = append(missIndexes, index)
+			}
+		} else if results[index].Error != nil {
 			timeout = 0
 		}
-		if size := results[index].SizeVT(); byteCount+size > maxResultBytes {
-			results[index] = store.NewFailedResult(errTooManyResults)
-		} else {
-			byteCount += size
-		}
 	}
-	return results
+	return results, missIndexes
+}
+
+// readMisses sets the results at missIndexes.
+func (m *Manager) readMisses(ctx context.Context, requests []*pb.ReadRequest, results []*pb.ReadResult, indexes []int) {
+	var limit resultLimit
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentMisses)
+	for _, index := range indexes {
+		group.Go(func() error {
+			results[index] = limit.checkResult(m.readPart(ctx, requests[index], 0))
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func (m *Manager) readPart(ctx context.Context, request *pb.ReadRequest, timeout time.Duration) *pb.ReadResult {
+	data := m.data.Load()
+	if data == nil {
+		return store.NewFailedResult(errNotHeld)
+	}
+	return data.Read(ctx, request, request.GetMinSequence(), timeout)
+}
+
+// resultLimit keeps the results of one frame within maxResultBytes.
+type resultLimit struct{ byteCount atomic.Int64 }
+
+func (l *resultLimit) checkResult(result *pb.ReadResult) *pb.ReadResult {
+	if size := int64(result.SizeVT()); l.byteCount.Add(size) > maxResultBytes {
+		l.byteCount.Add(-size)
+		return store.NewFailedResult(errTooManyResults)
+	}
+	return result
 }
 
 func isLargeRead(request *pb.ReadRequest) bool { return request.MaxBytes > lane.MaxSmallBytes }
@@ -110,12 +162,23 @@ func (m *Manager) ServeReads(conn *wire.Conn, frame wire.Frame) error {
 	}
 	go func() {
 		defer m.peerReadCount.Add(-1)
-		results := &clusterpb.ShardResults{Results: m.ReadParts(conn.Context(), reads.Requests)}
 		send := conn.SendCompressed
 		if slices.ContainsFunc(reads.Requests, isLargeRead) {
 			send = conn.SendLarge
 		}
-		send(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, results)
+		results, missIndexes := m.readMemory(conn.Context(), reads.Requests)
+		replyID := frame.RequestID
+		if len(missIndexes) > 0 && reads.MissReplyId != 0 {
+			send(wire.Frame{Type: wire.TypeReply, RequestID: replyID}, &clusterpb.ShardResults{Results: results})
+			m.readMisses(conn.Context(), reads.Requests, results, missIndexes)
+			for position, index := range missIndexes {
+				results[position] = results[index]
+			}
+			results, replyID = results[:len(missIndexes)], reads.MissReplyId
+		} else {
+			m.readMisses(conn.Context(), reads.Requests, results, missIndexes)
+		}
+		send(wire.Frame{Type: wire.TypeReply, RequestID: replyID}, &clusterpb.ShardResults{Results: results})
 	}()
 	return nil
 }

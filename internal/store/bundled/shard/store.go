@@ -55,6 +55,8 @@ type Store struct {
 	completeSequence atomic.Uint64
 
 	pins pinSet
+	// receivedRanges has the rows that peers have loaded.
+	receivedRanges chan *clusterpb.SharedRanges
 
 	// applyMutex orders batches with changes of copies, and guards joiner.
 	applyMutex sync.Mutex

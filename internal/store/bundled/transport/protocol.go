@@ -15,18 +15,20 @@ const (
 	// TypeSubscribe has no body and is followed by TypeReport frames (Report).
 	TypeSubscribe wire.Type = wire.FirstServiceType + iota
 	TypeReport
-	TypePropose   // ProposeRequest, ProposeResult.
-	TypeBarrier   // None, Head.
-	TypeRead      // ShardReads, ShardResults.
-	TypeStream    // StreamRequest, many pb.Chunk.
-	TypeExport    // ExportRequest, many pb.Dump.
-	TypeInit      // InitRequest, InitResult.
-	TypeChange    // ChangeRequest, Topology.
-	TypeDescribe  // None, Description.
-	TypeRecover   // None, none.
-	TypeProbeTerm // None, Vote.
-	TypeUsage     // UsageRequest, Usage. It needs cluster version 4.
-	TypeSnapshot  // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
+	TypePropose     // ProposeRequest, ProposeResult.
+	TypeBarrier     // None, Head.
+	TypeRead        // ShardReads, ShardResults.
+	TypeStream      // StreamRequest, many pb.Chunk.
+	TypeExport      // ExportRequest, many pb.Dump.
+	TypeInit        // InitRequest, InitResult.
+	TypeChange      // ChangeRequest, Topology.
+	TypeDescribe    // None, Description.
+	TypeRecover     // None, none.
+	TypeProbeTerm   // None, Vote.
+	TypeUsage       // UsageRequest, Usage. It needs cluster version 4.
+	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
+	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
+	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
 )
 
 const (

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// Limits of one step of warming the cache.
+	warmWindowRows  = 512
+	warmWindowBytes = 256 << 10
+	// maxWarmers limits the key ranges that are loaded at once.
+	maxWarmers = 8
+)
+
+var errCacheFull = errors.New("the cache is full")
+
+// IsWarming reports whether the rows in use are still being loaded after Open. Reads are slow until then.
+func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
+
+// warmCache loads the ranges of the saved cache list that were in use, and ends the warming. It then loads the
+// others. Without a list it loads all rows if they are likely to fit.
+func (e *Engine) warmCache() {
+	start, pages := time.Now(), e.readCacheList()
+	restoreBlockCache := e.shrinkBlockCache()
+	var group errgroup.Group
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
+	for _, page := range pages {
+		group.Go(func() error { return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, true) })
+	}
+	if len(pages) == 0 {
+		e.warmAllRows(&group)
+	}
+	err := group.Wait()
+	restoreBlockCache()
+	e.isWarming.Store(false)
+	warmingGauge.Dec()
+	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start))
+	for w := e.newWarmer(e.lifetime, warmPercent); len(pages) > 0 && err == nil; pages = pages[1:] {
+		err = w.loadPage(pages[0], false)
+	}
+	if err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil {
+		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
+	}
+}
+
+// warmAllRows loads all rows, if they are likely to fit. A part of a larger keyspace would be a poor guess of what
+// will be read.
+func (e *Engine) warmAllRows(group *errgroup.Group) {
+	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
+	if err != nil || e.isAbove(int64(storedBytes), 100) {
+		return
+	}
+	bounds := e.listTableBounds()
+	for index := 1; index < len(bounds); index++ {
+		group.Go(func() error {
+			w := e.newWarmer(e.lifetime, warmPercent)
+			defer w.closeReader()
+			return w.loadRange(bounds[index-1], bounds[index], int(e.poolBytes), false)
+		})
+	}
+}
+
+// listTableBounds returns ascending keys that divide all rows at the starts of the table files.
+func (e *Engine) listTableBounds() [][]byte {
+	bounds := [][]byte{{}, rowcache.MaxKey}
+	// After an error there is one range.
+	levels, _ := e.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		key, isRow := bytes.CutPrefix(table.Smallest.UserKey, rowKeyspace.appendKey(nil, nil))
+		if isRow && rowcache.IsBelow(key, rowcache.MaxKey) {
+			bounds = append(bounds, key)
+		}
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	return slices.CompactFunc(bounds, bytes.Equal)
+}
+
+// LoadCachePage caches this engine's rows in those ranges of page that were in use, and evicts others if necessary.
+// page is a result of ReadCachePage of any engine.
+func (e *Engine) LoadCachePage(ctx context.Context, page []byte) error {
+	if err := e.addUser(); err != nil {
+		return err
+	}
+	defer e.users.Done()
+	return e.reportError(e.newWarmer(ctx, earlyExpiryPercent).loadPage(page, true))
+}
+
+// warmer caches ascending ranges of the base. They share an iterator, which keeps its blocks and reads ahead.
+type warmer struct {
+	engine *Engine
+	ctx    context.Context
+	// maxPercent is the usage of the page pool above which loads fail with errCacheFull.
+	maxPercent int64
+	reader     *storedReader
+	window     rowcache.Window
+}
+
+func (e *Engine) newWarmer(ctx context.Context, maxPercent int64) *warmer {
+	return &warmer{engine: e, ctx: ctx, maxPercent: maxPercent}
+}
+
+func (w *warmer) closeReader() {
+	if w.reader != nil {
+		w.reader.close()
+		w.reader = nil
+	}
+}
+
+// loadPage loads the ranges of a page of a cache list whose reference bit is isAccessed.
+func (w *warmer) loadPage(page []byte, isAccessed bool) error {
+	defer w.closeReader()
+	return visitCachePage(page, func(cached *rowcache.CachedRange) error {
+		if cached.IsAccessed != isAccessed {
+			return nil
+		}
+		// The range may have got a whole shard since it was listed.
+		return w.loadRange(cached.Start, cached.End, 2*cached.RowCount+maxSiblingRows, isAccessed)
+	})
+}
+
+// loadRange loads at most maxRows rows from the start of [start, end).
+func (w *warmer) loadRange(start, end []byte, maxRows int, isAccessed bool) (err error) {
+	e := w.engine
+	for rowcache.IsBelow(start, end) && maxRows > 0 {
+		switch {
+		case w.ctx.Err() != nil:
+			return txn.AsError(w.ctx.Err())
+		case e.isUsageAbove(w.maxPercent):
+			return errCacheFull
+		case w.reader == nil:
+			if w.reader, err = e.openBase(rowKeyspace); err != nil {
+				w.reader = nil
+				return err
+			}
+			w.reader.isSequential = true
+		}
+		err = w.reader.readWindow(&w.window, start, end, false, min(maxRows, warmWindowRows), warmWindowBytes)
+		if err != nil {
+			return err
+		}
+		if e.populateWindow(w.reader.base, &w.window, isAccessed) || e.isImporting(w.window.Start, w.window.End) {
+			start, maxRows = w.window.End, maxRows-w.window.GetRowCount()
+		} else {
+			w.closeReader()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package rowcache
+
+// maxSharedAccessRows is the longest cached range that eviction treats as one unit, with the rows of its bounds.
+const maxSharedAccessRows = 34
+
+// CachedRange is a range in which every key is cached, as present or absent.
+type CachedRange struct {
+	Start, End []byte
+	RowCount   int
+	// IsAccessed reports that some row has been used since eviction last passed.
+	IsAccessed bool
+}
+
+// ListCachedRanges calls visit with the cached ranges in [start, end) of the segment that has start, in key
+// order, and returns the key at which to continue. visit runs under a lock, and must not retain the range.
+func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []byte {
+	c := cursor{table: t, stamp: stampLatest}
+	defer c.release()
+	isInRange := c.seek(start)
+	if IsBelow(c.segment.upper, end) {
+		end = c.segment.upper
+	}
+	new(prefetcher).loadLeaves(t.pool, c.segment.leaves[c.leafIndex:c.segment.leafCount])
+	var current CachedRange
+	var startBuffer, endBuffer []byte
+	isOpen := false
+	for hasRow := true; hasRow && IsBelow(c.getRow().getKey(), end); hasRow, isInRange = c.moveForward(), true {
+		r := c.getRow()
+		isRowCached, isGapCached := isInRange && r.version != VersionUncached, r.getGap() != gapUncached
+		if isOpen && !isRowCached {
+			current.End, isOpen = r.getKey(), false
+			visit(&current)
+		}
+		if !isOpen && (isRowCached || isGapCached) {
+			current, isOpen = CachedRange{Start: r.getKey()}, true
+			if !isInRange {
+				current.Start = start
+			} else if !isRowCached {
+				startBuffer = append(append(startBuffer[:0], r.getKey()...), 0)
+				current.Start = startBuffer
+			}
+		}
+		if isInRange && r.hasValue() {
+			current.RowCount++
+		}
+		current.IsAccessed = current.IsAccessed || r.isAccessed()
+		if isOpen && !isGapCached {
+			endBuffer = append(append(endBuffer[:0], r.getKey()...), 0)
+			current.End, isOpen = endBuffer, false
+			visit(&current)
+		}
+	}
+	if isOpen {
+		current.End = end
+		visit(&current)
+	}
+	return end
+}
+
+// shareAccess marks all rows of each short cached range of s in which one is marked. Such a range was loaded
+// with one read of the disk, and the loss of any of its rows would cost another.
+func (t *Table) shareAccess(s *segment) {
+	var rows [maxSharedAccessRows]*row
+	count, isAccessed := 0, false
+	t.visitRows(s, func(_ *leaf, r *row) {
+		if count < len(rows) {
+			rows[count] = r
+		}
+		count, isAccessed = count+1, isAccessed || r.isAccessed()
+		if r.getGap() != gapUncached {
+			return
+		}
+		if isAccessed && count <= len(rows) {
+			for _, member := range rows[:count] {
+				member.markAccessed()
+			}
+		}
+		count, isAccessed = 0, false
+	})
+}
