@@ -225,7 +225,7 @@ func (e *Engine) pollUntil(ctx context.Context, isDone func() bool) error {
 	return ErrClosed
 }
 
-// evictImports removes the imported rows that base has from the cache.
+// evictImports removes the imported rows that base has from the cache, unless they are in use.
 func (e *Engine) evictImports(base *baseSnapshot) {
 	rows := e.rows.NewSweeper()
 	for _, chunk := range e.imports.takeThrough(base.stamp) {

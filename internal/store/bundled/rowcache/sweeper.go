@@ -16,6 +16,8 @@ const (
 	EvictTombstones EvictionPolicy = iota
 	// EvictUnaccessed is CLOCK: it also removes rows without a reference bit, and clears the bit.
 	EvictUnaccessed
+	// evictUnmarked is the same, but leaves the bits.
+	evictUnmarked
 	EvictAll
 )
 
@@ -54,11 +56,11 @@ func (w *Sweeper) Purge(ctx context.Context, policy EvictionPolicy, minDelete St
 	}
 }
 
-// EvictRange evicts the rows that the base has from the segments that overlap [start, end).
+// EvictRange evicts the rows without a reference bit that the base has, from the segments that overlap [start, end).
 func (w *Sweeper) EvictRange(ctx context.Context, start, end []byte) {
 	w.hand = start
 	for wrapCount := w.wrapCount; w.wrapCount == wrapCount && IsBelow(w.hand, end) && ctx.Err() == nil; {
-		w.SweepSegment(EvictAll, 0)
+		w.SweepSegment(evictUnmarked, 0)
 	}
 }
 
@@ -128,7 +130,7 @@ func selectRow(r *row, previousGap Stamp, policy EvictionPolicy, base Stamp) (is
 		return false, false
 	}
 	isGapEmpty = r.version == VersionAbsent && previousGap <= base && r.getGap() <= base
-	return isGapEmpty || policy == EvictAll || (policy == EvictUnaccessed && !r.isAccessed()), isGapEmpty
+	return isGapEmpty || policy == EvictAll || (policy != EvictTombstones && !r.isAccessed()), isGapEmpty
 }
 
 // isWorthPacking estimates whether pack would free a page.

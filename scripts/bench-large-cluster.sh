@@ -1,0 +1,127 @@
+#!/usr/bin/env bash
+# Measures trade on data larger than memory, on separate machines, through restarts and lost stores. Every machine runs
+# its own steps with the same variables, and their clocks must agree. docs/benchmarking.md has the order of the steps.
+set -euo pipefail
+
+usage="usage: SEQKV=BINARY STORES=HOST,... SPARES=HOST,... LOAD_MACHINES=N DIRECTORY=D RESULTS=D $0 STEP
+  start-store HOST      on each store and spare: limit the page cache and start the store
+  init                  on any machine
+  load I                on load machine I, from 1
+  run-store HOST START  on each store and spare: inject its faults, from the Unix time START
+  run-load I START      on load machine I
+  report                with the files of all machines in RESULTS: print the table"
+
+: "${SEQKV:?$usage}" "${STORES:?$usage}" "${LOAD_MACHINES:?$usage}" "${DIRECTORY:?$usage}" "${RESULTS:?$usage}"
+: "${SPARES:=}" "${PLAYERS:=60000000}" "${ONLINE_PLAYERS:=2000000}" "${LOGIN_RATE:=2000}" "${RATE:=60000}"
+: "${NODES:=400}" "${MEMORY_GIB:=4}" "${PAGE_CACHE_GIB:=3}" "${PORT:=7500}" "${ADMIN_PORT:=7600}"
+# The rows of the table, in their order, with their seconds.
+: "${ROWS:=cold:120 warm:600 restart-stores:330 restart-nodes:60 kill-store:70 login-storm:60 kill-all:100 lose-store:300 add-stores:240}"
+
+IFS=, read -ra store_hosts <<<"$STORES"
+# The first stores hold only the commit log.
+log_store_count=3
+restart_interval=20
+addresses=${STORES//,/:$PORT,}:$PORT
+
+sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
+
+# print_row_start NAME prints the second at which a row starts, or without a match the length of the run.
+print_row_start() {
+  local row second=0
+  for row in $ROWS; do
+    [ "${row%:*}" != "$1" ] || break
+    second=$((second + ${row#*:}))
+  done
+  echo "$second"
+}
+
+# limit_page_cache fills the memory that neither the store nor PAGE_CACHE_GIB of page cache needs. It needs root.
+limit_page_cache() {
+  local filler=$DIRECTORY/filler available_kib
+  mkdir -p "$filler"
+  ! mountpoint -q "$filler" || return 0
+  mount -t tmpfs -o size=100% tmpfs "$filler"
+  available_kib=$(awk '/^MemAvailable/ { print $2 }' /proc/meminfo)
+  fallocate -l "$((available_kib - (MEMORY_GIB + PAGE_CACHE_GIB) * 1024 * 1024))KiB" "$filler/file"
+}
+
+start_store() {
+  "$SEQKV" store --insecure --name "$1" --listen "0.0.0.0:$PORT" --advertise "$1:$PORT" --peers "$addresses" \
+    --data-dir "$DIRECTORY/data" --admin-listen "127.0.0.1:$ADMIN_PORT" --pprof \
+    --memory "${MEMORY_GIB}GiB" --log-retention 2GiB >>"$RESULTS/$1.log" 2>&1 </dev/null &
+  echo $! >"$DIRECTORY/pid"
+}
+
+stop_store() {
+  local pid
+  pid=$(cat "$DIRECTORY/pid")
+  kill "-$1" "$pid"
+  while ps -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
+}
+
+# sample_metrics HOST END appends the metrics of the store and the machine to a file, every 10 s until END.
+sample_metrics() {
+  while ((EPOCHSECONDS < $2)); do
+    {
+      echo "time $EPOCHSECONDS"
+      awk '/^cpu / { print "machine_idle_ticks", $5 + $6; print "machine_steal_ticks", $9 }' /proc/stat
+      awk '$3 ~ /^(vd|sd|xvd)[a-z]$|^nvme[0-9]+n1$/ { count += $4 } END { print "machine_disk_reads", count }' /proc/diskstats
+      curl -s -m 5 "127.0.0.1:$ADMIN_PORT/metrics" | grep -E '^(seqkv|process_cpu)' | grep -v _bucket || true
+    } >>"$RESULTS/$1.metrics"
+    sleep $((10 - EPOCHSECONDS % 10))
+  done
+}
+
+run_store() {
+  local host=$1 start=$2 index row
+  for ((index = 0; index < ${#store_hosts[@]}; index++)); do [ "${store_hosts[index]}" != "$host" ] || break; done
+  sample_metrics "$host" $((start + $(print_row_start end) + 10)) &
+  for row in $ROWS; do
+    sleep_until $((start + $(print_row_start "${row%:*}")))
+    case ${row%:*}:$index in
+    restart-stores:*)
+      ((index < ${#store_hosts[@]})) || continue
+      sleep $((index * restart_interval))
+      stop_store TERM
+      start_store "$host"
+      ;;
+    kill-store:$((log_store_count + 1)) | kill-all:*)
+      stop_store KILL
+      start_store "$host"
+      ;;
+    lose-store:$((log_store_count + 2)))
+      stop_store KILL
+      return
+      ;;
+    add-stores:0)
+      IFS=, read -ra spare_hosts <<<"$SPARES"
+      "$SEQKV" cluster add --insecure --stores "$addresses" --no-wait "${spare_hosts[@]/%/:$PORT}"
+      ;;
+    esac
+  done
+}
+
+run_load() {
+  "$SEQKV" bench --insecure --stores "$addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
+    --login-rate "$LOGIN_RATE" --nodes "$NODES" --rate "$RATE" --part "$1/$LOAD_MACHINES" --exclude-from-lease \
+    --warmup 0s --duration "$(print_row_start end)s" --start-at "$2" --skip-scan --output "$RESULTS/part-$1.json"
+}
+
+mkdir -p "$DIRECTORY" "$RESULTS"
+case ${1:-}:$# in
+start-store:2)
+  limit_page_cache
+  start_store "$2"
+  ;;
+init:1)
+  split_keys=$("$SEQKV" load --players "$PLAYERS" --print-split-keys $((${#store_hosts[@]} - log_store_count)))
+  "$SEQKV" init --insecure --stores "$addresses" --dedicated-log --split-keys "$split_keys"
+  ;;
+load:2) "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease ;;
+run-store:3) run_store "$2" "$3" ;;
+run-load:3) run_load "$2" "$3" ;;
+*)
+  echo "$usage" >&2
+  exit 2
+  ;;
+esac
