@@ -203,6 +203,14 @@ func TestSharedRowsAreCachedOnlyBetweenBaseAndLatestSnapshot(t *testing.T) {
 	requireValue(t, target, "new", 1)
 }
 
+func TestSingleKeysAreShared(t *testing.T) {
+	source, target := openColdEngine(t, Options{}), openColdEngine(t, Options{})
+	keys := [][]byte{listPlayerKeys(1)[0], []byte("player/absent")}
+	expected := source.Read(&pb.ReadRequest{Keys: keys})
+	require.NoError(t, target.CacheSharedRanges(shareLoadedRanges(t, source), isAlwaysExact))
+	require.Equal(t, expected, target.Read(&pb.ReadRequest{Keys: keys, IsMemoryOnly: true}))
+}
+
 func TestMalformedSharedRangesAreRefused(t *testing.T) {
 	e := openColdEngine(t, Options{})
 	makeRow := func(key string) *pb.Row { return &pb.Row{Key: []byte(key), Version: 1} }

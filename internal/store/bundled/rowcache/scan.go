@@ -41,7 +41,8 @@ func (s *Scanner) Prefetch(key []byte) {
 // ScanCached adds the rows in [start, end) to the result until it is full. If it meets an uncached row
 // or gap first, it returns the bound of the unread range.
 func (s *Scanner) ScanCached(start, end []byte) (boundary []byte, isComplete bool) {
-	if s.walk(start, end, false) {
+	// The gap after the last key of the range is not a part of it.
+	if s.walk(start, end, false) || (!s.Reverse && !IsBelow(s.boundary, end)) {
 		return nil, true
 	}
 	return bytes.Clone(s.boundary), false
