@@ -56,7 +56,7 @@ stop_store() {
   local pid
   pid=$(cat "$DIRECTORY/pid")
   kill "-$1" "$pid"
-  while ps -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
+  while ps -L -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
 }
 
 # sample_metrics HOST END appends the metrics of the store and the machine to a file, every 10 s until END.
