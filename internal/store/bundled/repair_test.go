@@ -197,6 +197,17 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	c.processes[2].config.FS = vfs.NewMem()
 	c.start(c.processes[2])
 	waitForLoss(c.processes[2])
+	// A store that does not see every copy yet answers that it is unavailable.
+	c.waitUntil(func() error {
+		for _, process := range c.processes {
+			for _, other := range c.processes {
+				if process.cluster.GetView().Reports[other.name].GetLoss() == nil {
+					return fmt.Errorf("%s does not know the loss of %s", process.name, other.name)
+				}
+			}
+		}
+		return nil
+	})
 	lostKey := []byte(getMarkedKey(lostIndex))
 	for _, process := range c.processes {
 		read := func(request *pb.ReadRequest) *pb.ReadResult {
