@@ -14,12 +14,12 @@ import (
 const (
 	// missesPerProc is the number of clients' reads per CPU that may be in the tables. Most wait for the disk.
 	missesPerProc = 4
-	// urgentMissWeight leaves half of the CPUs to other work while level 0 has urgentSublevels.
-	urgentMissWeight = 2 * missesPerProc
+	// urgentMissWeight halves that number while level 0 has urgentSublevels.
+	urgentMissWeight = 2
 )
 
 func newMissLimiter() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(missesPerProc*runtime.GOMAXPROCS(0), urgentMissWeight)))
+	return semaphore.NewWeighted(int64(missesPerProc * runtime.GOMAXPROCS(0)))
 }
 
 // admitMiss waits until a client's read may use the tables. The caller passes the result to finishMiss.
