@@ -156,15 +156,15 @@ the recorded load did not reach.
 | No history went through gRPC, RESP or a client with several endpoints. The benchmark's RESP client had no conditions. | By reading | The variant `transports`. `TestRedisCommandsUnderFaults` checks the Redis subset, and fails on a verdict before the commit. |
 | Mixed releases met random faults only on three stores, and never during the finalization. | By reading | The layouts `mixed`, `mixed-sharded` and `mixed-postgres` |
 | The resolver's property test let any verdict be 250 ms late, and the admission test no longer bounded the latency during an overload. | By reading | Only a conflict may be withheld. The bound of 500 ms is back. |
-| The placement model's case with 32 stores and one writer had been replaced by a smaller one after it failed. | It moved 92.8 GB against a limit of 67.5 GB. Its writer of 37 MB/s is not moved by design, so at least 29/32 of the 90 GB must move. | The case is back for its checks of balance and stability, with a limit of 99 GB. The old limit is not met. |
+| The placement model's case with 32 stores and one writer had been replaced by a smaller one after it failed. | It moved 92.8 GB against a limit of 67.5 GB. Its writer of 37 MB/s is not moved by design, so at least 29/32 of the 90 GB must move. | The case is back for its checks of balance and stability, with a limit of 92.25 GB; it now moves 90.0. The old limit is not met. |
 
 Two checks are weaker by design. With deadlines, a transaction that read a range may be aborted without a query.
-The simulation repeats a failed operator command for 30 s; the tests of real processes do not.
+The simulation repeats an operator command that is refused for too few reachable stores; the tests of real processes do not.
 
 The first `blobs` variant kept the layouts' `--copy-rate 256KiB`, and `short-log+blobs+demotion` with seed 304 missed
 the 45 s for a move. The copy advanced at about 47 KB/s under load and completed its 6.7 MB in 59 s. A move may slow
-to an eighth of its rate, so the test asked for more than the product promises. The variant now uses 4 MiB/s with
-the same timeout. That history had no violation.
+to an eighth of its rate, and the variant got 4 MiB/s for a while. But so slow a copy is not what delays reads, so no import
+is now slowed below 1 MiB/s, and the variant has 256 KiB/s again. That history had no violation.
 
 ### The excise of expired outcomes
 

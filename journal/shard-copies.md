@@ -120,10 +120,9 @@ a table can have a later row of a key whose delete the cache knows, and `DropRan
 import. `Close` now forgets those deletes.
 
 `TestStoreWithMoreDataThanMemoryIsRebuilt` is large enough to write tables under the history checker. The simulation's
-shards are not, so it was run once with a patch that makes every import wait until it can write tables: 6 seeds each of
-`short-log`, `sharded` and `ttl-sharded`. 13 passed, and 4 missed a limit of 30 s for progress, because the patch costs
-10 s per shard. One was stopped after four minutes, with 880 streams whose readers had closed: the simulated network
-does not fail a write to a closed peer. None reported a wrong answer.
+shards are not, so its layout `table-import` makes each import wait until it can write tables, and divides the rows into
+pages of 512 bytes with up to 20 ms between them. That costs over 10 s per shard, so the layout has one: with several, 4 of
+18 seeds missed the 30 s for progress. So did 2 of 8 with pages of 256 bytes and up to 100 ms.
 
 ## What 32 stores showed
 

@@ -197,7 +197,8 @@ func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := devcluster.Options{StoreCount: test.storeCount, Replicas: test.storeCount}
+			// With this memory, all rows are in one level.
+			options := devcluster.Options{StoreCount: test.storeCount, Replicas: test.storeCount, StoreMemoryBytes: 2 << 30}
 			cluster := startCluster(t, harness.Options{Options: options})
 			db := cluster.Clients[3].DB
 			for _, store := range cluster.Stores {

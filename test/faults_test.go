@@ -34,8 +34,7 @@ var (
 // shortRoundCount is the number of random rounds per layout in TestFaults.
 const shortRoundCount = 8
 
-// layout starts a cluster and returns the faults that apply to it. variantFlags are pairs of a store flag and its
-// value. A copy rate among them applies only to a layout that limits it.
+// layout starts a cluster and returns the faults that apply to it. variantFlags are added to those of its stores.
 type layout func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault)
 
 // slowCopyFlags make a store that falls behind copy its shards, and make copies last long enough
@@ -43,11 +42,7 @@ type layout func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harn
 var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", "256KiB"}
 
 func withVariantFlags(options devcluster.Options, variantFlags []string) devcluster.Options {
-	for flag := range slices.Chunk(variantFlags, 2) {
-		if flag[0] != "--copy-rate" || slices.Contains(options.StoreFlags, flag[0]) {
-			options.StoreFlags = slices.Concat(options.StoreFlags, flag)
-		}
-	}
+	options.StoreFlags = slices.Concat(options.StoreFlags, variantFlags)
 	return options
 }
 

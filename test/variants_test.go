@@ -49,19 +49,12 @@ var variants = map[string]func(*testing.T, *faultRun){
 	"ttl": func(_ *testing.T, run *faultRun) { run.options.HasDeadlines = true },
 }
 
-// blobCopyFlags make a copy of the 6 MiB of the variant "blobs" take 1.5 s, or 12 s at the eighth of the rate to
-// which a move may slow down. With slowCopyFlags it may take over 3 minutes.
-var blobCopyFlags = []string{"--copy-rate", "4MiB"}
-
 func startFaultRun(t *testing.T, name string) *faultRun {
 	names := strings.Split(name, "+")
 	require.Contains(t, slices.Collect(maps.Keys(layouts)), names[0], "layout of %q", name)
 	var variantFlags []string
-	if slices.Contains(names, "blobs") {
-		variantFlags = blobCopyFlags
-	}
 	if slices.Contains(names, "demotion") {
-		variantFlags = slices.Concat(variantFlags, harness.DemotionFlags)
+		variantFlags = harness.DemotionFlags
 	}
 	cluster, catalog := layouts[names[0]](t, variantFlags...)
 	run := newFaultRun(cluster, catalog)

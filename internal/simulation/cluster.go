@@ -88,6 +88,8 @@ func (c *Cluster) listStoreAddresses() (addresses []string) {
 func (c *Cluster) startCluster() {
 	// The overlay of package wire reads this variable.
 	_ = os.Setenv("SIMULATED_CLUSTER_VERSION", strconv.Itoa(cmp.Or(c.layout.clusterVersion, wire.MaxVersion)))
+	// So does that of package engine.
+	_ = os.Setenv("SIMULATED_TABLE_IMPORTS", strconv.FormatBool(c.layout.importsTables))
 	c.initializeCluster()
 	c.waitForRecovery()
 }
@@ -103,12 +105,18 @@ func (c *Cluster) initializeCluster() {
 	}, c.layout.initFlags...)...)
 }
 
-// runOperatorCommand runs the seqkv command against the current stores until it succeeds. A store
-// may refuse a change for a moment after it has become ready.
+// transientRefusal is what a store answers to a change until it has the reports of the stores that have just become ready.
+const transientRefusal = "too few reachable store processes"
+
+// runOperatorCommand runs the seqkv command against the current stores. Any failure but transientRefusal ends the run.
 func (c *Cluster) runOperatorCommand(arguments ...string) {
 	arguments = append(slices.Clip(arguments), "--stores="+strings.Join(c.listStoreAddresses(), ","))
 	c.trace.Logf("seqkv %q", arguments)
 	c.waitUntil(fmt.Sprintf("seqkv %q succeeds", arguments), func(ctx context.Context) error {
-		return c.runCommand(ctx, cli.Environment{}, arguments...)
+		err := c.runCommand(ctx, cli.Environment{}, arguments...)
+		if err != nil && !strings.Contains(err.Error(), transientRefusal) {
+			c.failf("progress: seqkv %q: %v", arguments, err)
+		}
+		return err
 	})
 }

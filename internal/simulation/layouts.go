@@ -27,6 +27,8 @@ type layout struct {
 	hasDeadlines bool
 	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
 	hasArchive bool
+	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
+	importsTables bool
 }
 
 // shortLogFlags make a store that falls behind copy its shards, slowly enough for faults to hit the copy.
@@ -47,6 +49,10 @@ var layouts = map[string]layout{
 	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
 	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
 	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1, storeFlags: fastDemotionFlags},
+	"table-import": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags, importsTables: true,
+		extraFaults: []Fault{loseStorage, loseStorage, loseStorage, loseStorage},
+	},
 	"ttl": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, hasDeadlines: true,
 		extraFaults: []Fault{restartUnderFastClocks, restartUnderFastClocks},
@@ -77,7 +83,7 @@ var layouts = map[string]layout{
 	},
 	"automatic": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, zoneCount: 3, storeFlags: automaticFlags,
-		extraFaults: []Fault{loseZone, loseZone, mergeShards, mergeShards, addPartition},
+		extraFaults: []Fault{loseZone, loseZone, mergeShards, mergeShards, splitAfterMerge, addPartition},
 	},
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,

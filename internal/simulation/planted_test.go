@@ -143,6 +143,18 @@ var plantedBugs = []plantedBug{
 		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
 	},
 	{
+		name: "table-import-ends-early", directory: "internal/store/bundled/engine",
+		original: "return e.base.Load().stamp >= i.tables.completeStamp", replacement: "return true",
+		layout: "table-import", faults: "lose-storage", expected: `(?m)^(snapshot|fresh-read):`,
+	},
+	{
+		name: "slots-only-beside-keys", directory: "internal/store/bundled/topology",
+		original: "index == len(extents) || slot < extents[index].SlotStart {",
+		replacement: "index == len(extents) || slot < extents[index].SlotStart ||\n" +
+			"!GetRange(extents[index]).Overlaps(GetRange(inner)) {",
+		layout: "automatic", faults: "split-after-merge", expected: `^progress:`,
+	},
+	{
 		name: "early-expiry", directory: "internal/sequencer/resolver",
 		original:    "if d := q.pop(); d.asOf >= r.window.floor {\n\t\t\tr.expireIfUnchanged(d)",
 		replacement: "if d := q.pop(); d.asOf >= r.window.floor {\nr.expireIfDue(hashKey(d.key), d.key, d.expireTime)",

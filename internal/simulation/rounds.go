@@ -32,8 +32,8 @@ var commonFaults = slices.Concat(processFaults, networkFaults, diskFaults, demot
 func sleepBetweenSteps() { sleepUpTo(pickOne(shortGap, mediumGap, mediumGap, longGap)) }
 
 // pickFaults draws a round from catalog. It loses fewer copies than a quorum.
-func (c *Cluster) pickFaults(catalog []Fault) []Fault {
-	return faultplan.PickFaults(catalog, maxFaultsPerRound, (c.layout.replicaCount-1)/2, rand.IntN)
+func (c *Cluster) pickFaults(catalog []Fault, random *rand.Rand) []Fault {
+	return faultplan.PickFaults(catalog, maxFaultsPerRound, (c.layout.replicaCount-1)/2, random.IntN)
 }
 
 // pickTarget uses the roles that status reported at the start of the round.

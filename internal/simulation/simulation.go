@@ -77,7 +77,7 @@ func Run(config Config, exit func(Result)) error {
 		c := newCluster(shape, events, links)
 		platform.ReadBootClock = c.readBootClock
 		go func() {
-			c.runScenario(faults)
+			c.runScenario(faults, config.Seed)
 			c.failures <- ""
 		}()
 		go c.watchLimits()
@@ -87,7 +87,7 @@ func Run(config Config, exit func(Result)) error {
 	})
 }
 
-func (c *Cluster) runScenario(faults []Fault) {
+func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	c.startCluster()
 	idleLatency := c.measureLatency()
 	process.SetPreemption(pickOne[uint32](0, 1000, 100, 20), pickOne(100*time.Microsecond, maxPreemption))
@@ -101,8 +101,10 @@ func (c *Cluster) runScenario(faults []Fault) {
 	if c.layout.hasArchive {
 		c.startArchivers()
 	}
+	// With a generator of their own, the rounds depend on the seed and the faults, but not on the product's code.
+	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
-		c.runRound(c.pickFaults(faults))
+		c.runRound(c.pickFaults(faults, random))
 	}
 	stopWorkload()
 	process.SetPreemption(0, 0)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -98,6 +99,17 @@ func getTail(log string) string {
 	return strings.Join(lines[max(0, len(lines)-tailLineCount):], "\n")
 }
 
+// check executes r, and fails the test if it fails.
+func (r run) check(t *testing.T) Result {
+	result, log := r.execute(t.Context())
+	if result.Failure != "" {
+		r.layout = cmp.Or(r.layout, result.Layout)
+		t.Errorf("seed %d: %s\nend of the log:\n%s\nreplay with\n%s",
+			r.seed, result.Failure, getTail(log), r.formatReplayCommand("^TestSimulation$"))
+	}
+	return result
+}
+
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	binary := buildSimulator(t)
@@ -106,12 +118,7 @@ func TestSimulation(t *testing.T) {
 	for index := range results {
 		runs.Go(func() {
 			r := run{binary: binary, layout: *layoutName, faults: *faultNames, seed: *firstSeed + uint64(index)}
-			result, log := r.execute(t.Context())
-			results[index] = result
-			if result.Failure != "" {
-				t.Errorf("seed %d: %s\nend of the log:\n%s\nreplay with\n%s",
-					r.seed, result.Failure, getTail(log), r.formatReplayCommand("^TestSimulation$"))
-			}
+			results[index] = r.check(t)
 		})
 	}
 	runs.Wait()
@@ -151,4 +158,23 @@ func TestSeedDeterminesTrace(t *testing.T) {
 		assert.Equal(t, pair[0], pair[1], "trace hashes of seed %d; compare two logs with -events", seed)
 		assert.False(t, slices.Contains(hashes[:index], pair), "two seeds have the trace hash %s", pair[0])
 	}
+}
+
+// failedRuns has each run that has found a fault. Its layout and faults are named, so new ones do not change it.
+var failedRuns = []run{
+	// An import waited for a source that had lost power.
+	{seed: 100358, layout: "automatic", faults: "replace-lost-store"},
+	// 'cluster rebalance' waited for the moves that began after it.
+	{seed: 7, layout: "automatic", faults: "pause,file-damage,disk-rollback,replace-store,disk-loss,clock-jump"},
+}
+
+func TestSeedsThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	binary := buildSimulator(t)
+	var runs sync.WaitGroup
+	for _, r := range failedRuns {
+		r.binary = binary
+		runs.Go(func() { r.check(t) })
+	}
+	runs.Wait()
 }

@@ -14,6 +14,8 @@ var (
 	wireSource string
 	//go:embed testdata/shard.go
 	shardSource string
+	//go:embed testdata/engine.go
+	engineSource string
 )
 
 // replacedFiles, in internal/wire, give way to wireSource.
@@ -27,6 +29,16 @@ var initialVersionPatch = Patch{
 // storageDelayPatch stands in for the CPU time of storage, which is not simulated.
 var storageDelayPatch = Patch{
 	"internal/store/bundled/shard", "d.engine.SetCaughtUp(", "simulateStorageDelay()\nd.engine.SetCaughtUp(",
+}
+
+// tableImportPatches stand in for the size of a shard whose import writes tables.
+var tableImportPatches = []Patch{
+	{"internal/store/bundled/shard", "written := newWriteSet(", "j.target.SimulateLargeStart(j.ctx)\nwritten := newWriteSet("},
+	{"internal/store/bundled/shard", "size := dump.SizeVT()", "j.target.SimulateLargePage()\nsize := dump.SizeVT()"},
+	{
+		"internal/store/bundled/shard", "dump, err = d.engine.ReadRowPage(remaining, pageBytes)",
+		"dump, err = d.engine.ReadRowPage(remaining, engine.GetSimulatedPageBytes(pageBytes))",
+	},
 }
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and
@@ -60,6 +72,7 @@ func (o *Overlay) patchProduct() error {
 	o.files[filepath.Join(o.moduleRoot, "internal/simulation/process/bind.go")] = bindSource
 	o.files[filepath.Join(o.moduleRoot, "internal/wire/simulation.go")] = wireSource
 	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/shard/simulation.go")] = shardSource
+	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/engine/simulation.go")] = engineSource
 	for _, name := range replacedFiles {
 		o.files[filepath.Join(o.moduleRoot, "internal/wire", name)] = ""
 	}
@@ -68,5 +81,5 @@ func (o *Overlay) patchProduct() error {
 			return err
 		}
 	}
-	return o.applyPatches(o.moduleRoot, []Patch{initialVersionPatch, storageDelayPatch})
+	return o.applyPatches(o.moduleRoot, append([]Patch{initialVersionPatch, storageDelayPatch}, tableImportPatches...))
 }

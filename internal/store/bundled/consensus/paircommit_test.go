@@ -27,6 +27,12 @@ func TestSimulationWithPairCommit(t *testing.T) {
 	require.Positive(t, pairCommitCount.Load())
 }
 
+// This seed once lost an applied entry, by the fault of TestRestartedLeaderWithdrawsItsAnnouncement.
+func TestSeedThatHasFailed(t *testing.T) {
+	_, err := runScenario(2196, "", true)
+	require.NoError(t, err)
+}
+
 func TestSimulationDetectsPlantedBugsInQueuePartitions(t *testing.T) {
 	requireDetection(t, true, bugUnsyncedAnnounced, bugCommittedTermIgnored)
 }
