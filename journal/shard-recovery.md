@@ -33,7 +33,13 @@ disk, or began an import and lost its source, has the same metadata.
 | An operator's command | Not built. The operator knows no more than the stores. |
 | **All members replay, and compare digests** | Chosen. |
 
-A member serves its rows if all members have reported, a quorum has the same digest, none has more rows, and each of that
-quorum has storage that predates the retained log. The last of them to lose a disk cannot have that, because truncation
-stopped before. Otherwise the shard stays unavailable and its rows stay. That includes a shard without any row from
-before the log, on stores that have imported all their other shards since the log's start.
+Once all members have reported, and none has more rows than it, a member serves its rows in two cases:
+
+- It has rows from before the retained log, or the log is complete, and a majority has the same digest.
+- It has no such row, all members have the same digest, no move is in progress, and each member has served another shard
+  since before the log's start. The last one to lose a copy with its disk cannot have, because truncation stopped first.
+
+Otherwise the shard stays unavailable and its rows stay.
+
+The first version asked only for a majority in the second case. Reading showed that to be wrong: one member rebuilds its
+disk, the other two are down for `--rebuild-delay` and are replaced, and all three new members agree on an empty shard.

@@ -22,14 +22,15 @@ import (
 // of all members support that. See journal/shard-recovery.md.
 
 // findUnservedShards returns the shards of this process of which no process has a copy, although all members are
-// current.
+// current and a quorum of them was not added by a move.
 func (d *Store) findUnservedShards() (unserved []*clusterpb.Shard) {
 	layout, view, served := d.config.Cluster.GetTopology(), d.config.Cluster.GetView(), d.GetExtents()
 	for _, shard := range layout.Shards {
 		members := shard.Placement.Members
 		if !topology.IsMember(shard.Placement, d.config.Name) || d.loss.Load() != nil ||
 			len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 ||
-			getRecoveryQuorum(layout, shard) > len(members) || !isInOrder(served.Merge(shard.Extent)) {
+			len(members)-len(shard.Placement.Leaving) < topology.GetQuorum(layout) ||
+			!isInOrder(served.Merge(shard.Extent)) {
 			continue
 		}
 		isUnserved := !slices.ContainsFunc(members, func(name string) bool {
@@ -53,12 +54,6 @@ func isInOrder(extents topology.ExtentSet) bool {
 		}
 	}
 	return true
-}
-
-// getRecoveryQuorum returns the number of members that must agree on the rows of shard. It exceeds the number of those
-// that a move has added, which never had the rows.
-func getRecoveryQuorum(layout *clusterpb.Topology, shard *clusterpb.Shard) int {
-	return max(topology.GetQuorum(layout), len(shard.Placement.Leaving)+1)
 }
 
 // recoverShards replays the log into shards, and returns once it serves one of them or has other work. It returns an
@@ -106,7 +101,7 @@ func (d *Store) replayAndCompare(
 	if err != nil {
 		return nil, err
 	}
-	isOld := start == 0 || slices.ContainsFunc(d.GetExtents(), func(extent *clusterpb.Extent) bool {
+	isOld := slices.ContainsFunc(d.GetExtents(), func(extent *clusterpb.Extent) bool {
 		return extent.FromSequence <= start
 	})
 	ownVersion, endTime := d.engine.GetApplied().Version, time.Now().Add(d.config.SourceTimeout)
@@ -118,15 +113,17 @@ func (d *Store) replayAndCompare(
 		var replays []*clusterpb.ReplayReport
 		for _, shard := range shards {
 			others := findReplays(reports, d.config.Name, shard)
-			own := &clusterpb.ReplayReport{Extent: shard.Extent, MaxVersion: ownVersion, PredatesLog: isOld}
+			own := &clusterpb.ReplayReport{Extent: shard.Extent, MaxVersion: ownVersion}
 			for _, other := range others {
 				own.MaxVersion = min(own.MaxVersion, other.MaxVersion)
 			}
-			if err := d.digestRows(own, startVersion); err != nil {
+			hasOldRows, err := d.digestRows(own, startVersion)
+			if err != nil {
 				return nil, err
 			}
-			replays = append(replays, own)
-			if len(others)+1 == len(shard.Placement.Members) && isAgreed(own, others, getRecoveryQuorum(layout, shard)) {
+			hasHistory := hasOldRows || start == 0
+			own.PredatesLog, replays = hasHistory || isOld, append(replays, own)
+			if isAgreed(own, others, shard.Placement, hasHistory) {
 				agreed = append(agreed, shard.Extent)
 			}
 		}
@@ -152,11 +149,14 @@ func findReplays(
 	return replays
 }
 
-// isAgreed reports whether quorum members that predate the log have the rows of own, and no member has more rows. An
-// abandoned import leaves fewer.
-func isAgreed(own *clusterpb.ReplayReport, others []*clusterpb.ReplayReport, quorum int) bool {
+// isAgreed reports whether own, compared with the replays of the other members of placement, has all rows of its shard.
+// hasHistory says that it has rows from before the log, or that the log is complete.
+func isAgreed(
+	own *clusterpb.ReplayReport, others []*clusterpb.ReplayReport, placement *clusterpb.Placement, hasHistory bool,
+) bool {
 	equalCount := 1
 	for _, other := range others {
+		// An abandoned import leaves fewer rows.
 		if other.MaxVersion != own.MaxVersion || other.RowCount > own.RowCount {
 			return false
 		}
@@ -164,17 +164,22 @@ func isAgreed(own *clusterpb.ReplayReport, others []*clusterpb.ReplayReport, quo
 			equalCount++
 		}
 	}
-	return own.PredatesLog && equalCount >= quorum
+	memberCount := len(placement.Members)
+	if hasHistory {
+		return len(others)+1 == memberCount && equalCount > memberCount/2
+	}
+	// Stores that never had the rows agree too. So the last one that had them must be among those that agree.
+	return own.PredatesLog && equalCount == memberCount && len(placement.Leaving) == 0
 }
 
-// digestRows sets the row count and the digest of replay. It sets PredatesLog if a row has at most startVersion.
-func (d *Store) digestRows(replay *clusterpb.ReplayReport, startVersion uint64) error {
+// digestRows sets the row count and the digest of replay. It reports whether a row has at most startVersion.
+func (d *Store) digestRows(replay *clusterpb.ReplayReport, startVersion uint64) (hasOldRows bool, err error) {
 	hash, remaining := xxh3.New(), topology.GetRange(replay.Extent)
 	var encoded []byte
 	for isLast := false; !isLast; {
 		page, err := d.engine.ReadRowPage(remaining, pageBytes)
 		if err != nil {
-			return err
+			return false, err
 		}
 		for _, row := range page.Rows {
 			if row.Version <= replay.MaxVersion {
@@ -183,7 +188,7 @@ func (d *Store) digestRows(replay *clusterpb.ReplayReport, startVersion uint64) 
 				_, _ = hash.Write(encoded)
 				replay.RowCount++
 			}
-			replay.PredatesLog = replay.PredatesLog || row.Version <= startVersion
+			hasOldRows = hasOldRows || row.Version <= startVersion
 		}
 		if count := len(page.Rows); count > 0 {
 			remaining.Start = getSuccessor(page.Rows[count-1].Key)
@@ -191,5 +196,5 @@ func (d *Store) digestRows(replay *clusterpb.ReplayReport, startVersion uint64) 
 		isLast = page.Last || !remaining.Contains(remaining.Start)
 	}
 	replay.Digest = hash.Sum64()
-	return nil
+	return hasOldRows, nil
 }

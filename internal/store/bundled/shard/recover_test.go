@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+)
+
+func TestReplayNeedsEvidenceThatItIsComplete(t *testing.T) {
+	type replays = []*clusterpb.ReplayReport
+	full := &clusterpb.ReplayReport{MaxVersion: 9, RowCount: 5, Digest: 1, PredatesLog: true}
+	different := &clusterpb.ReplayReport{MaxVersion: 9, RowCount: 5, Digest: 2, PredatesLog: true}
+	empty, wiped := &clusterpb.ReplayReport{MaxVersion: 9, PredatesLog: true}, &clusterpb.ReplayReport{MaxVersion: 9}
+	for name, test := range map[string]struct {
+		own      *clusterpb.ReplayReport
+		others   replays
+		leaving  []string
+		expected bool
+	}{
+		"all have the rows":                {full, replays{full, full}, nil, true},
+		"one member was replaced":          {full, replays{full, empty}, []string{"d"}, true},
+		"one member has not replayed":      {full, replays{full}, nil, false},
+		"no two agree":                     {full, replays{different, empty}, nil, false},
+		"two have dropped the rows":        {empty, replays{empty, full}, nil, false},
+		"the shard was empty":              {empty, replays{empty, empty}, nil, true},
+		"the last copy was on a lost disk": {empty, replays{empty, wiped}, nil, false},
+		"all disks were lost":              {wiped, replays{wiped, wiped}, nil, false},
+		"the last copy is on a lost store": {empty, replays{empty, empty}, []string{"d"}, false},
+	} {
+		placement := &clusterpb.Placement{Members: []string{"a", "b", "c"}, Leaving: test.leaving}
+		require.Equal(t, test.expected, isAgreed(test.own, test.others, placement, test.own.RowCount > 0), name)
+	}
+}
