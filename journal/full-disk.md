@@ -12,7 +12,7 @@ kept the space from returning. `TestDeletesFreeDisksThatKeysHaveFilled` fills di
 | Admission and the log's own reserve refuse deletes. | A transaction that only deletes may use both reserves, down to 32 MiB. The rest keeps the lease and the batches alive under a flood of deletes, each of which stores an outcome. | Every delete is refused. |
 | The compaction of garbage waited until Pebble had one snapshot. A full disk makes a checkpoint of each batch, an idle cluster still has batches, and each checkpoint keeps a snapshot for 5 s. | It waits only until the oldest snapshot has the table's tombstones. | A range delete of 58 of 117 MiB freed 31 MiB in 45 s, and the disk stayed full. |
 | That compaction needs 15% of garbage, or 50% under writes. | 1% on a full disk. | By reading: deleting a tenth of the keys frees nothing. |
-| A compaction writes its output before it deletes its input, and one out of level 0 can rewrite the whole level below. | The reserve is 128 MiB plus the rows, up to the size of that level and of 12 tables. | By calculation: 600 MiB of rows in one level need 540 MiB, and 256 MiB are free. |
+| A compaction writes its output before it deletes its input, and one out of level 0 can rewrite the whole level below. | The reserve is 128 MiB plus the data, dirty rows included, up to the size of that level and of 12 tables. | With 457 MiB of rows in one level, deleting a tenth freed nothing in 45 s. |
 
 The larger reserve costs capacity: a disk of 900 MiB is full with 340 MiB of rows. It is at most 672 MiB with
 `--memory 256MiB`, and 3 GiB with 16 GiB.
@@ -22,5 +22,8 @@ The larger reserve costs capacity: a disk of 900 MiB is full with 340 MiB of row
 | Write the tombstones of a full disk into narrow tables | Older tables in level 0 are wide, and one compaction takes all that overlap. |
 | A share of the file system as the reserve | It would stop a small store on a large disk that other files have nearly filled. |
 | A ballast file that the operator deletes | It needs an operator, and helps once. |
+
+Without the dirty rows in the reserve, a store with 2 GiB of memory accepted 425 MiB before its first checkpoint showed
+that the disk was full, and deleting a tenth did not end that.
 
 The first guess was that the 15% explained the missing space. The test failed alike with 1%, which showed the snapshots.

@@ -181,14 +181,14 @@ func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
 		deletedPercent             int
 		listDeletes                func(rowCount int) []seqkv.Mutation
 	}{
-		// On a disk of this size, the log's own reserve of 512 MiB is reached first.
-		"range": {3, 16 << 30, 640 << 20, 50, func(int) []seqkv.Mutation {
+		// On a disk of this size, the log's own reserve of 512 MiB is reached first. The log keeps 64 MiB.
+		"range": {3, 16 << 30, 768 << 20, 50, func(int) []seqkv.Mutation {
 			return []seqkv.Mutation{{Kind: seqkv.MutationDeleteRange, Key: []byte("row/0"), End: []byte("row/5")}}
 		}},
 		// One compaction rewrites all rows, which take more than the least reserve.
-		"scattered keys": {1, 900 << 20, 900 << 20, 10, func(rowCount int) (deletes []seqkv.Mutation) {
+		"scattered keys": {1, 900 << 20, 900 << 20, 12, func(rowCount int) (deletes []seqkv.Mutation) {
 			for index := range rowCount {
-				if index/10%10 == 0 {
+				if index/10%8 == 0 {
 					deletes = append(deletes, seqkv.Mutation{Kind: seqkv.MutationDelete, Key: getFillKey(index)})
 				}
 			}

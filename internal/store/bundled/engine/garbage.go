@@ -23,10 +23,11 @@ const (
 // maxCompactionTables is a table and those that Pebble lets it overlap in the next level.
 const maxCompactionTables = 12
 
-// GetMaxCompactionBytes returns the usual limit of what one compaction writes before it frees any space. One out of
-// level 0 can rewrite the whole level below.
-func (e *Engine) GetMaxCompactionBytes() int64 {
-	return e.options.getBaseLevelBytes() + maxCompactionTables*int64(e.options.getTableBytes())
+// EstimateCompactionBytes returns the usual limit of what one compaction writes before it frees any space, once the
+// dirty rows have joined storedBytes of tables. One out of level 0 can rewrite the whole level below.
+func (e *Engine) EstimateCompactionBytes(storedBytes int64) int64 {
+	maxBytes := e.options.getBaseLevelBytes() + maxCompactionTables*int64(e.options.getTableBytes())
+	return min(storedBytes+e.dirtyBytes.Load(), maxBytes)
 }
 
 // garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range

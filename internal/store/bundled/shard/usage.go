@@ -24,7 +24,6 @@ func (d *Store) runSampling() {
 		rowBytes, _ := d.engine.EstimateRowBytes(txn.Range{})
 		outcomeBytes, _ := d.engine.EstimateOutcomeBytes()
 		d.storedBytes.Store(rowBytes + outcomeBytes)
-		d.config.Directory.SetCompactionBytes(min(int64(rowBytes), d.engine.GetMaxCompactionBytes()))
 	}
 }
 
