@@ -166,6 +166,9 @@ the 45 s for a move. The copy advanced at about 47 KB/s under load and completed
 to an eighth of its rate, and the variant got 4 MiB/s for a while. But so slow a copy is not what delays reads, so no import
 is now slowed below 1 MiB/s, and the variant has 256 KiB/s again. That history had no violation.
 
+Seed 304 now passes its first four minutes, with each copy at the full rate. By then the outcomes have grown the one shard
+to 12.6 MB, which takes 45.1 s at that rate, so a longer run of this layout still misses the timeout.
+
 ### The excise of expired outcomes
 
 Pebble [drops the rest of a table](storage-repair.md) if a read fails while it cuts that table. The expiry cannot

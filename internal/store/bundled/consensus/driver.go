@@ -169,8 +169,9 @@ func (l *Log) runMaintenance() {
 				l.logger.Warn("cannot delete the log files that were set aside", "error", err)
 			}
 		}
+		isNeeded := l.config.IsSpaceNeeded != nil && l.config.IsSpaceNeeded()
 		// A spare file holds no data, so a failure here costs only speed.
-		if err := l.disk.MaintainSpares(l.ctx, isLow || l.isWriteRefused.Load()); err != nil {
+		if err := l.disk.MaintainSpares(l.ctx, isLow || isNeeded || l.isWriteRefused.Load()); err != nil {
 			spareFailureLog.Do(func() { l.logger.Warn("cannot maintain spare log files", "error", err) })
 		}
 	}

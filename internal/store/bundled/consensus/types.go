@@ -38,6 +38,8 @@ type Config struct {
 	// Dir is the directory of the log files. No other log may use it.
 	Dir string
 	FS  vfs.FS
+	// IsSpaceNeeded, if set, reports that another user of the disk needs the space of the log's spare files.
+	IsSpaceNeeded func() bool
 	// Endpoint carries the links. The caller runs Endpoint.Serve.
 	Endpoint *wire.Endpoint
 	// Seeds are the addresses that a replica asks for the membership. They may include Address

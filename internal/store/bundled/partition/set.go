@@ -176,6 +176,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		StateMachine: local,
 		// The freshness barrier needs the read index of partition 0.
 		HasPairCommit: partition != 0,
+		IsSpaceNeeded: s.config.Directory.IsFull,
 		CacheBytes:    s.config.GetCacheBytes(replicaCount),
 		DemotionDelay: s.config.DemotionDelay,
 		IsStopRequested: func(name string) bool {
