@@ -24,7 +24,9 @@ func newOrigin() uint64 { return rand.Uint64() | 1 }
 // calls SetCandidate before the first offer.
 func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
 	c := &candidacy{}
-	c.publisher = verdict.NewPublisher(endpoint, origin, func() []*pb.SequencerStatus_HotKey { return c.GetHotKeys() })
+	c.publisher = verdict.NewPublisher(endpoint, origin, func() *pb.SequencerStatus {
+		return &pb.SequencerStatus{HotKeys: c.GetHotKeys(), QueueDelay: c.GetQueueDelay().Microseconds()}
+	})
 	publish, onSequencing := config.Publish, config.OnSequencing
 	config.Publish = func(verdicts []store.Verdict) {
 		c.publisher.Publish(verdicts)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -37,11 +38,11 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	if err := n.checkExpirySupport(transaction); err != nil {
 		return nil, err
 	}
-	admitted, err := n.admission.admit(ctx, transaction.GetSize(), transaction.HasReadVersion)
+	admitted, err := n.admit(ctx, transaction.GetSize(), transaction.HasReadVersion)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := admitted.limitContext(ctx)
+	ctx, cancel := limitContext(ctx, admitted)
 	defer cancel()
 	buffer := entryBuffers.Get().(*txn.Entry)
 	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
@@ -52,12 +53,12 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	}
 	switch {
 	case err != nil:
-		n.admission.releaseFailed(admitted, err)
+		n.limiter.ReleaseFailed(admitted, flow.StageCommit, err)
 	case outcome.Status == txn.StatusConflict:
 		// The sequencer may have withheld the verdict.
-		n.admission.release(admitted)
+		n.limiter.Release(admitted)
 	default:
-		n.admission.releaseAnswered(admitted, stageCommit, time.Since(admitted.start))
+		n.limiter.ReleaseAnswered(admitted, flow.StageCommit, time.Since(admitted.Start))
 	}
 	return outcome, err
 }

@@ -17,9 +17,7 @@ var (
 		"Verdicts that could not be parsed and were looked up instead.")
 	lookupVerdicts = newCounter("seqkv_lookup_verdicts_total",
 		"Verdicts that arrived by a lookup instead of a push.")
-	resends           = newCounter("seqkv_resends_total", "Queue entries sent again after a failure.")
-	admissionRefusals = newCounter("seqkv_admission_refusals_total",
-		"Reads and commits refused by the node's admission control.")
+	resends = newCounter("seqkv_resends_total", "Queue entries sent again after a failure.")
 
 	requestSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "seqkv_node_request_seconds", Help: "Time from sending a read or commit to its answer.",

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
 	"github.com/seqkv/seqkv/internal/store"
@@ -56,10 +57,10 @@ type Node struct {
 	store     *client.Client
 	candidacy *candidacy
 	// direct is nil unless the cluster version is below wire.ClusterVersion4.
-	direct    atomic.Pointer[directLinks]
-	waiters   waiterTable
-	lookups   lookupQueue
-	admission *admissionController
+	direct  atomic.Pointer[directLinks]
+	waiters waiterTable
+	lookups lookupQueue
+	limiter *flow.Limiter
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter
@@ -81,7 +82,6 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		origin: newOrigin(), lookups: newLookupQueue(),
 		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
 	}
-	n.admission = newAdmissionController(config.AdmissionTimeout, n.getConsumedCount)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
@@ -96,6 +96,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		Endpoint: endpoint, Addresses: config.StoreAddresses, Verdicts: verdictHandler{n},
 		OnOffer: n.candidacy.AcceptOffer, OnView: n.observeView,
 	})
+	n.limiter = flow.NewLimiter(cmp.Or(config.AdmissionTimeout, txn.RefusalDelay), n.store.GetQueueDelays)
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -20,32 +21,32 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 	for _, key := range request.Keys {
 		size += len(key)
 	}
-	admitted, err := n.admission.admit(ctx, size, request.Version != nil)
+	admitted, err := n.admit(ctx, size, request.Version != nil)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := admitted.limitContext(ctx)
+	ctx, cancel := limitContext(ctx, admitted)
 	defer cancel()
 	request.MaxBytes = lane.MaxSmallBytes
 	result, err := n.store.Read(ctx, request)
 	if errors.Is(err, store.ErrLargeResult) {
 		// The wait for the store's large lane must not hold the window of the small requests.
-		n.admission.release(admitted)
-		ctx, cancel := context.WithDeadline(ctx, admitted.start.Add(client.CallTimeout))
+		n.limiter.Release(admitted)
+		ctx, cancel := context.WithDeadline(ctx, admitted.Start.Add(client.CallTimeout))
 		defer cancel()
 		request.MaxBytes = txn.MaxReadBytes
 		return n.store.Read(ctx, request)
 	}
 	if err != nil {
-		n.admission.releaseFailed(admitted, err)
+		n.limiter.ReleaseFailed(admitted, flow.StageRead, err)
 		return nil, err
 	}
-	latency := time.Since(admitted.start)
+	latency := time.Since(admitted.Start)
 	readSeconds.Observe(latency.Seconds())
 	if result.SizeVT() <= lane.MaxSmallBytes {
-		n.admission.releaseAnswered(admitted, stageRead, latency)
+		n.limiter.ReleaseAnswered(admitted, flow.StageRead, latency)
 	} else {
-		n.admission.release(admitted)
+		n.limiter.Release(admitted)
 	}
 	return result, nil
 }

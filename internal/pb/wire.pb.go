@@ -2628,9 +2628,11 @@ func (x *StoreStatus) GetSequencer() *SequencerStatus {
 
 // SequencerStatus is the sequencer's part of a status report.
 type SequencerStatus struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Versions      []*SequencerStatus_Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	HotKeys       []*SequencerStatus_HotKey  `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	state    protoimpl.MessageState     `protogen:"open.v1"`
+	Versions []*SequencerStatus_Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	HotKeys  []*SequencerStatus_HotKey  `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	// The standing wait of entries for a batch, in microseconds.
+	QueueDelay    int64 `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2677,6 +2679,13 @@ func (x *SequencerStatus) GetHotKeys() []*SequencerStatus_HotKey {
 		return x.HotKeys
 	}
 	return nil
+}
+
+func (x *SequencerStatus) GetQueueDelay() int64 {
+	if x != nil {
+		return x.QueueDelay
+	}
+	return 0
 }
 
 // Announcement opens a sequencer's link to a store process, and keeps it alive.
@@ -3306,10 +3315,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"queueDepth\x12/\n" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
-	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\xbb\x02\n" +
+	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\xdc\x02\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
-	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x1a_\n" +
+	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +
+	"\vqueue_delay\x18\x03 \x01(\x03R\n" +
+	"queueDelay\x1a_\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\rR\n" +

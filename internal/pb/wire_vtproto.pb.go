@@ -869,6 +869,7 @@ func (m *SequencerStatus) CloneVT() *SequencerStatus {
 		return (*SequencerStatus)(nil)
 	}
 	r := new(SequencerStatus)
+	r.QueueDelay = m.QueueDelay
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*SequencerStatus_Version, len(rhs))
 		for k, v := range rhs {
@@ -2188,6 +2189,9 @@ func (this *SequencerStatus) EqualVT(that *SequencerStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.QueueDelay != that.QueueDelay {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4581,6 +4585,11 @@ func (m *SequencerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelay))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.HotKeys) > 0 {
 		for iNdEx := len(m.HotKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HotKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5794,6 +5803,9 @@ func (m *SequencerStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QueueDelay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11912,6 +11924,25 @@ func (m *SequencerStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+			}
+			m.QueueDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18457,6 +18488,25 @@ func (m *SequencerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+			}
+			m.QueueDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

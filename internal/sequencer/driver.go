@@ -43,6 +43,8 @@ type driver struct {
 	done    chan struct{}
 	hotKeys atomic.Pointer[[]*pb.SequencerStatus_HotKey]
 	hadSlot bool
+	// queueDelay is the last result of Machine.GetQueueDelay.
+	queueDelay atomic.Int64
 
 	// mutex guards inbox. The requests of the Machine and its flow control bound the inbox.
 	mutex  sync.Mutex
@@ -102,6 +104,7 @@ func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 		if m.GetPhase() == machine.PhaseEnded {
 			break
 		}
+		d.queueDelay.Store(int64(m.GetQueueDelay()))
 		if now.Monotonic >= nextHotKeyCopy {
 			d.hotKeys.Store(new(m.GetHotKeys()))
 			nextHotKeyCopy = now.Monotonic + hotKeyInterval

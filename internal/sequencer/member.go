@@ -132,6 +132,16 @@ func (m *Member) Shutdown(ctx context.Context) {
 	<-d.done
 }
 
+// GetQueueDelay returns the standing wait of entries for a batch.
+func (m *Member) GetQueueDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.driver == nil {
+		return 0
+	}
+	return time.Duration(m.driver.queueDelay.Load())
+}
+
 // GetHotKeys returns the keys that conflicted most in the recent past, in descending order.
 func (m *Member) GetHotKeys() []*pb.SequencerStatus_HotKey {
 	m.mutex.Lock()

@@ -68,6 +68,9 @@ const (
 	TypeSnapshot
 	// TypePages is a pb.PageRequest, answered with a stream of pb.Dump.
 	TypePages
+
+	// TypeQueueDelays pushes a flow.Delays.EncodeReport that has changed, from protocol version 5.
+	TypeQueueDelays
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

@@ -8,6 +8,7 @@ package store
 import (
 	"context"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -82,6 +83,10 @@ type Backend interface {
 
 	// GetStatus reports on all store processes. It answers even without a quorum.
 	GetStatus(ctx context.Context) *pb.StoreStatus
+
+	// MeasureQueues returns the delays of all resources of a store but the sequencer. The server calls it once per
+	// flow.Interval. It does not block.
+	MeasureQueues() flow.Delays
 
 	// CheckReady returns nil if this process serves reads and stopping another one is safe.
 	CheckReady() error

@@ -25,10 +25,10 @@ const (
 // Publisher is the sequencer's part of the verdict path. While its node is the holder or the standby
 // it has a link to every store process, on which it pushes one frame per batch.
 type Publisher struct {
-	endpoint   *wire.Endpoint
-	origin     uint64
-	getHotKeys func() []*pb.SequencerStatus_HotKey
-	tasks      sync.WaitGroup
+	endpoint  *wire.Endpoint
+	origin    uint64
+	getStatus func() *pb.SequencerStatus
+	tasks     sync.WaitGroup
 
 	mutex    sync.Mutex
 	isActive bool
@@ -46,10 +46,10 @@ type relayLink struct {
 	versions  []*pb.SequencerStatus_Version
 }
 
-// NewPublisher returns an inactive Publisher for the candidate with origin.
-func NewPublisher(endpoint *wire.Endpoint, origin uint64, getHotKeys func() []*pb.SequencerStatus_HotKey) *Publisher {
+// NewPublisher returns an inactive Publisher for the candidate with origin. getStatus returns a new message.
+func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.SequencerStatus) *Publisher {
 	return &Publisher{
-		endpoint: endpoint, origin: origin, getHotKeys: getHotKeys,
+		endpoint: endpoint, origin: origin, getStatus: getStatus,
 		stops: make(map[string]context.CancelFunc), relays: make(map[uint64]*relayLink),
 	}
 }
@@ -185,7 +185,7 @@ func (p *Publisher) removeLink(relayID uint64) {
 }
 
 func (p *Publisher) newAnnouncement(relayID uint64, link *relayLink) *pb.Announcement {
-	status := &pb.SequencerStatus{HotKeys: p.getHotKeys()}
+	status := p.getStatus()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, relay := range p.relays {

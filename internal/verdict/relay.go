@@ -136,6 +136,11 @@ func (r *Relay) GetSequencerStatus() *pb.SequencerStatus {
 	return r.announced.source.announcement.Status
 }
 
+// GetSequencerDelay returns the queueing delay in the holder's last report.
+func (r *Relay) GetSequencerDelay() time.Duration {
+	return time.Duration(r.GetSequencerStatus().GetQueueDelay()) * time.Microsecond
+}
+
 // announceState requires r.mutex.
 func (r *Relay) announceState() {
 	var latest *relaySource

@@ -33,7 +33,7 @@ func startRelay(t *testing.T) *relayFixture {
 	endpoint.Handle(store.Service, f.serveConnection)
 	go endpoint.Serve(t.Context(), listener)
 	f.Tick(testHolder)
-	f.publisher = NewPublisher(&wire.Endpoint{}, testOrigin, func() []*pb.SequencerStatus_HotKey { return nil })
+	f.publisher = NewPublisher(&wire.Endpoint{}, testOrigin, func() *pb.SequencerStatus { return &pb.SequencerStatus{} })
 	f.publisher.ObserveView(&pb.View{
 		State: &pb.State{ClusterVersion: wire.ClusterVersion4}, StoreAddresses: []string{f.address},
 	})

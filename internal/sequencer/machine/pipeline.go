@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
@@ -43,6 +44,7 @@ type pipeline struct {
 	lastCut      time.Duration
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
+	queueMeter   flow.QueueMeter
 	// firstReadTimeout is the time of the first prefetch timeout since a prefetch had any result, or zero.
 	firstReadTimeout time.Duration
 }
@@ -57,6 +59,9 @@ func (m *Machine) startPipeline(cause error) {
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
 	m.publish(m.resolver.TakeResendRequests())
 }
+
+// GetQueueDelay returns the standing wait of entries for a batch.
+func (m *Machine) GetQueueDelay() time.Duration { return m.queueMeter.GetDelay() }
 
 func (m *Machine) publish(verdicts []store.Verdict) {
 	if len(verdicts) > 0 {
@@ -124,6 +129,9 @@ func (m *Machine) cutBatch() {
 	b := m.resolver.NewBatch()
 	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
+	// A full batch also shows a backlog in the drain, which has not reached m.queue.
+	m.queueMeter.ObserveDeparture(time.Time{}.Add(m.now.Monotonic),
+		time.Duration(m.now.Cluster-oldestTime)*time.Microsecond, m.isBacklogged || b.IsFull())
 	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans})
 	m.startPrefetch(len(m.batches)-1, m.resolver.Prepare(b))
 	if b.Len() > 0 {

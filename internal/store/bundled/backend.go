@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -49,6 +50,7 @@ type Backend struct {
 	shards     *shard.Manager
 	router     *router.Router
 	controller *admin.Controller
+	cpuMeter   flow.CPUMeter
 }
 
 var _ store.Backend = (*Backend)(nil)
@@ -139,6 +141,14 @@ func (b *Backend) ReadClock() clustertime.Reading { return b.clock.Read() }
 
 // Enqueue implements store.Backend.
 func (b *Backend) Enqueue(entry txn.Entry, done func(error)) { b.enqueuer.Enqueue(entry, done) }
+
+// MeasureQueues implements store.Backend.
+func (b *Backend) MeasureQueues() flow.Delays {
+	delays := b.enqueuer.GetQueueDelays()
+	delays[flow.StoreCPU] = b.cpuMeter.GetDelay()
+	b.cpuMeter.StartProbe()
+	return delays
+}
 
 // Commit implements store.Log.
 func (b *Backend) Commit(batch *pb.Batch, done func(error)) { b.commitLog.CommitBatch(batch, done) }

@@ -48,7 +48,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(),
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
-		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone,
+		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
 	b.router.AddToReport(report, now)

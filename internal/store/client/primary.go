@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -57,6 +58,8 @@ type link struct {
 	isLeaving atomic.Bool
 	// isRelaying says that the process gets the verdicts of the lease's holder.
 	isRelaying atomic.Bool
+	// queueDelays is nil until the process has reported a queue.
+	queueDelays atomic.Pointer[flow.Delays]
 }
 
 // hasLanes is false for a store process of protocol version 3, where heartbeats wait behind large frames.
@@ -114,6 +117,11 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 		if view := (&pb.View{}); conn.Parse(frame, view) == nil && isPrimary {
 			c.observeView(view)
 		}
+	case store.TypeQueueDelays:
+		delays, err := flow.DecodeReport(frame.Body)
+		if l.queueDelays.Store(&delays); err != nil {
+			_ = conn.ReportMalformed(frame, err)
+		}
 	case store.TypeOffer:
 		if c.config.OnOffer != nil {
 			c.config.OnOffer()
@@ -126,6 +134,14 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 	default:
 		_ = conn.ReportMalformed(frame, errors.Join(errors.New("unexpected frame"), frame.GetError()))
 	}
+}
+
+// GetQueueDelays returns the last report of the store process on the primary link.
+func (c *Client) GetQueueDelays() flow.Delays {
+	if delays := c.primary.Load().queueDelays.Load(); delays != nil {
+		return *delays
+	}
+	return flow.Delays{}
 }
 
 func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }

@@ -94,6 +94,7 @@ type fetchJob struct {
 	ctx     context.Context
 	lookups []*lookup
 	done    chan struct{}
+	arrival time.Time
 	// tables and err are valid once done is closed.
 	tables tableRange
 	err    error
@@ -102,7 +103,7 @@ type fetchJob struct {
 // fetch runs lookups in a round trip that it shares with other calls. After an error the lookups
 // may still be written to.
 func (g *Gateway) fetch(ctx context.Context, lookups ...*lookup) (tableRange, error) {
-	job := &fetchJob{ctx: ctx, lookups: lookups, done: make(chan struct{})}
+	job := &fetchJob{ctx: ctx, lookups: lookups, done: make(chan struct{}), arrival: time.Now()}
 	select {
 	case g.fetchQueue <- job:
 	default:
@@ -123,6 +124,10 @@ func (g *Gateway) takeFetchJobs() (jobs []*fetchJob, lookups []*lookup) {
 		return nil, nil
 	case job = <-g.fetchQueue:
 	}
+	defer func(arrival time.Time) {
+		now := time.Now()
+		g.fetchMeter.ObserveDeparture(now, now.Sub(arrival), len(g.fetchQueue) > 0)
+	}(job.arrival)
 	for cost := 0; ; {
 		if job.ctx.Err() == nil {
 			jobs, lookups = append(jobs, job), append(lookups, job.lookups...)

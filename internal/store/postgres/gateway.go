@@ -26,6 +26,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -100,6 +101,9 @@ type Gateway struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	failureLog rate.Sometimes
+
+	cpuMeter   flow.CPUMeter
+	fetchMeter flow.QueueMeter
 
 	entries     waitQueue[pendingEntry]
 	batches     waitQueue[pendingBatch]
@@ -254,6 +258,17 @@ func (g *Gateway) Now() int64 { return g.clock.Now() }
 
 // ReadClock implements store.Log.
 func (g *Gateway) ReadClock() clustertime.Reading { return g.clock.Read() }
+
+// MeasureQueues implements store.Backend. All gateways have the same work, apart from that of their own nodes.
+func (g *Gateway) MeasureQueues() flow.Delays {
+	defer g.cpuMeter.StartProbe()
+	delays := flow.Delays{flow.Log: g.entries.meter.GetDelay(), flow.ClusterCPU: g.cpuMeter.GetDelay()}
+	// Concurrent departures may reach the meter out of order.
+	if len(g.fetchQueue) > 0 {
+		delays[flow.Tables] = g.fetchMeter.GetDelay()
+	}
+	return delays
+}
 
 func (g *Gateway) getStopError() error {
 	return txn.ErrUnavailable.Withf("gateway has stopped: %v", context.Cause(g.ctx))

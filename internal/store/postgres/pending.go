@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -44,8 +45,11 @@ func finishAll[T pendingItem](items []T, err error) {
 type waitQueue[T pendingItem] struct {
 	wake chan struct{}
 
-	mutex     sync.Mutex
-	items     []T
+	mutex sync.Mutex
+	items []T
+	// arrivals has the time at which each of items was added.
+	arrivals  []time.Time
+	meter     flow.QueueMeter
 	byteCount int64
 	stopError error
 }
@@ -59,6 +63,7 @@ func (q *waitQueue[T]) add(item T, admit func(byteCount int64) error) {
 	}
 	if err == nil {
 		q.items, q.byteCount = append(q.items, item), q.byteCount+int64(item.getSize())
+		q.arrivals = append(q.arrivals, time.Now())
 	}
 	q.mutex.Unlock()
 	if err != nil {
@@ -75,6 +80,10 @@ func (q *waitQueue[T]) take(maxBytes int) []T {
 	count, byteCount := 0, 0
 	for ; count < len(q.items) && byteCount < maxBytes; count++ {
 		byteCount += q.items[count].getSize()
+	}
+	if now := time.Now(); count > 0 {
+		q.meter.ObserveDeparture(now, now.Sub(q.arrivals[0]), count < len(q.items))
+		q.arrivals = slices.Delete(q.arrivals, 0, count)
 	}
 	taken := slices.Clone(q.items[:count])
 	q.items, q.byteCount = slices.Delete(q.items, 0, count), q.byteCount-int64(byteCount)

@@ -48,6 +48,8 @@ type Server struct {
 	// requestGate admits large requests, and readGate reads with large results.
 	requestGate, readGate *lane.Gate
 
+	queueReport atomic.Pointer[queueReport]
+
 	progress  progressTracker
 	relay     *verdict.Relay
 	hub       *changefeed.Hub
@@ -96,6 +98,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
 	tasks.Go(func() { s.watchBarrier(ctx) })
+	tasks.Go(func() { s.measureQueues(ctx) })
 	tasks.Go(func() { s.hub.Run(ctx) })
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })

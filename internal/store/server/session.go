@@ -36,6 +36,8 @@ type session struct {
 	candidate *pb.Candidate // Guarded by server.mutex.
 	// origin is zero until the connection has subscribed to the relay.
 	origin uint64
+	// queueReport is the last one that the node was sent.
+	queueReport *queueReport
 	// watches is nil until the connection has sent a watch.
 	watches *changefeed.Subscriber
 
@@ -89,6 +91,7 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 }
 
 func (s *session) receiveFrame(frame wire.Frame) {
+	s.writeQueueReport()
 	err := s.handleFrame(frame)
 	if err != nil {
 		s.conn.Reply(frame, nil, err)
@@ -168,6 +171,7 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
 			status := s.server.getStatus(ctx)
 			status.Sequencer = s.server.relay.GetSequencerStatus()
+			status.Warnings = append(status.Warnings, s.server.queueReport.Load().getWarnings()...)
 			return status, nil
 		})
 	case store.TypeDrain:

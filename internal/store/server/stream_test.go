@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -17,6 +18,8 @@ import (
 
 // cutOffBackend has no new entries and fails every freshness barrier.
 type cutOffBackend struct{ store.Backend }
+
+func (cutOffBackend) MeasureQueues() flow.Delays { return flow.Delays{} }
 
 func (cutOffBackend) Watch(context.Context, func(*pb.View)) {}
 func (cutOffBackend) CheckReady() error                     { return txn.ErrUnavailable }

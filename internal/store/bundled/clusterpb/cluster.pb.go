@@ -1256,6 +1256,9 @@ type Report struct {
 	Load uint64 `protobuf:"varint,62,opt,name=load,proto3" json:"load,omitempty"`
 	// Mean duration in microseconds of the recent reads of the sender's nodes, or zero if there were none.
 	ReadLatency int64 `protobuf:"varint,63,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
+	// The standing wait of goroutines for a CPU, and of cache misses for the tables, in microseconds.
+	CpuDelay  int64 `protobuf:"varint,70,opt,name=cpu_delay,json=cpuDelay,proto3" json:"cpu_delay,omitempty"`
+	MissDelay int64 `protobuf:"varint,71,opt,name=miss_delay,json=missDelay,proto3" json:"miss_delay,omitempty"`
 	// The sender's replays of the shards that no process serves. The other members use them only as evidence, so a
 	// release that ignores the field merely takes no part in the recovery.
 	Replays       []*ReplayReport `protobuf:"bytes,45,rep,name=replays,proto3" json:"replays,omitempty"`
@@ -1506,6 +1509,20 @@ func (x *Report) GetLoad() uint64 {
 func (x *Report) GetReadLatency() int64 {
 	if x != nil {
 		return x.ReadLatency
+	}
+	return 0
+}
+
+func (x *Report) GetCpuDelay() int64 {
+	if x != nil {
+		return x.CpuDelay
+	}
+	return 0
+}
+
+func (x *Report) GetMissDelay() int64 {
+	if x != nil {
+		return x.MissDelay
 	}
 	return 0
 }
@@ -2870,7 +2887,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xa9\t\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xe5\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2907,7 +2924,10 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
 	"\x04load\x18> \x01(\x04R\x04load\x12!\n" +
-	"\fread_latency\x18? \x01(\x03R\vreadLatency\x128\n" +
+	"\fread_latency\x18? \x01(\x03R\vreadLatency\x12\x1b\n" +
+	"\tcpu_delay\x18F \x01(\x03R\bcpuDelay\x12\x1d\n" +
+	"\n" +
+	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
 	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\"\xb9\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1f\n" +

@@ -413,6 +413,8 @@ func (m *Report) CloneVT() *Report {
 	r.StoredBytes = m.StoredBytes
 	r.Load = m.Load
 	r.ReadLatency = m.ReadLatency
+	r.CpuDelay = m.CpuDelay
+	r.MissDelay = m.MissDelay
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -1642,6 +1644,12 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.ReadLatency != that.ReadLatency {
+		return false
+	}
+	if this.CpuDelay != that.CpuDelay {
+		return false
+	}
+	if this.MissDelay != that.MissDelay {
 		return false
 	}
 	if this.HasFeed != that.HasFeed {
@@ -3359,6 +3367,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.MissDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissDelay))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.CpuDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuDelay))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReadLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadLatency))
@@ -5338,6 +5360,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.ReadLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadLatency))
+	}
+	if m.CpuDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuDelay))
+	}
+	if m.MissDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissDelay))
 	}
 	if m.HasFeed {
 		n += 3
@@ -8943,6 +8971,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuDelay", wireType)
+			}
+			m.CpuDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissDelay", wireType)
+			}
+			m.MissDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14886,6 +14952,44 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuDelay", wireType)
+			}
+			m.CpuDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissDelay", wireType)
+			}
+			m.MissDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

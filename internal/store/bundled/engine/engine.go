@@ -91,6 +91,7 @@ type Engine struct {
 	loadedRanges  chan txn.Range
 	// cacheListMutex is held while the cache list is saved.
 	cacheListMutex sync.Mutex
+	missQueue      missQueue
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
 	// isExcising is set while a repair removes a span.

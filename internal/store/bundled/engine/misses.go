@@ -4,8 +4,12 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/seqkv/seqkv/internal/flow"
 )
 
 // Goroutines share the CPU equally, so a thousand reads of tables would starve the few compactions.
@@ -28,8 +32,27 @@ func (e *Engine) admitMiss() (weight int64) {
 	if e.sublevelCount.Load() >= urgentSublevels {
 		weight = urgentMissWeight
 	}
+	arrival := time.Now()
+	e.missQueue.waiterCount.Add(1)
 	_ = e.missLimiter.Acquire(context.Background(), weight)
+	now := time.Now()
+	e.missQueue.meter.ObserveDeparture(now, now.Sub(arrival), e.missQueue.waiterCount.Add(-1) > 0)
 	return weight
+}
+
+// missQueue measures the reads in admitMiss.
+type missQueue struct {
+	waiterCount atomic.Int64
+	meter       flow.QueueMeter
+}
+
+// GetMissDelay returns the standing wait of clients' reads for the tables.
+func (e *Engine) GetMissDelay() time.Duration {
+	// Concurrent departures may reach the meter out of order.
+	if e.missQueue.waiterCount.Load() == 0 {
+		return 0
+	}
+	return e.missQueue.meter.GetDelay()
 }
 
 func (e *Engine) finishMiss(weight int64) { e.missLimiter.Release(weight) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -26,6 +27,8 @@ const (
 type Admission struct {
 	// QueueDepth is the number of entries in all partitions that no batch has consumed.
 	QueueDepth uint64
+	// delays has the resources that are the same for every store.
+	delays flow.Delays
 	// If not nil, the answers to enqueues. deleteRefusal is for the transactions that only delete.
 	TransactionRefusal, deleteRefusal, queryRefusal error
 }
@@ -36,6 +39,8 @@ func decideAdmission(view *membership.View) *Admission {
 	if view.Topology == nil {
 		return a
 	}
+	a.delays[flow.Misses] = getMedianDelay(view, (*clusterpb.Report).GetMissDelay)
+	a.delays[flow.ClusterCPU] = getMedianDelay(view, (*clusterpb.Report).GetCpuDelay)
 	var queueBytes uint64
 	for _, leader := range view.Leaders {
 		replica := topology.FindReplicaReport(view.Reports[leader.Name], leader.Partition)
@@ -54,7 +59,9 @@ func decideAdmission(view *membership.View) *Admission {
 		}
 	}
 	for _, shard := range view.Topology.Shards {
-		if lag := getMajorityLag(view, shard); lag > maxStorageLag {
+		bestLag, lag := getLags(view, shard)
+		a.delays[flow.Apply] = max(a.delays[flow.Apply], bestLag)
+		if lag > maxStorageLag {
 			a.TransactionRefusal = txn.ErrOverloaded.Withf(
 				"storage is %s behind the log, limit is %s; the request was not enqueued",
 				lag,
@@ -106,9 +113,20 @@ func findBlockingMembers(
 	return blocked
 }
 
-// getMajorityLag returns the lag that a majority of the copies of shard achieves, or all of them if
+// getMedianDelay returns the median over the stores with shards.
+func getMedianDelay(view *membership.View, getMicroseconds func(*clusterpb.Report) int64) time.Duration {
+	var delays []time.Duration
+	for _, report := range view.Reports {
+		if len(report.GetExtents()) > 0 {
+			delays = append(delays, time.Duration(getMicroseconds(report))*time.Microsecond)
+		}
+	}
+	return flow.GetMedian(delays)
+}
+
+// getLags returns the lag of the best copy of shard, and that which a majority achieves, or all of them if
 // there are fewer. A copy that is replaying after a restart does not count.
-func getMajorityLag(view *membership.View, shard *clusterpb.Shard) time.Duration {
+func getLags(view *membership.View, shard *clusterpb.Shard) (best, majority time.Duration) {
 	lags := []int64{0}
 	for _, report := range view.FindCopies(topology.GetHolders(shard.Placement), shard.Extent) {
 		if report.Lag != membership.LagReplaying {
@@ -116,5 +134,6 @@ func getMajorityLag(view *membership.View, shard *clusterpb.Shard) time.Duration
 		}
 	}
 	slices.Sort(lags)
-	return time.Duration(lags[min(topology.GetQuorum(view.Topology), len(lags)-1)]) * time.Microsecond
+	return time.Duration(lags[min(1, len(lags)-1)]) * time.Microsecond,
+		time.Duration(lags[min(topology.GetQuorum(view.Topology), len(lags)-1)]) * time.Microsecond
 }

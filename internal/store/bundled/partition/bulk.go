@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -37,6 +38,7 @@ type bulkQueue struct {
 	// waiting is in arrival order.
 	waiting      []bulkEntry
 	waitingBytes int
+	meter        flow.QueueMeter
 }
 
 func (q *bulkQueue) add(entry txn.Entry, done func(error)) {
@@ -48,6 +50,8 @@ func (q *bulkQueue) takeOldest() bulkEntry {
 	oldest := q.waiting[0]
 	q.waiting[0], q.waiting = bulkEntry{}, q.waiting[1:]
 	q.waitingBytes -= len(oldest.entry)
+	now := time.Now()
+	q.meter.ObserveDeparture(now, now.Sub(oldest.arrival), len(q.waiting) > 0)
 	return oldest
 }
 

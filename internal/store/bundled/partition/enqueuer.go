@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -56,6 +57,8 @@ type Enqueuer struct {
 	// The size of the last block sent predicts that of the next.
 	lastBytes, lastCount int
 	bulk                 bulkQueue
+	// meter measures the wait of full blocks. A block that is not full waits only to collect entries.
+	meter flow.QueueMeter
 }
 
 // NewEnqueuer returns an enqueuer that follows the queue leader in the result of GetView.
@@ -90,6 +93,13 @@ func (e *Enqueuer) UpdateAdmission(view *membership.View) {
 
 // GetAdmission returns the current decision. It is never nil.
 func (e *Enqueuer) GetAdmission() *Admission { return e.admission.Load() }
+
+// GetQueueDelays returns the delays of the cluster's resources and of this store's wait for the log.
+func (e *Enqueuer) GetQueueDelays() flow.Delays {
+	delays := e.GetAdmission().delays
+	delays[flow.Log], delays[flow.BulkLog] = e.meter.GetDelay(), e.bulk.meter.GetDelay()
+	return delays
+}
 
 // Tick follows a change of the leader and fails the entries that have timed out. Call it after each view.
 func (e *Enqueuer) Tick(now time.Time) {
@@ -177,6 +187,8 @@ func (e *Enqueuer) sendAndUnlock() {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
 		e.inFlightCount++
+		now := time.Now()
+		e.meter.ObserveDeparture(now, proposalTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
 		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
 		sendable = append(sendable, next)
 	}

@@ -30,7 +30,10 @@ const (
 func (r *Replica) awaitStorage() {
 	for start := time.Now(); time.Since(start) < largeRecordTimeout; {
 		view := r.config.Cluster.GetView()
-		isBehind := func(shard *clusterpb.Shard) bool { return getMajorityLag(view, shard) > maxLagForLargeRecords }
+		isBehind := func(shard *clusterpb.Shard) bool {
+			_, lag := getLags(view, shard)
+			return lag > maxLagForLargeRecords
+		}
 		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) ||
 			!wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
 			return

@@ -1,4 +1,4 @@
-package node
+package flow
 
 import (
 	"context"
@@ -11,34 +11,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/lane"
-	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// busyClusterRate is so high that the other nodes can have caused any latency.
-const busyClusterRate = 1_000_000
+// callTimeout is that of a node.
+const callTimeout = 4900 * time.Millisecond
 
-// testCluster is one node's controller with a server for each stage.
+// testCluster is one node's Limiter with a server for each stage.
 type testCluster struct {
-	*admissionController
+	*Limiter
 	serve [stageCount]func()
 	// requestCount counts the requests that reached a server.
 	requestCount atomic.Int64
+	// meter measures the server of limitRate. isSilent hides it, as a store of protocol version 4 does.
+	meter    QueueMeter
+	isSilent bool
 }
 
-// newTestCluster has servers that take 1 ms, in a cluster that decides clusterRate entries per second.
-func newTestCluster(clusterRate float64) *testCluster {
-	start, serve := time.Now(), func() { time.Sleep(time.Millisecond) }
-	getConsumedCount := func() uint64 { return uint64(time.Since(start).Seconds() * clusterRate) }
-	controller := newAdmissionController(0, getConsumedCount)
-	return &testCluster{admissionController: controller, serve: [...]func(){serve, serve}}
+// newTestCluster has servers that take 1 ms.
+func newTestCluster() *testCluster {
+	serve := func() { time.Sleep(time.Millisecond) }
+	c := &testCluster{serve: [...]func(){serve, serve}}
+	c.Limiter = NewLimiter(txn.RefusalDelay, func() (delays Delays) {
+		if !c.isSilent {
+			delays[Sequencer] = c.meter.GetDelay()
+		}
+		return delays
+	})
+	return c
 }
 
 // limitRate makes the server of limited finish rate requests per second. Sending on the result stalls it.
-func (c *testCluster) limitRate(limited stage, rate int) chan struct{} {
+func (c *testCluster) limitRate(limited Stage, rate int) chan struct{} {
 	server := make(chan struct{}, 1)
+	var waiterCount atomic.Int64
 	c.serve[limited] = func() {
+		arrival := time.Now()
+		waiterCount.Add(1)
 		server <- struct{}{}
+		c.meter.ObserveDeparture(time.Now(), time.Since(arrival), waiterCount.Add(-1) > 0)
 		time.Sleep(time.Second / time.Duration(rate))
 		<-server
 	}
@@ -47,14 +58,14 @@ func (c *testCluster) limitRate(limited stage, rate int) chan struct{} {
 
 // runTransaction makes three dependent reads and a commit.
 func (c *testCluster) runTransaction(ctx context.Context) error {
-	for index, current := range []stage{stageRead, stageRead, stageRead, stageCommit} {
-		admitted, err := c.admit(ctx, 100, index > 0)
+	for index, current := range []Stage{StageRead, StageRead, StageRead, StageCommit} {
+		admitted, err := c.Admit(ctx, 100, index > 0)
 		if err != nil {
 			return err
 		}
 		c.requestCount.Add(1)
 		c.serve[current]()
-		c.releaseAnswered(admitted, current, time.Since(admitted.start))
+		c.ReleaseAnswered(admitted, current, time.Since(admitted.Start))
 	}
 	return nil
 }
@@ -91,12 +102,12 @@ func (c *testCluster) offerLoad(ctx context.Context, rate int, duration time.Dur
 
 func TestAdmissionRefusesOnlyTheExcessAndRecovers(t *testing.T) {
 	for name, test := range map[string]struct {
-		scarce stage
+		scarce Stage
 		rate   int
-	}{"reads": {stageRead, 3000}, "commits": {stageCommit, 1000}} {
+	}{"reads": {StageRead, 3000}, "commits": {StageCommit, 1000}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := newTestCluster(busyClusterRate)
+				cluster := newTestCluster()
 				cluster.limitRate(test.scarce, test.rate)
 				before := cluster.offerLoad(t.Context(), 900, 2*time.Second)
 				overload := cluster.offerLoad(t.Context(), 2000, 30*time.Second)
@@ -119,8 +130,8 @@ func TestAdmissionRefusesOnlyTheExcessAndRecovers(t *testing.T) {
 
 func TestAdmissionAbsorbsStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(busyClusterRate)
-		server := cluster.limitRate(stageCommit, 1000)
+		cluster := newTestCluster()
+		server := cluster.limitRate(StageCommit, 1000)
 		time.AfterFunc(time.Second, func() {
 			server <- struct{}{}
 			time.Sleep(time.Second)
@@ -134,14 +145,15 @@ func TestAdmissionAbsorbsStall(t *testing.T) {
 
 func TestAdmissionAcceptsOnlyLatencyThatLoadDoesNotCause(t *testing.T) {
 	for name, test := range map[string]struct {
-		clusterRate       float64
+		queueDelay        time.Duration
 		isRefusalExpected bool
-	}{"slow disk": {1000, false}, "overloaded cluster": {busyClusterRate, true}} {
+	}{"slow disk": {0, false}, "overloaded cluster": {600 * time.Millisecond, true}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := newTestCluster(test.clusterRate)
+				cluster := newTestCluster()
+				cluster.getReport = func() Delays { return Delays{Sequencer: test.queueDelay} }
 				require.NoError(t, cluster.runTransaction(t.Context()))
-				cluster.serve[stageCommit] = func() { time.Sleep(700 * time.Millisecond) }
+				cluster.serve[StageCommit] = func() { time.Sleep(700 * time.Millisecond) }
 				first := cluster.offerLoad(t.Context(), 1000, 5*time.Second)
 				second := cluster.offerLoad(t.Context(), 1000, 5*time.Second)
 				first.callers.Wait()
@@ -154,8 +166,8 @@ func TestAdmissionAcceptsOnlyLatencyThatLoadDoesNotCause(t *testing.T) {
 
 func TestClosedLoopOnSlowClusterIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, start := newTestCluster(busyClusterRate), time.Now()
-		cluster.limitRate(stageCommit, 1000)
+		cluster, start := newTestCluster(), time.Now()
+		cluster.limitRate(StageCommit, 1000)
 		var callers sync.WaitGroup
 		var refusalCount atomic.Int64
 		for range 200 {
@@ -174,16 +186,16 @@ func TestClosedLoopOnSlowClusterIsNotRefused(t *testing.T) {
 
 func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(0)
+		cluster := newTestCluster()
 		for range largeWindowBytes / txn.MaxTransactionBytes {
-			_, err := cluster.admit(t.Context(), txn.MaxTransactionBytes, true)
+			_, err := cluster.Admit(t.Context(), txn.MaxTransactionBytes, true)
 			require.NoError(t, err)
 		}
 		require.NoError(t, cluster.runTransaction(t.Context()))
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := cluster.admit(ctx, lane.MaxSmallBytes+1, true)
+		_, err := cluster.Admit(ctx, lane.MaxSmallBytes+1, true)
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
@@ -191,37 +203,42 @@ func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 
 func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(busyClusterRate)
+		cluster := newTestCluster()
 		require.NoError(t, cluster.runTransaction(t.Context()))
-		for _, latency := range []time.Duration{time.Millisecond, maxCommitTimeout} {
-			admitted, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
+		cluster.getReport = func() Delays { return Delays{BulkLog: time.Second} }
+		for _, size := range []int{0, lane.MaxSmallBytes} {
+			admitted, err := cluster.Admit(t.Context(), size, false)
 			require.NoError(t, err)
-			cluster.releaseAnswered(admitted, stageCommit, latency)
+			time.Sleep(2 * time.Second)
+			cluster.ReleaseAnswered(admitted, StageCommit, 2*time.Second)
 		}
+		require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
 		for range minWindowBytes/lane.MaxSmallBytes + 1 {
-			_, err := cluster.admit(t.Context(), lane.MaxSmallBytes, true)
+			_, err := cluster.Admit(t.Context(), lane.MaxSmallBytes, true)
 			require.NoError(t, err)
 		}
 		require.NoError(t, cluster.runTransaction(t.Context()))
 
-		_, err := cluster.admit(t.Context(), lane.MaxSmallBytes, false)
+		_, err := cluster.Admit(t.Context(), lane.MaxSmallBytes, false)
 		require.ErrorIs(t, err, txn.ErrOverloaded)
+		require.ErrorContains(t, err, "limited by bulk_log")
 	})
 }
 
-// A cluster this slow cannot be told from one with a slow disk.
+// Without reports, a cluster this slow cannot be told from one with a slow disk.
 func TestOverloadOfSlowClusterCausesNoTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 200
-		cluster := newTestCluster(capacity)
+		cluster := newTestCluster()
+		cluster.isSilent = true
 		require.NoError(t, cluster.runTransaction(t.Context()))
-		cluster.limitRate(stageCommit, capacity)
-		commit := cluster.serve[stageCommit]
+		cluster.limitRate(StageCommit, capacity)
+		commit := cluster.serve[StageCommit]
 		var timeoutCount atomic.Int64
-		cluster.serve[stageCommit] = func() {
+		cluster.serve[StageCommit] = func() {
 			start := time.Now()
 			commit()
-			if time.Since(start) > client.CallTimeout {
+			if time.Since(start) > callTimeout {
 				timeoutCount.Add(1)
 			}
 		}
@@ -232,42 +249,32 @@ func TestOverloadOfSlowClusterCausesNoTimeouts(t *testing.T) {
 
 func TestTimeoutsNarrowTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(busyClusterRate)
-		admitted, err := cluster.admit(t.Context(), 0, false)
-		require.NoError(t, err)
-		time.Sleep(client.CallTimeout)
-		cluster.releaseFailed(admitted, txn.ErrDeadlineExceeded)
-		require.Equal(t, minWindowBytes, cluster.small.limitBytes)
+		cluster := newTestCluster()
+		for range minLateCount {
+			require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
+			admitted, err := cluster.Admit(t.Context(), 0, false)
+			require.NoError(t, err)
+			time.Sleep(callTimeout)
+			cluster.ReleaseFailed(admitted, StageRead, txn.ErrDeadlineExceeded)
+		}
+		require.Equal(t, minWindowBytes, cluster.windows[classSmall].limitBytes)
 	})
 }
 
-// Large messages of other nodes, for example, cause such a latency. Some answers are fast, so the base stays.
+// Large messages of other nodes, for example, cause such a latency.
 func TestModerateLatencyOfLightlyLoadedClusterRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(2000)
+		cluster := newTestCluster()
 		var commitCount atomic.Int64
-		cluster.serve[stageCommit] = func() {
+		cluster.serve[StageCommit] = func() {
 			if commitCount.Add(1)%100 != 1 {
-				time.Sleep(2 * minTargetLatency)
+				time.Sleep(100 * time.Millisecond)
 			}
 			time.Sleep(time.Millisecond)
 		}
 		result := cluster.offerLoad(t.Context(), 500, 10*time.Second)
 		result.callers.Wait()
 		require.Zero(t, result.refusalCount.Load())
-		require.Less(t, result.lastLatency, 3*minTargetLatency)
+		require.Less(t, result.lastLatency, 150*time.Millisecond)
 	})
-}
-
-// A node without CPU gets no views, so the cluster seems idle while every answer is slow.
-func TestStaleViewsDoNotRaiseTheTargetForGood(t *testing.T) {
-	var consumedCount uint64
-	tracker, now := latencyTracker{getConsumedCount: func() uint64 { return consumedCount }}, time.Now()
-	require.False(t, tracker.observe(stageCommit, time.Millisecond, now))
-	for range 10 {
-		now = now.Add(time.Second)
-		tracker.observe(stageCommit, time.Second, now)
-	}
-	consumedCount += busyClusterRate
-	require.True(t, tracker.observe(stageCommit, time.Second, now.Add(rateInterval)))
 }

@@ -1,0 +1,196 @@
+package flow
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// largeWindowBytes is the fixed limit for requests above lane.MaxSmallBytes, which wait for the slots of a store.
+const largeWindowBytes = 16 << 20
+
+// sizeClass selects the window of a request. A store may delay the larger classes while smaller requests pass.
+type sizeClass int
+
+const (
+	classSmall sizeClass = iota
+	classBulk
+	classLarge
+	classCount
+)
+
+// Limiter admits the reads and commits of a node. Only the request that begins a transaction waits, so overload is
+// refused before it has cost any work. It is safe for concurrent use.
+type Limiter struct {
+	// timeout is the wait that precedes every refusal.
+	timeout   time.Duration
+	getReport func() Delays
+	start     time.Time
+	cpu       CPUMeter
+
+	mutex    sync.Mutex
+	windows  [classCount]window
+	backlogs [classCount]backlog
+	// hasTimer says that a call of refuseWaiters is scheduled.
+	hasTimer bool
+}
+
+// Ticket is the charge of one request in flight.
+type Ticket struct {
+	class                   sizeClass
+	chargedBytes, sentBytes int
+	// Start is the time of the admission, which took WaitTime.
+	Start    time.Time
+	WaitTime time.Duration
+}
+
+// NewLimiter returns a Limiter that refuses a request after timeout. getReport returns the last report of the
+// node's store, and must not block.
+func NewLimiter(timeout time.Duration, getReport func() Delays) *Limiter {
+	l := &Limiter{timeout: timeout, getReport: getReport, start: time.Now()}
+	for class, limitBytes := range [classCount]int{maxWindowBytes, maxWindowBytes, largeWindowBytes} {
+		l.windows[class] = window{limitBytes: limitBytes, bottleneck: Unreported}
+	}
+	return l
+}
+
+// Admit returns a ticket, which must be released, or txn.ErrOverloaded. size is that of the request.
+// isContinuation says that its transaction has already begun.
+func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Ticket, error) {
+	t := Ticket{chargedBytes: requestBytes + size, Start: time.Now()}
+	if size > lane.MaxSmallBytes {
+		t.class = classLarge
+	} else if size > lane.MaxUnpacedBytes {
+		t.class = classBulk
+	}
+	w := &l.windows[t.class]
+	l.mutex.Lock()
+	if w.hasCapacity() || (isContinuation && t.class != classLarge && w.usedBytes < maxWindowBytes) {
+		t.sentBytes = w.addCharge(t.chargedBytes)
+		l.mutex.Unlock()
+		return t, nil
+	}
+	waiting := &waiter{chargedBytes: t.chargedBytes, arrival: t.Start.Sub(l.start), done: make(chan struct{})}
+	l.backlogs[t.class].add(waiting)
+	l.scheduleRefusal(l.timeout)
+	bottleneck := w.bottleneck
+	l.mutex.Unlock()
+	if t.class == classLarge {
+		bottleneck = BulkLog
+	}
+	delayedRequests[bottleneck].Inc()
+
+	select {
+	case <-waiting.done:
+	case <-ctx.Done():
+		l.mutex.Lock()
+		if waiting.element != nil {
+			l.backlogs[t.class].remove(waiting)
+		}
+		l.mutex.Unlock()
+	}
+	if t.sentBytes = waiting.sentBytes; t.sentBytes > 0 {
+		t.WaitTime = time.Since(t.Start)
+		t.Start = t.Start.Add(t.WaitTime)
+		return t, nil
+	}
+	refusedRequests.Inc()
+	if ctx.Err() != nil {
+		return Ticket{}, txn.ErrOverloaded.Withf(
+			"%w while admission was limited by %s; the request was not enqueued", ctx.Err(), bottleneck)
+	}
+	return Ticket{}, refusals[bottleneck]
+}
+
+// refusals has the error for each bottleneck, so that a refusal allocates nothing.
+var refusals = func() (errs [resourceCount]error) {
+	for resource := range resourceCount {
+		errs[resource] = txn.ErrOverloaded.Withf("admission is limited by %s; the request was not enqueued", resource)
+	}
+	return errs
+}()
+
+// scheduleRefusal requires l.mutex. All waiters have the same timeout, so they share one timer.
+func (l *Limiter) scheduleRefusal(delay time.Duration) {
+	if !l.hasTimer {
+		l.hasTimer = true
+		time.AfterFunc(delay, l.refuseWaiters)
+	}
+}
+
+func (l *Limiter) refuseWaiters() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasTimer = false
+	now := time.Since(l.start)
+	for class := range l.backlogs {
+		b := &l.backlogs[class]
+		for refused := b.takeRefused(now, l.timeout); refused != nil; refused = b.takeRefused(now, l.timeout) {
+			close(refused.done)
+		}
+		if b.waiters.Len() > 0 {
+			l.scheduleRefusal(Interval / 2)
+		}
+	}
+}
+
+// Release ends the request of t, whose latency tells nothing about queues.
+func (l *Limiter) Release(t Ticket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removeCharge(t, time.Since(l.start))
+}
+
+// ReleaseAnswered ends the request of t, which was answered after latency.
+func (l *Limiter) ReleaseAnswered(t Ticket, stage Stage, latency time.Duration) {
+	w, now := &l.windows[t.class], t.Start.Sub(l.start)+latency
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if t.class != classLarge {
+		w.observeAnswer(stage, latency, t.sentBytes)
+		if w.isAdjustmentDue(now) {
+			delays := l.getDelays(t.class)
+			w.adjust(now, &delays)
+		}
+	}
+	l.removeCharge(t, now)
+}
+
+// ReleaseFailed ends the request of t, which failed with err. A store's refusal counts as a late answer.
+func (l *Limiter) ReleaseFailed(t Ticket, stage Stage, err error) {
+	isRefused := errors.Is(err, txn.ErrOverloaded)
+	if !isRefused && time.Since(t.Start) < resources[Unreported].target {
+		l.Release(t)
+		return
+	}
+	latency := 2 * resources[Unreported].target
+	t.Start = time.Now().Add(-latency)
+	l.ReleaseAnswered(t, stage, latency)
+}
+
+// getDelays requires l.mutex.
+func (l *Limiter) getDelays(class sizeClass) Delays {
+	delays := l.getReport()
+	if class == classSmall {
+		delays[BulkLog] = 0
+	}
+	// No queue is longer than the latency, so a fast node needs no probe.
+	if l.windows[class].getLatency() > resources[NodeCPU].target/2 {
+		delays[NodeCPU] = l.cpu.GetDelay()
+		l.cpu.StartProbe()
+	}
+	return delays
+}
+
+// removeCharge requires l.mutex.
+func (l *Limiter) removeCharge(t Ticket, now time.Duration) {
+	w, b := &l.windows[t.class], &l.backlogs[t.class]
+	w.removeCharge(t.chargedBytes)
+	for admitted := b.takeAdmitted(now, w); admitted != nil; admitted = b.takeAdmitted(now, w) {
+		close(admitted.done)
+	}
+}

@@ -1,0 +1,125 @@
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// requestBytes is what a request is charged in addition to its size.
+	requestBytes = 4 << 10
+	// The limit of an adaptive window is between minWindowBytes and maxWindowBytes.
+	minWindowBytes = 16 * requestBytes
+	maxWindowBytes = 64 << 20
+	// fairShareBytes is the limit at which a window accepts twice the target delay. So the nodes with the largest
+	// windows yield first.
+	fairShareBytes = minWindowBytes / 2
+	// feedbackDelay is twice the age of a report when it takes effect. A faster correction would oscillate.
+	feedbackDelay = 6 * Interval
+	// minLateCount is the number of consecutive late answers that shows an unreported queue. Fewer may all have
+	// needed the same shard.
+	minLateCount = 16
+	// maxPredictionFactor limits how far a predicted latency is above a measured one.
+	maxPredictionFactor = 4
+)
+
+// Stage is the kind of a request.
+type Stage int
+
+// The answers of one stage do not hide the lateness of the other.
+const (
+	StageRead Stage = iota
+	StageCommit
+	stageCount
+)
+
+// window is the state machine that limits the bytes of a node's requests in flight. It does no I/O and reads no
+// clock. Its times are durations since any fixed instant.
+type window struct {
+	limitBytes, usedBytes int
+	// bottleneck is the resource that last narrowed the window, at lastNarrowing.
+	bottleneck                    Resource
+	lastNarrowing, lastAdjustment time.Duration
+	// These are decaying sums over the answers: of the latency in seconds, of its square, and of that square times
+	// the use at which the request was sent.
+	latencySum, squareSum, sentSum float64
+	lateCounts                     [stageCount]int
+	// These cover the time since lastAdjustment.
+	peakBytes       int
+	unreportedDelay time.Duration
+}
+
+func (w *window) hasCapacity() bool { return w.usedBytes < w.limitBytes }
+
+// addCharge returns the use with the new request.
+func (w *window) addCharge(chargedBytes int) (usedBytes int) {
+	w.usedBytes += chargedBytes
+	w.peakBytes = max(w.peakBytes, w.usedBytes)
+	return w.usedBytes
+}
+
+func (w *window) removeCharge(chargedBytes int) { w.usedBytes -= chargedBytes }
+
+// observeAnswer records the latency of a request that was sent at a use of sentBytes.
+func (w *window) observeAnswer(stage Stage, latency time.Duration, sentBytes int) {
+	square := latency.Seconds() * latency.Seconds()
+	w.latencySum, w.squareSum = w.latencySum+latency.Seconds(), w.squareSum+square
+	w.sentSum += square * float64(sentBytes)
+	// If the latency is a queue, a new request waits longer by the factor by which the use has grown.
+	factor := min(float64(w.usedBytes)/float64(max(sentBytes, minWindowBytes)), maxPredictionFactor)
+	if predicted := time.Duration(float64(latency) * max(factor, 1)); predicted < resources[Unreported].target {
+		w.lateCounts[stage] = 0
+	} else if w.lateCounts[stage]++; w.lateCounts[stage] >= minLateCount {
+		w.unreportedDelay = predicted
+	}
+}
+
+// getLatency returns the mean latency of the requests that occupy the window, which weights each by its latency.
+func (w *window) getLatency() time.Duration {
+	if w.latencySum == 0 {
+		return 0
+	}
+	return time.Duration(w.squareSum / w.latencySum * float64(time.Second))
+}
+
+func (w *window) isAdjustmentDue(now time.Duration) bool { return now-w.lastAdjustment >= Interval }
+
+// adjust moves the limit toward the one at which the most congested resource has its target delay. Only an answer
+// leads to it, so a stall changes nothing.
+func (w *window) adjust(now time.Duration, delays *Delays) {
+	latency := w.getLatency()
+	delays[Unreported] = w.unreportedDelay
+	// A saturated resource has a constant rate, so its delay changes by the latency times the relative change of the
+	// windows. change is the relative change that reaches the target.
+	change, headroom, bottleneck := 1.0, 1.0, Unreported
+	for index, delay := range delays {
+		resource, target := Resource(index), resources[index].target
+		if resource != Unreported {
+			target += time.Duration(float64(target) * fairShareBytes / float64(w.limitBytes))
+		}
+		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply.
+		if resource != Unreported && resource != Apply {
+			delay = min(delay, latency)
+		}
+		headroom = min(headroom, 1-float64(delay)/float64(target))
+		if needed := float64(target-delay) / float64(max(latency, delay, target)); needed < change {
+			change, bottleneck = needed, resource
+		}
+	}
+	elapsed, limit := min(now-w.lastAdjustment, max(latency, 2*Interval)), float64(w.limitBytes)
+	if change < 0 {
+		// The delay is the result of the use at which the answered requests were sent, not of the current one.
+		goal := max((1+change)*w.sentSum/max(w.squareSum, math.SmallestNonzeroFloat64), minWindowBytes)
+		limit = min(limit, float64(w.peakBytes))
+		limit *= math.Pow(min(goal/limit, 1), min(float64(elapsed)/float64(feedbackDelay), 1))
+		w.bottleneck, w.lastNarrowing = bottleneck, now
+	} else {
+		// The growth accelerates while no queue follows, up to a doubling in the time that a queue needs to show.
+		loopTime := float64(latency + feedbackDelay)
+		acceleration := headroom * min(float64(now-w.lastNarrowing)/loopTime/4, math.Ln2)
+		limit *= math.Exp((change + acceleration) * float64(elapsed) / loopTime)
+	}
+	w.limitBytes = int(min(max(limit, minWindowBytes), maxWindowBytes))
+	w.latencySum, w.squareSum, w.sentSum = w.latencySum/2, w.squareSum/2, w.sentSum/2
+	w.lastAdjustment, w.peakBytes, w.unreportedDelay = now, w.usedBytes, 0
+}

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// minWarningAge keeps a burst out of the status.
+const minWarningAge = time.Second
+
+// queueReport is immutable. body is the encoding of delays.
+type queueReport struct {
+	delays flow.Delays
+	body   []byte
+	// idleTime is when no queue last had a delay.
+	idleTime time.Time
+}
+
+// getWarnings accepts a nil r.
+func (r *queueReport) getWarnings() []string {
+	if r == nil || time.Since(r.idleTime) < minWarningAge {
+		return nil
+	}
+	return r.delays.GetWarnings()
+}
+
+// measureQueues maintains s.queueReport until ctx ends. It is nil until a queue has had a delay.
+func (s *Server) measureQueues(ctx context.Context) {
+	idleBody := new(flow.Delays).EncodeReport()
+	lastBody, idleTime := idleBody, time.Now()
+	for wakeup.Sleep(ctx, flow.Interval) {
+		delays := s.backend.MeasureQueues()
+		delays[flow.Sequencer] = s.relay.GetSequencerDelay()
+		delays.SetMetrics()
+		body := delays.EncodeReport()
+		if bytes.Equal(body, idleBody) {
+			idleTime = time.Now()
+		}
+		if !bytes.Equal(body, lastBody) {
+			s.queueReport.Store(&queueReport{delays: delays, body: body, idleTime: idleTime})
+			lastBody = body
+		}
+	}
+}
+
+// writeQueueReport buffers the report if the node does not have it. It then shares the packet of the next answer.
+func (s *session) writeQueueReport() {
+	report := s.server.queueReport.Load()
+	if report != s.queueReport && s.origin != 0 && s.conn.Version >= wire.ClusterVersion5 {
+		s.queueReport = report
+		s.conn.Write(wire.Frame{Type: store.TypeQueueDelays, Body: report.body}, nil)
+	}
+}
