@@ -20,14 +20,10 @@ type Config struct {
 	// Name identifies this node in status reports and logs. The default is hostname-pid.
 	Name string
 
-	// VerdictListenAddress is where other nodes connect while this node is the sequencer. It is used
-	// only until the upgrade of a cluster to version 4 is finalized; after that a node does not listen.
-	// The default is a free loopback port. An address beyond loopback needs TLSDirectory or Insecure.
-	// Without VerdictAdvertiseAddress, a wildcard host such as ":7401" selects the local address
-	// that reaches the first store.
-	VerdictListenAddress string
-	// VerdictAdvertiseAddress is that listener's address as other nodes dial it, if it differs.
-	VerdictAdvertiseAddress string
+	// VerdictListenAddress and VerdictAdvertiseAddress have no effect.
+	//
+	// Deprecated: A node does not listen.
+	VerdictListenAddress, VerdictAdvertiseAddress string
 
 	// Priority orders the candidates for the sequencer lease; higher is preferred. The default is 1,
 	// at which a store process is preferred.
@@ -38,7 +34,7 @@ type Config struct {
 	// TLSDirectory has ca.crt, tls.crt and tls.key (see `seqkv certs`) and turns mutual TLS on.
 	// The files are reloaded when they change.
 	TLSDirectory string
-	// Insecure allows a listener beyond loopback without TLS.
+	// Insecure has no effect, because a node does not listen.
 	Insecure bool
 
 	// AdmissionTimeout is how long the first read of a transaction waits in an overloaded cluster
@@ -82,7 +78,6 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 func (c *Config) newNodeConfig() (node.Config, error) {
 	config := node.Config{
 		Name: c.Name, StoreAddresses: c.StoreAddresses, Priority: cmp.Or(c.Priority, 1),
-		ListenAddress: cmp.Or(c.VerdictListenAddress, "127.0.0.1:0"), AdvertiseAddress: c.VerdictAdvertiseAddress,
 		AdmissionTimeout: c.AdmissionTimeout,
 	}
 	if c.AdmissionTimeout < 0 || c.AdmissionTimeout > txn.RefusalDelay {
@@ -105,10 +100,7 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 		if err != nil {
 			return config, ErrInvalidArgument.Withf("cannot load TLS directory: %w", err)
 		}
-		config.ClientTLS, config.ServerTLS = identity.NewPeerClientConfig(), identity.NewPeerServerConfig()
-	} else if err := security.CheckLoopback(config.ListenAddress); err != nil && !c.Insecure {
-		return config, ErrInvalidArgument.Withf(
-			"Config.VerdictListenAddress: %w; set TLSDirectory, or Insecure on a trusted network", err)
+		config.ClientTLS = identity.NewPeerClientConfig()
 	}
 	return config, nil
 }

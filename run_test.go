@@ -263,10 +263,9 @@ func TestReadOnlyTransactionUsesOneSnapshotAndNoCommit(t *testing.T) {
 func TestOpenRefusesUnsafeConfig(t *testing.T) {
 	stores := []string{"127.0.0.1:1"}
 	for expected, config := range map[string]Config{
-		"StoreAddresses is empty":   {},
-		"expected host:port":        {StoreAddresses: []string{"store1"}},
-		"is not a loopback address": {StoreAddresses: stores, VerdictListenAddress: ":0"},
-		"ca.crt":                    {StoreAddresses: stores, TLSDirectory: t.TempDir()},
+		"StoreAddresses is empty": {},
+		"expected host:port":      {StoreAddresses: []string{"store1"}},
+		"ca.crt":                  {StoreAddresses: stores, TLSDirectory: t.TempDir()},
 	} {
 		_, err := Open(t.Context(), config)
 		require.ErrorIs(t, err, ErrInvalidArgument)

@@ -14,6 +14,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Draining entries before they are synced](early-drain.md)
 - [A batch refers to the queue instead of repeating it](batch-refers-to-queue.md)
 - [Protocol version 2](protocol-version-2.md)
+- [Cluster version 3 without protocol version 3](cluster-version-3.md)
 - [One home link per node, verified instead of hedged](home-link.md)
 - [A paced poll loop for the connections of nodes](poll-loop.md)
 - [Wake-ups and run queues with 400 node processes](wake-ups.md)

@@ -15,19 +15,19 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
 
-// previousLayouts start a cluster of the previous release.
-var previousLayouts = map[string]func(*testing.T) *mixedCluster{
-	"plain": startMixedCluster,
-	"sharded": func(t *testing.T) *mixedCluster {
-		return startMixedLayout(t, devcluster.Options{StoreCount: 5, SplitKeys: []string{"row/1", "row/2", "upgrade/"}})
+// releaseLayouts return the options of a cluster that every release can start.
+var releaseLayouts = map[string]func(*testing.T) devcluster.Options{
+	"plain": func(*testing.T) devcluster.Options { return devcluster.Options{} },
+	"sharded": func(*testing.T) devcluster.Options {
+		return devcluster.Options{StoreCount: 5, SplitKeys: []string{"row/1", "row/2", "upgrade/"}}
 	},
-	"postgres": func(t *testing.T) *mixedCluster {
-		cluster, _ := startMixedPostgres(t)
-		return cluster
+	"postgres": func(t *testing.T) devcluster.Options {
+		return devcluster.Options{PostgresURL: pgtest.StartCluster(t).GetURL()}
 	},
 }
 
@@ -106,9 +106,10 @@ func (c *mixedCluster) reopenWith(binary string) {
 	}
 }
 
+// waitUntilFinalized finalizes with the binary of the stores.
 func (c *mixedCluster) waitUntilFinalized() {
 	require.NoError(c.t, harness.WaitUntil(c.t.Context(), func(context.Context) error {
-		if output, err := c.finalize(); err != nil {
+		if output, err := c.finalizeWith(c.Stores[0].Command[0]); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
@@ -119,10 +120,10 @@ func (c *mixedCluster) waitUntilFinalized() {
 // before finalization, and with this release after it.
 func TestReleasesOpenEachOthersData(t *testing.T) {
 	t.Parallel()
-	for name, startLayout := range previousLayouts {
+	for name, getOptions := range releaseLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startLayout(t)
+			c := startMixedLayout(t, getOptions(t))
 			for _, binary := range []string{c.newBinary, c.oldBinary, c.newBinary} {
 				c.writeTablesAndLog()
 				c.reopenWith(binary)
@@ -154,24 +155,24 @@ func (c *mixedCluster) checkRestore(target *mixedCluster) {
 // finalization, and with the previous release one that this release took before finalization.
 func TestReleasesRestoreEachOthersBackups(t *testing.T) {
 	t.Parallel()
-	for name, startLayout := range previousLayouts {
+	for name, getOptions := range releaseLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			source := startLayout(t)
+			source := startMixedLayout(t, getOptions(t))
 			source.writeTablesAndLog()
 
-			finalized := startLayout(t)
+			finalized := startMixedLayout(t, getOptions(t))
 			finalized.swapBinary(finalized.newBinary, finalized.GetProcesses()...)
 			finalized.waitUntilFinalized()
 			source.checkRestore(finalized)
 			killAll(finalized.GetProcesses())
 
-			upgraded := startLayout(t)
+			upgraded := startMixedLayout(t, getOptions(t))
 			upgraded.swapBinary(upgraded.newBinary, upgraded.GetProcesses()...)
 			source.checkRestore(upgraded)
 			killAll(source.GetProcesses())
 			upgraded.writeRows()
-			upgraded.checkRestore(startLayout(t))
+			upgraded.checkRestore(startMixedLayout(t, getOptions(t)))
 			upgraded.reopenWith(upgraded.oldBinary)
 		})
 	}

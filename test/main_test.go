@@ -3,6 +3,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -98,6 +99,9 @@ func createDirectory(t *testing.T) string {
 	return directory
 }
 
+// noEmbeddedNode is the EmbeddedCount of a cluster whose protocol this release does not speak.
+const noEmbeddedNode = -1
+
 // startCluster fills in the binary, the directory and, if they are zero, three node processes and
 // one embedded node.
 func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
@@ -108,7 +112,7 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 	if options.NodeCount == 0 {
 		options.NodeCount = 3
 	}
-	options.Directory, options.EmbeddedCount = createDirectory(t), max(1, options.EmbeddedCount)
+	options.Directory, options.EmbeddedCount = createDirectory(t), cmp.Or(options.EmbeddedCount, 1)
 	cluster, err := harness.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -59,7 +59,7 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, random := previousLayouts[test.layout](t), rand.New(rand.NewPCG(*mixedSeed, 0))
+			c, random := startMixedLayout(t, releaseLayouts[test.layout](t)), rand.New(rand.NewPCG(*mixedSeed, 0))
 			stop := startWorkload(t, c.Clients, 1)
 			// A restart resets the counter, so all are read before each.
 			requireNoFallbackLookup := func() {

@@ -54,7 +54,7 @@ func buildRelease(commit string) (string, error) {
 	return path, harness.BuildBinary(filepath.Join(rootDirectory, source), harness.FaultBinaryPackage, path)
 }
 
-// mixedCluster is a cluster that started with the previous release.
+// mixedCluster is a cluster that started with an earlier release.
 type mixedCluster struct {
 	*harness.Cluster
 	t                    *testing.T
@@ -69,11 +69,14 @@ func startMixedCluster(t *testing.T) *mixedCluster { return startMixedLayout(t, 
 func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
 	commit, err := os.ReadFile(previousReleaseFile)
 	require.NoError(t, err)
-	oldBinary := getReleaseBinary(t, strings.TrimSpace(string(commit)))
-	options.Binary = oldBinary
-	cluster := startCluster(t, harness.Options{Options: options})
+	return startRelease(t, strings.TrimSpace(string(commit)), harness.Options{Options: options})
+}
+
+func startRelease(t *testing.T, commit string, options harness.Options) *mixedCluster {
+	options.Binary = getReleaseBinary(t, commit)
+	cluster := startCluster(t, options)
 	return &mixedCluster{
-		Cluster: cluster, t: t, oldBinary: oldBinary, newBinary: getBinary(t),
+		Cluster: cluster, t: t, oldBinary: options.Binary, newBinary: getBinary(t),
 		decided: map[string]*history.Transaction{},
 	}
 }
@@ -178,8 +181,10 @@ func (c *mixedCluster) runCommand(binary string, arguments ...string) (string, e
 	return string(output), err
 }
 
-func (c *mixedCluster) finalize() (string, error) {
-	return c.runCommand(c.newBinary, "upgrade", "finalize", "--stores", strings.Join(c.StoreAddresses, ","))
+func (c *mixedCluster) finalize() (string, error) { return c.finalizeWith(c.newBinary) }
+
+func (c *mixedCluster) finalizeWith(binary string) (string, error) {
+	return c.runCommand(binary, "upgrade", "finalize", "--stores", strings.Join(c.StoreAddresses, ","))
 }
 
 // TestRollingUpgrade runs real processes of the previous and of this release together under load.

@@ -42,7 +42,7 @@ func TestListenersBeyondLoopbackAreRefused(t *testing.T) {
 	for _, flags := range [][]string{
 		{"--listen", ":0"}, {"--listen", "0.0.0.0:0", "--tls-dir", directory},
 		{"--listen", ":0", "--tokens", tokenPath},
-		{"--verdict-listen", ":0"}, {"--admin-listen", ":0"},
+		{"--admin-listen", ":0"},
 	} {
 		require.Regexp(t, flags[0]+": .* is not a loopback address; .*--insecure",
 			cli.requireExit(2, append(node, flags...)...))

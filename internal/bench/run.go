@@ -109,7 +109,7 @@ func GetDefaultProcs(processCount int) int { return min(max(runtime.NumCPU()/pro
 func (r *runner) startNodes(ctx context.Context) (err error) {
 	options := &r.options
 	coordinator := options.Connection
-	coordinator.Transport, coordinator.ExcludeFromLease, coordinator.VerdictHost = TransportEmbedded, true, ""
+	coordinator.Transport, coordinator.ExcludeFromLease = TransportEmbedded, true
 	if r.db, err = coordinator.open(ctx, "bench-"+strconv.Itoa(options.Part.Number), nil); err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount
 			workerCount++
 			if host := r.network[worker.Name]; host != nil {
-				config.Connection.VerdictHost, worker.Launcher = host.Address, host.Launcher
+				worker.Launcher = host.Launcher
 			}
 			worker.Config, worker.CPUs = config, config.NodeCPUs
 		},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -38,12 +37,10 @@ const (
 
 // Connection says how nodes reach a cluster. It is part of the worker protocol.
 type Connection struct {
-	StoreAddresses []string `json:"store_addresses"`
-	// VerdictHost is the host on which a node listens for other nodes. Empty means loopback.
-	VerdictHost      string `json:"verdict_host"`
-	ExcludeFromLease bool   `json:"exclude_from_lease"`
-	TLSDirectory     string `json:"tls_directory"`
-	Insecure         bool   `json:"insecure"`
+	StoreAddresses   []string `json:"store_addresses"`
+	ExcludeFromLease bool     `json:"exclude_from_lease"`
+	TLSDirectory     string   `json:"tls_directory"`
+	Insecure         bool     `json:"insecure"`
 	// Transport is one of Transports, or empty for TransportEmbedded. The others connect to Endpoints,
 	// with Token.
 	Transport string   `json:"transport,omitempty"`
@@ -60,9 +57,6 @@ func (c *Connection) open(ctx context.Context, name string, onSequencing func(bo
 	config := seqkv.Config{
 		Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: c.ExcludeFromLease,
 		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing,
-	}
-	if c.VerdictHost != "" {
-		config.VerdictListenAddress = net.JoinHostPort(c.VerdictHost, "0")
 	}
 	db, err := seqkv.Open(ctx, config)
 	if err != nil {

@@ -172,8 +172,7 @@ check fails.`,
 // addMachineFlags adds the flags that bench and load need on one of several machines.
 func addMachineFlags(flags *pflag.FlagSet, connection *bench.Connection, part *bench.Part) {
 	flags.Var(part, "part", "do only share I of N, with one process per share")
-	flags.StringVar(&connection.VerdictHost, "verdict-host", "",
-		"this machine's host name or IP address, on which its nodes listen (default loopback)")
+	addIgnoredFlags(flags, "verdict-host")
 	flags.BoolVar(&connection.ExcludeFromLease, "exclude-from-lease", false,
 		"keep this machine's nodes from becoming the sequencer")
 }

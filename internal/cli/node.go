@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/budget"
@@ -54,10 +55,7 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
 	flags.StringVar(&respAddress, "resp-listen", "",
 		"address of the Redis protocol, for client libraries (default off)")
-	flags.StringVar(&config.VerdictListenAddress, "verdict-listen", "127.0.0.1:0",
-		"address where other nodes connect while this node is the sequencer, below cluster version 4")
-	flags.StringVar(&config.VerdictAdvertiseAddress, "verdict-advertise", "",
-		"--verdict-listen as other nodes dial it, if it differs")
+	addIgnoredFlags(flags, "verdict-listen", "verdict-advertise")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
@@ -65,8 +63,7 @@ func newNodeCommand(app *application) *cobra.Command {
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config.ExcludeFromLease, config.TLSDirectory, config.Insecure = config.Priority == 0,
-			app.tlsDirectory, app.insecure
+		config.ExcludeFromLease, config.TLSDirectory = config.Priority == 0, app.tlsDirectory
 		if app.ownsProcess {
 			platform.SetDefaultNice(*nice)
 		}
@@ -76,6 +73,14 @@ func newNodeCommand(app *application) *cobra.Command {
 	return command
 }
 
+// addIgnoredFlags accepts string flags of earlier releases, so that existing command lines keep working.
+func addIgnoredFlags(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		flags.String(name, "", "has no effect")
+		_ = flags.MarkHidden(name)
+	}
+}
+
 func (app *application) runNode(
 	ctx context.Context, config seqkv.Config, listenAddress, respAddress string, budgetBytes int64,
 	adminFlags *adminFlags,
@@ -83,9 +88,6 @@ func (app *application) runNode(
 	if budgetBytes < frontend.MinBudgetBytes {
 		return newUsageError("--api-memory is %s, minimum is %s", (*byteSize)(&budgetBytes),
 			new(byteSize(frontend.MinBudgetBytes)))
-	}
-	if err := app.checkInternalAddress("--verdict-listen", config.VerdictListenAddress); err != nil {
-		return err
 	}
 	listener, policy, err := app.openHTTPListener("--listen", listenAddress, adminFlags)
 	if err != nil {

@@ -66,14 +66,7 @@ func (c *Cluster) createNode() error {
 	if err != nil {
 		return err
 	}
-	if node.VerdictAddress, err = c.reserveAddress(node.Name, "verdict"); err != nil {
-		return err
-	}
-	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","), "--verdict-listen",
-		node.VerdictAddress)
-	if advertised := c.getAdvertisedAddress(node.Name, node.VerdictAddress); advertised != node.VerdictAddress {
-		node.Command = append(node.Command, "--verdict-advertise", advertised)
-	}
+	node.Command = append(node.Command, "--stores", strings.Join(c.StoreAddresses, ","))
 	if c.options.ServesRESP {
 		if node.RESPAddress, err = c.reserveAddress(node.Name, "resp"); err != nil {
 			return err

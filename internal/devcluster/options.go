@@ -59,7 +59,7 @@ type Options struct {
 	// StoreMemoryBytes is the memory budget of each bundled store. Zero keeps the store's default.
 	StoreMemoryBytes int64
 
-	// ServesRESP gives each node a RESP listener. The previous release does not have that flag.
+	// ServesRESP gives each node a RESP listener.
 	ServesRESP bool
 
 	// ZoneCount, if set, divides the first stores into that many runs, each with its own --zone.

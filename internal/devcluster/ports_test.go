@@ -42,7 +42,7 @@ func TestBasePortGovernsEveryPort(t *testing.T) {
 	for _, number := range slices.Sorted(maps.Values(ports)) {
 		offsets = append(offsets, number-options.BasePort)
 	}
-	require.Equal(t, []int{0, 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14}, offsets)
+	require.Equal(t, []int{0, 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12}, offsets)
 	require.Equal(t, options.BasePort, ports["node-1/listen"])
 	require.Equal(t, options.BasePort+1, ports["node-2/listen"])
 
@@ -50,14 +50,14 @@ func TestBasePortGovernsEveryPort(t *testing.T) {
 	saved, err := loadLayout(&options)
 	require.NoError(t, err)
 	require.Equal(t, ports, saved.Ports)
-	require.Equal(t, saved.BasePort+15, saved.assignPort("node-3/listen"))
+	require.Equal(t, saved.BasePort+13, saved.assignPort("node-3/listen"))
 
 	moved := getPortsFromFreeBase(t, &options)
 	for key, number := range moved {
 		if slices.Contains([]string{"store-1/listen", "store-2/listen", "store-3/listen"}, key) {
 			require.Equal(t, ports[key], number, key)
 		} else {
-			require.InDelta(t, options.BasePort+7, number, 7, key)
+			require.InDelta(t, options.BasePort+6, number, 6, key)
 		}
 	}
 }

@@ -40,8 +40,6 @@ type Process struct {
 	Address string
 	// AdminAddress serves /metrics, /healthz and /readyz.
 	AdminAddress string
-	// VerdictAddress is the internal listen address of a node.
-	VerdictAddress string
 	// RESPAddress is set for a node if Options.ServesRESP is.
 	RESPAddress string
 	// DataDirectory is empty for nodes and PostgreSQL gateways.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -20,20 +19,15 @@ type candidacy struct {
 // newOrigin returns an odd number, which no relay gives to an entry.
 func newOrigin() uint64 { return rand.Uint64() | 1 }
 
-// newCandidacy also calls config.Publish and config.OnSequencing, unless they are nil. The caller
+// newCandidacy sets config.Publish, and also calls config.OnSequencing, unless it is nil. The caller
 // calls SetCandidate before the first offer.
 func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
 	c := &candidacy{}
 	c.publisher = verdict.NewPublisher(endpoint, origin, func() *pb.SequencerStatus {
 		return &pb.SequencerStatus{HotKeys: c.GetHotKeys(), QueueDelay: c.GetQueueDelay().Microseconds()}
 	})
-	publish, onSequencing := config.Publish, config.OnSequencing
-	config.Publish = func(verdicts []store.Verdict) {
-		c.publisher.Publish(verdicts)
-		if publish != nil {
-			publish(verdicts)
-		}
-	}
+	onSequencing := config.OnSequencing
+	config.Publish = c.publisher.Publish
 	config.OnSequencing = func(isActive bool) {
 		if onSequencing != nil {
 			onSequencing(isActive)

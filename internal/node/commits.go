@@ -213,9 +213,6 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 			}
 			sent.ReportLate()
-			if direct := n.direct.Load(); direct != nil {
-				direct.receiver.ReportLate(n.store.GetLinkTimeout())
-			}
 			n.requestStoreWait()
 			if isRefused {
 				isRefused, retry = false, n.store.RequestRetry(sent)
@@ -225,7 +222,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			if isLarge {
 				fallbackDelay = largeFallbackDelay
 			}
-			if !n.isLinked() || retry != nil {
+			if !n.store.IsRelaying() || retry != nil {
 				lastExplainedAge = age
 			} else if age-lastExplainedAge >= fallbackDelay {
 				fallbackLookups.Inc()

@@ -32,7 +32,7 @@ type EmbeddedConfig struct {
 }
 
 // Embedded is a node inside a store process that takes no transactions and only stands for the
-// lease, from wire.ClusterVersion4. Among candidates of equal priority the one nearest to the commit
+// lease. Among candidates of equal priority the one nearest to the commit
 // log is preferred, where a batch needs no hop to reach it. It implements server.LocalNode.
 type Embedded struct {
 	*candidacy
@@ -70,7 +70,7 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	defer e.mutex.Unlock()
 	e.hasBeenReady = e.hasBeenReady || !isAvoided
 	priority, placement := e.config.Priority, e.getPlacement()
-	if e.isShutDown || !store.IsRelayed(e.view) || e.config.Log.Now() == 0 {
+	if e.isShutDown || e.view == nil || e.config.Log.Now() == 0 {
 		priority = 0
 	}
 	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {

@@ -93,7 +93,7 @@ func (n *Node) runLookups() {
 
 // requestStoreWait starts waitOnStore if there is no link to the sequencer.
 func (n *Node) requestStoreWait() {
-	if !n.isLinked() {
+	if !n.store.IsRelaying() {
 		wakeup.Notify(n.lookups.unlinked)
 	}
 }
@@ -103,7 +103,7 @@ func (n *Node) requestStoreWait() {
 func (n *Node) waitOnStore() {
 	var nextSequence uint64
 	for n.waitForSignal(n.lookups.unlinked) {
-		for !n.isLinked() && n.waiters.getCount() > 0 && n.ctx.Err() == nil {
+		for !n.store.IsRelaying() && n.waiters.getCount() > 0 && n.ctx.Err() == nil {
 			ctx, cancel := context.WithTimeout(n.ctx, storeWaitTimeout)
 			sequence, err := n.store.WaitForBatch(ctx, nextSequence)
 			cancel()

@@ -6,8 +6,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,10 +18,8 @@ import (
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -29,8 +27,6 @@ const (
 	// shutdownTimeout limits the lease handoff and the wait for pending verdicts in Close.
 	shutdownTimeout      = 3 * time.Second
 	shutdownPollInterval = 2 * time.Millisecond
-	// statusTimeout limits the wait for the sequencer's part of a status report.
-	statusTimeout = time.Second
 )
 
 // Config configures a Node.
@@ -38,13 +34,9 @@ type Config struct {
 	// Name appears in status reports and logs. The default is the host name and process ID.
 	Name           string
 	StoreAddresses []string
-	// ListenAddress is where other nodes connect for verdicts while this one is the sequencer, below
-	// wire.ClusterVersion4. The default is a free loopback port. AdvertiseAddress defaults to the
-	// address bound.
-	ListenAddress, AdvertiseAddress string
 	// Priority orders the candidates for the lease. Zero excludes this node.
-	Priority             uint32
-	ClientTLS, ServerTLS *tls.Config
+	Priority  uint32
+	ClientTLS *tls.Config
 	// AdmissionTimeout limits the wait for admission. The default is txn.RefusalDelay.
 	AdmissionTimeout time.Duration
 	// OnSequencing, if set, is told whether this node is the standby or holder of the lease.
@@ -56,11 +48,9 @@ type Node struct {
 	origin    uint64
 	store     *client.Client
 	candidacy *candidacy
-	// direct is nil unless the cluster version is below wire.ClusterVersion4.
-	direct  atomic.Pointer[directLinks]
-	waiters waiterTable
-	lookups lookupQueue
-	limiter *flow.Limiter
+	waiters   waiterTable
+	lookups   lookupQueue
+	limiter   *flow.Limiter
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter
@@ -83,49 +73,29 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, ServerTLS: config.ServerTLS}
+	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS}
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
 		OpenLog: func() sequencer.Log { return n.store.OpenLog() }, OnSequencing: config.OnSequencing,
-		Publish: func(verdicts []store.Verdict) {
-			if direct := n.direct.Load(); direct != nil {
-				direct.hub.Publish(verdicts)
-			}
-		},
 	})
 	n.store = client.New(client.Config{
 		Endpoint: endpoint, Addresses: config.StoreAddresses, Verdicts: verdictHandler{n},
-		OnOffer: n.candidacy.AcceptOffer, OnView: n.observeView,
+		OnOffer: n.candidacy.AcceptOffer, OnView: n.candidacy.ObserveView,
 	})
 	n.limiter = flow.NewLimiter(cmp.Or(config.AdmissionTimeout, txn.RefusalDelay), n.store.GetQueueDelays)
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		return nil, err
 	}
-	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
-	if !store.IsRelayed(n.store.GetView()) {
-		var err error
-		if candidate.Address, err = n.openDirectLinks(config); err != nil {
-			return nil, errors.Join(err, n.Close())
-		}
+	if version := n.store.GetView().GetState().GetClusterVersion(); version < wire.MinVersion {
+		slog.Warn("commits can take a second longer until every process runs this release; "+
+			"then run 'seqkv upgrade finalize'", "cluster_version", version)
 	}
+	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
 	n.candidacy.SetCandidate(candidate)
 	n.store.Register(candidate)
 	n.tasks.Go(n.runLookups)
 	n.tasks.Go(n.waitOnStore)
 	return n, nil
-}
-
-func (n *Node) observeView(view *pb.View) {
-	n.candidacy.ObserveView(view)
-	n.updateDirectLinks()
-}
-
-// isLinked reports whether verdicts can be expected to be pushed.
-func (n *Node) isLinked() bool {
-	if direct := n.direct.Load(); direct != nil {
-		return direct.receiver.IsLinked()
-	}
-	return n.store.IsRelaying()
 }
 
 // Close hands over the lease, waits for the verdicts of pending commits and disconnects.
@@ -176,17 +146,8 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.StoreStatus, *pb.SequencerSta
 	if err != nil {
 		return nil, nil, err
 	}
-	sequencerStatus := storeStatus.Sequencer
-	if direct := n.direct.Load(); direct != nil {
-		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		sequencerStatus, err = direct.receiver.GetStatus(ctx)
-	} else if sequencerStatus == nil {
-		err = verdict.ErrNoLink
+	if storeStatus.Sequencer == nil {
+		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: no link to a sequencer")
 	}
-	if err != nil {
-		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: "+err.Error())
-		return storeStatus, nil, nil
-	}
-	return storeStatus, sequencerStatus, nil
+	return storeStatus, storeStatus.Sequencer, nil
 }

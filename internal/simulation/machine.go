@@ -105,8 +105,7 @@ func (c *Cluster) newNode(number int, priority uint32) *Machine {
 		m.process.AddCleanup(func() { m.db = nil })
 		for {
 			db, err := seqkv.Open(ctx, seqkv.Config{
-				Name: m.name, StoreAddresses: c.listStoreAddresses(), VerdictListenAddress: m.getAddress(),
-				Priority: priority,
+				Name: m.name, StoreAddresses: c.listStoreAddresses(), Priority: priority,
 			})
 			if err == nil {
 				m.db = db

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // IsEquivalentView reports whether a node would act on the two views in the same way. Renewals
@@ -20,9 +19,4 @@ func IsEquivalentView(left, right *pb.View) bool {
 		slices.Equal(left.GetStoreAddresses(), right.GetStoreAddresses()) &&
 		slices.Equal(left.GetLogAddresses(), right.GetLogAddresses()) &&
 		slices.Equal(left.GetLeaderAddresses(), right.GetLeaderAddresses())
-}
-
-// IsRelayed reports whether verdicts pass through the store processes at view, which may be nil.
-func IsRelayed(view *pb.View) bool {
-	return view.GetState().GetClusterVersion() >= wire.ClusterVersion4
 }

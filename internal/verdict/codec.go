@@ -1,8 +1,7 @@
 // Package verdict implements the path on which the sequencer pushes outcomes to nodes.
 //
 // The sequencer's Publisher sends one frame per batch to the Relay of each store process, which passes
-// each verdict on to the connection that enqueued the entry. Below wire.ClusterVersion4, each node's
-// Receiver has a direct link to the sequencer's Hub instead.
+// each verdict on to the connection that enqueued the entry.
 package verdict
 
 import (
@@ -13,19 +12,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-// Service is the name under which a candidate serves direct links.
-const Service = "verdict"
-
-// Frame types of Service.
-const (
-	// TypeSubscribe is a pb.Subscription. Every verdict published after its reply is pushed.
-	TypeSubscribe = wire.FirstServiceType + iota
-	// TypeStatus is answered with a pb.SequencerStatus.
-	TypeStatus
-	// TypeVerdict pushes the outcomes of the IDs in its envelope.
-	TypeVerdict
 )
 
 // Result is a decoded outcome with the hash of the content that it belongs to.
@@ -75,8 +61,8 @@ func (b *frameBuilder) add(record txn.Record) bool {
 }
 
 // writeTo buffers the frame, if it has a verdict, and starts a new one.
-func (b *frameBuilder) writeTo(conn *wire.Conn, frameType wire.Type) {
-	b.frame.Type = frameType
+func (b *frameBuilder) writeTo(conn *wire.Conn) {
+	b.frame.Type = store.TypeVerdict
 	if len(b.frame.IDs) > 0 {
 		conn.Write(b.frame, nil)
 	}
@@ -117,8 +103,7 @@ func DeliverFrame(conn *wire.Conn, frame wire.Frame, handler Handler) {
 
 // decodeFrame appends the outcomes in frame to results. On error it returns none of them.
 func decodeFrame(frame wire.Frame, results []Result) (_ []Result, err error) {
-	isVerdict := frame.Type == TypeVerdict || frame.Type == store.TypeVerdict
-	if !isVerdict || frame.Version < wire.MinVersion || frame.Version > wire.MaxVersion {
+	if frame.Type != store.TypeVerdict || frame.Version < wire.MinVersion || frame.Version > wire.MaxVersion {
 		return nil, errors.New("not a verdict of a known version")
 	}
 	reader := txn.NewReader(frame.Body)

@@ -18,8 +18,6 @@ const (
 // fanout pushes each verdict on the connection of its origin. It has no goroutines while idle. The
 // unsent data of a connection is bounded by the entries that its node has enqueued.
 type fanout struct {
-	frameType wire.Type
-
 	mutex        sync.Mutex
 	subscribers  map[uint64]*subscriber
 	unflushed    []*subscriber
@@ -34,8 +32,8 @@ type subscriber struct {
 	isUnflushed bool
 }
 
-func newFanout(frameType wire.Type) *fanout {
-	return &fanout{frameType: frameType, subscribers: make(map[uint64]*subscriber)}
+func newFanout() *fanout {
+	return &fanout{subscribers: make(map[uint64]*subscriber)}
 }
 
 // add subscribes conn to origin, and closes the connection that it replaces. That one may be the
@@ -57,16 +55,6 @@ func (f *fanout) remove(origin uint64, conn *wire.Conn) {
 	}
 }
 
-func (f *fanout) listConnections() []*wire.Conn {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	connections := make([]*wire.Conn, 0, len(f.subscribers))
-	for _, target := range f.subscribers {
-		connections = append(connections, target.conn)
-	}
-	return connections
-}
-
 // publish skips the verdicts whose origin has no subscriber. It does not block.
 func (f *fanout) publish(verdicts []store.Verdict) {
 	f.mutex.Lock()
@@ -80,11 +68,11 @@ func (f *fanout) publish(verdicts []store.Verdict) {
 			f.addressed = append(f.addressed, target)
 		}
 		if target.builder.add(verdict.Record) {
-			target.builder.writeTo(target.conn, f.frameType)
+			target.builder.writeTo(target.conn)
 		}
 	}
 	for _, target := range f.addressed {
-		target.builder.writeTo(target.conn, f.frameType)
+		target.builder.writeTo(target.conn)
 		if !target.isUnflushed {
 			target.isUnflushed = true
 			f.unflushed = append(f.unflushed, target)

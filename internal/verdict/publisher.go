@@ -58,10 +58,8 @@ func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.S
 func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if store.IsRelayed(view) {
-		p.addresses = slices.Concat(view.StoreAddresses, view.LogAddresses)
-		p.reconcileLinks()
-	}
+	p.addresses = slices.Concat(view.StoreAddresses, view.LogAddresses)
+	p.reconcileLinks()
 }
 
 // SetActive opens or closes the links.
@@ -98,8 +96,8 @@ func (p *Publisher) reconcileLinks() {
 	}
 }
 
-// Publish pushes verdicts, which must be durable, without blocking. It skips those of nodes with a
-// direct link, and those for a relay without a link, whose nodes look their outcomes up.
+// Publish pushes verdicts, which must be durable, without blocking. It skips those for a relay
+// without a link, whose nodes look their outcomes up.
 func (p *Publisher) Publish(verdicts []store.Verdict) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The origin of a relayed entry is the relay's ID followed by subscriptionBits bits for the
-	// connection. It is even, and the origin of a node with a direct link is odd.
+	// connection. It is even. An entry that was queued below cluster version 4 can have an odd one.
 	subscriptionBits = 24
 	subscriptionMask = 1<<subscriptionBits - 1
 	// silenceTimeout is the time without a frame from the holder after which its link counts as down.
@@ -57,7 +57,7 @@ type linkState struct {
 func NewRelay() *Relay {
 	id := (rand.Uint64() | 1<<subscriptionBits) &^ subscriptionMask
 	return &Relay{
-		id: id, lastOrigin: id, nodes: newFanout(store.TypeVerdict),
+		id: id, lastOrigin: id, nodes: newFanout(),
 		origins: make(map[*wire.Conn]uint64), sources: make(map[*wire.Conn]*relaySource),
 	}
 }

@@ -34,9 +34,7 @@ func startRelay(t *testing.T) *relayFixture {
 	go endpoint.Serve(t.Context(), listener)
 	f.Tick(testHolder)
 	f.publisher = NewPublisher(&wire.Endpoint{}, testOrigin, func() *pb.SequencerStatus { return &pb.SequencerStatus{} })
-	f.publisher.ObserveView(&pb.View{
-		State: &pb.State{ClusterVersion: wire.ClusterVersion4}, StoreAddresses: []string{f.address},
-	})
+	f.publisher.ObserveView(&pb.View{StoreAddresses: []string{f.address}})
 	t.Cleanup(f.publisher.Close)
 	return f
 }
@@ -68,7 +66,7 @@ func (f *relayFixture) connectNode() *relayedNode {
 	require.NoError(f.t, err)
 	f.t.Cleanup(conn.Close)
 	n := &relayedNode{states: make(chan bool, 1024)}
-	n.results = make(chan Result, 16)
+	n.results, n.unparseable = make(chan Result, 16), make(chan []txn.ID, 16)
 	wire.NewCaller(conn, func(frame wire.Frame) {
 		if state := (&pb.RelayState{}); frame.Type == store.TypeVerdict {
 			DeliverFrame(conn, frame, n)
@@ -98,6 +96,18 @@ func TestRelayPassesEachVerdictToItsConnection(t *testing.T) {
 	})
 	require.Equal(t, txn.ID{4}, (<-first.results).Outcome.ID)
 	require.Equal(t, txn.ID{3}, (<-second.results).Outcome.ID)
+}
+
+func TestUnparseableVerdictIsReportedWithItsID(t *testing.T) {
+	f := startRelay(t)
+	node := f.connectNode()
+	f.publisher.SetActive(true)
+	node.waitForState(true)
+	f.publisher.Publish([]store.Verdict{
+		{Origin: node.origin, Record: txn.AppendRecord(nil, txn.ID{3}, txn.Hash{3}, 99, 0, 0, nil)},
+	})
+	require.Equal(t, []txn.ID{{3}}, <-node.unparseable)
+	require.Empty(t, node.results)
 }
 
 func TestRelayReportsEachWayOfMissingVerdicts(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +31,12 @@ const (
 	maxConnections   = 8192
 	maxHandshakes    = 2048
 	acceptRetryDelay = 50 * time.Millisecond
+)
+
+const (
+	// versionMismatchText is in the refusal of every release, which has no reason of its own.
+	versionMismatchText = "speaks protocol versions"
+	upgradeAdvice       = "; upgrade one release at a time, and run 'seqkv upgrade finalize' after each"
 )
 
 var refusalLog = rate.Sometimes{Interval: time.Second}
@@ -87,8 +94,8 @@ func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
 	}
 	version := min(local.MaxVersion, peer.MaxVersion)
 	if version < max(local.MinVersion, peer.MinVersion) {
-		return 0, txn.ErrIncompatible.Withf("%q speaks protocol versions %d to %d, but %q speaks %d to %d",
-			peer.Name, peer.MinVersion, peer.MaxVersion, local.Name, local.MinVersion, local.MaxVersion)
+		return 0, txn.ErrIncompatible.Withf("%q %s %d to %d, but %q speaks %d to %d%s", peer.Name, versionMismatchText,
+			peer.MinVersion, peer.MaxVersion, local.Name, local.MinVersion, local.MaxVersion, upgradeAdvice)
 	}
 	return uint8(version), nil
 }
@@ -111,6 +118,9 @@ func (c *Conn) receiveHello(local *pb.Hello) error {
 		return err
 	}
 	if err := frame.GetError(); err != nil {
+		if text := err.Error(); strings.Contains(text, versionMismatchText) && !strings.HasSuffix(text, upgradeAdvice) {
+			return txn.ErrIncompatible.Withf("%s%s", text, upgradeAdvice)
+		}
 		return err
 	}
 	c.Peer = &pb.Hello{}

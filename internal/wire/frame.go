@@ -20,10 +20,11 @@ const (
 )
 
 // ClusterVersion4 is the pb.State.ClusterVersion from which no process of protocol version 3 can be
-// in the cluster. Below it, only what such a process reads may be stored or sent.
+// in the cluster. Below it, only what such a process reads may be stored: it cannot connect to this
+// release, but it can still replicate from the previous one.
 const ClusterVersion4 = 4
 
-// ClusterVersion5 is the same for processes of protocol version 4.
+// ClusterVersion5 is the same for processes of protocol version 4, and also limits what may be sent.
 const ClusterVersion5 = 5
 
 // Type identifies the body of a frame.

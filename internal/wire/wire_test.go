@@ -61,7 +61,7 @@ func TestNegotiateVersion(t *testing.T) {
 	require.Equal(t, uint8(2), version)
 	_, err = negotiateVersion(newHello("a", 1, 2), newHello("b", 3, 4))
 	require.ErrorIs(t, err, txn.ErrIncompatible)
-	require.EqualError(t, err, `"b" speaks protocol versions 3 to 4, but "a" speaks 1 to 2`)
+	require.EqualError(t, err, `"b" speaks protocol versions 3 to 4, but "a" speaks 1 to 2`+upgradeAdvice)
 }
 
 func TestHandshakeRefusesOtherCluster(t *testing.T) {

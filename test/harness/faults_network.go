@@ -10,7 +10,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/proxy"
@@ -101,10 +100,7 @@ var (
 					return isCommit && link.From != target.Name
 				}})()
 			}
-			leaseRule := newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister, store.TypeAnnounce)
-			heal := i.addRule(proxy.Rule{Matches: func(link proxy.Link) bool {
-				return leaseRule.Matches(link) || (link.Service == verdict.Service && getPeer(link, target.Name) != "")
-			}})
+			heal := i.addRule(newRule(store.TypeUpdate, store.TypeHeartbeat, store.TypeRegister, store.TypeAnnounce))
 			// The stores vacate the lease of a holder whose connection closes.
 			i.Network.Reset(func(link proxy.Link) bool {
 				return link.From == target.Name && link.Service == store.Service

@@ -62,9 +62,6 @@ type link struct {
 	queueDelays atomic.Pointer[flow.Delays]
 }
 
-// hasLanes is false for a store process of protocol version 3, where heartbeats wait behind large frames.
-func (l *link) hasLanes() bool { return l.Version >= wire.ClusterVersion4 }
-
 // retire closes l after retireDelay, or later if a large reply is still arriving and its call may still wait.
 func (l *link) retire() {
 	defer l.Close()
@@ -186,8 +183,7 @@ func (c *Client) maintainPrimary() {
 		} else if current.isLeaving.Load() {
 			go current.retire()
 		} else {
-			mayLoseTransfer := !current.hasLanes() || current.HasLargeInputSince(start.Add(-probeTimeout))
-			if current.Context().Err() == nil && mayLoseTransfer {
+			if current.Context().Err() == nil && current.HasLargeInputSince(start.Add(-probeTimeout)) {
 				c.backoff.recordMove()
 			}
 			// Closing makes every pending request start again on the new link.

@@ -13,7 +13,7 @@ import (
 
 // A request does not show the size of its result. So a node first reads with the limit of the small
 // lane, and then again without it. Such a read waits for a slot of each larger size class in turn. The
-// reads of the commit path, and those of protocol version 3, have no limit and are served at once.
+// reads of the commit path have no limit and are served at once.
 
 // largeReadTimeout limits the wait for slots, and leaves the rest of a call's 5 s for the transfer.
 const largeReadTimeout = 3 * time.Second

@@ -232,12 +232,6 @@ func (s *Server) observeView(ctx context.Context, view *pb.View) {
 	if previous := s.view.Swap(view); previous == nil || !store.IsEquivalentView(previous, view) {
 		s.endpoint.SetClusterVersion(view.State.ClusterVersion)
 		s.broadcastView()
-		if previous != nil && store.IsRelayed(view) && !store.IsRelayed(previous) {
-			// The nodes close their direct verdict links, and must send their pending entries again.
-			for _, subscriber := range s.subscribers {
-				subscriber.conn.Close()
-			}
-		}
 	}
 	if s.local != nil {
 		s.local.ObserveView(view)

@@ -235,7 +235,7 @@ func (s *session) authorizeUpdate(update *pb.Update) error {
 }
 
 func (s *session) subscribeToRelay() {
-	if s.origin == 0 && s.conn.Version >= wire.ClusterVersion4 {
+	if s.origin == 0 {
 		s.origin = s.server.relay.Subscribe(s.conn)
 	}
 }
@@ -251,9 +251,7 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 		return err
 	}
 	s.subscribeToRelay()
-	if store.IsRelayed(s.server.view.Load()) && s.origin != 0 {
-		txn.Entry(frame.Body).SetOrigin(s.origin)
-	}
+	txn.Entry(frame.Body).SetOrigin(s.origin)
 	entry := frame.Body
 	frame.Body = nil
 	s.server.backend.Enqueue(entry, func(err error) {

@@ -17,12 +17,6 @@ const (
 	maxReadyLag = time.Second
 )
 
-// Values of Report.Health that protocol version 3 compares, so they must not change.
-const (
-	readyDescription   = "ready"
-	warmingDescription = "storage is loading its cache"
-)
-
 // unreachableDescription is the health of a process without a recent report.
 const unreachableDescription = "unreachable"
 
@@ -34,19 +28,6 @@ func IsReady(report *clusterpb.Report) bool {
 // IsWarming reports whether the sender of report, which may be nil, is current but would miss its cache.
 func IsWarming(report *clusterpb.Report) bool {
 	return report.GetReadiness() == clusterpb.Readiness_READINESS_WARMING
-}
-
-// upgradeReport sets the readiness of a report of protocol version 3.
-func upgradeReport(report *clusterpb.Report) {
-	switch {
-	case report.Readiness != clusterpb.Readiness_READINESS_UNSPECIFIED:
-	case report.Health == readyDescription:
-		report.Readiness = clusterpb.Readiness_READINESS_READY
-	case report.Health == warmingDescription:
-		report.Readiness = clusterpb.Readiness_READINESS_WARMING
-	default:
-		report.Readiness = clusterpb.Readiness_READINESS_UNREADY
-	}
 }
 
 // ErrNotInitialized is the answer of a process that knows no topology.
@@ -64,9 +45,9 @@ func (t *Tracker) AddHealthToReport(
 	case problem != "":
 		report.Readiness, report.Health = clusterpb.Readiness_READINESS_UNREADY, problem
 	case isWarming:
-		report.Readiness, report.Health = clusterpb.Readiness_READINESS_WARMING, warmingDescription
+		report.Readiness, report.Health = clusterpb.Readiness_READINESS_WARMING, "storage is loading its cache"
 	default:
-		report.Readiness, report.Health = clusterpb.Readiness_READINESS_READY, readyDescription
+		report.Readiness, report.Health = clusterpb.Readiness_READINESS_READY, "ready"
 	}
 }
 

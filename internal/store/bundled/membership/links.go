@@ -103,7 +103,6 @@ func (t *Tracker) receiveReport(p *Peer, conn *wire.Conn, frame wire.Frame) {
 		conn.Close()
 		return
 	}
-	upgradeReport(report)
 	t.config.Clock.Observe(report.Time)
 	t.OfferState(report.State)
 	wasLive, previous := p.isLive(), p.report.Load()

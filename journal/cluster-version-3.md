@@ -1,0 +1,32 @@
+# Cluster version 3 without protocol version 3
+
+## Problem
+
+Protocol version 3 is deleted, but a cluster that was never finalized still has cluster version 3. At that version,
+verdicts travelled only on direct links from the sequencer to each node, and no store stood for the lease.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse to serve until `seqkv upgrade finalize` | Not built. An operator who skips the step has an outage. |
+| Raise the version to 4 at the first start | Not built. It would remove every check for version 4, but it ends the rollback without a command, and cuts off a store of the first release that still replicates from one of the second. |
+| Relay verdicts at every cluster version | Chosen. It only deletes conditions: the relay stores nothing. |
+
+The checks that guard stored formats of version 4 therefore remain.
+
+A process of the second release does not relay at version 3. Next to one, a node can miss its verdict and find it
+with the fallback lookup, after a second. `TestUpgradeOfVersion3WithoutFinalization` checks that history.
+
+## Finalization
+
+`seqkv upgrade finalize` asked the sequencer's direct service for the versions of the nodes. No cluster of version 4
+has that service, which went unnoticed while 4 was the highest version; simulation seeds 11 and 203 found it. The
+sequencer's relayed report would do, but it omits the nodes of a store to which it has no link, and is absent without
+a sequencer. The command asks each store instead.
+
+## The PostgreSQL upgrade test
+
+At the default feed retention the log is reclaimed only after 64 MiB or 10 minutes, so the test writes that much.
+The first attempt wrote exactly 64 MiB and timed out: a gateway counts bytes from its first cleanup interval, 4 s
+after its start. The test now keeps writing while it waits.
