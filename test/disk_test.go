@@ -136,20 +136,28 @@ const fillValueBytes = 16 << 10
 // getFillKey spreads consecutive indexes over ten ranges.
 func getFillKey(index int) []byte { return fmt.Appendf(nil, "row/%d/%06d", index%10, index) }
 
+// putFillRows puts rows from the index rowCount on, and returns the new number of rows.
+func putFillRows(ctx context.Context, db *seqkv.DB, rowCount int) (int, error) {
+	var puts []seqkv.Mutation
+	for index := rowCount; index < rowCount+16; index++ {
+		value := newRandomValue(index, fillValueBytes)
+		puts = append(puts, seqkv.Mutation{Kind: seqkv.MutationPut, Key: getFillKey(index), Value: value})
+	}
+	if err := commitMutations(ctx, db, puts...); err != nil {
+		return rowCount, err
+	}
+	return rowCount + len(puts), nil
+}
+
 // fillDisks puts rows until they have been refused for longer than the log keeps applied records, so that no truncation
 // ends the refusal. It returns their number.
 func fillDisks(t *testing.T, db *seqkv.DB) (rowCount int) {
-	const rowsPerCommit, refusalDuration = 16, 8 * time.Second
+	const refusalDuration = 8 * time.Second
 	for lastCommitTime, isRefused := time.Now(), false; !isRefused || time.Since(lastCommitTime) < refusalDuration; {
-		var puts []seqkv.Mutation
-		for index := rowCount; index < rowCount+rowsPerCommit; index++ {
-			value := newRandomValue(index, fillValueBytes)
-			puts = append(puts, seqkv.Mutation{Kind: seqkv.MutationPut, Key: getFillKey(index), Value: value})
-		}
-		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-			err := commitMutations(ctx, db, puts...)
+		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+			rowCount, err = putFillRows(ctx, db, rowCount)
 			if isRefused = errors.Is(err, seqkv.ErrDiskFull); err == nil {
-				rowCount, lastCommitTime = rowCount+rowsPerCommit, time.Now()
+				lastCommitTime = time.Now()
 			} else if !isRefused {
 				return err
 			}
@@ -216,13 +224,16 @@ func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
 					return commitMutations(ctx, db, deletes...)
 				}))
 			}
-			maxBytes := rowCount * fillValueBytes * (100 - test.deletedPercent*3/4) / 100
+			minFreedCount := rowCount * test.deletedPercent * 3 / 4 / 100
 			for _, store := range cluster.Stores {
-				require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-					if byteCount := measureTables(store); byteCount > maxBytes {
-						return fmt.Errorf("%s has %d bytes of tables, expected %d", store.Name, byteCount, maxBytes)
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					byteCount, maxBytes := measureTables(store), (rowCount-minFreedCount)*fillValueBytes
+					if byteCount <= maxBytes {
+						return nil
 					}
-					return nil
+					// The end of an earlier compaction may have freed a little, and only a full disk needs the next.
+					rowCount, _ = putFillRows(ctx, db, rowCount)
+					return fmt.Errorf("%s has %d bytes of tables, expected %d", store.Name, byteCount, maxBytes)
 				}))
 			}
 			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
