@@ -14,13 +14,13 @@ usage="usage: SEQKV=BINARY STORES=HOST,... SPARES=HOST,... LOAD_MACHINES=N DIREC
 : "${SEQKV:?$usage}" "${STORES:?$usage}" "${LOAD_MACHINES:?$usage}" "${DIRECTORY:?$usage}" "${RESULTS:?$usage}"
 : "${SPARES:=}" "${PLAYERS:=60000000}" "${ONLINE_PLAYERS:=2000000}" "${LOGIN_RATE:=2000}" "${RATE:=60000}"
 : "${NODES:=400}" "${MEMORY_GIB:=4}" "${PAGE_CACHE_GIB:=3}" "${PORT:=7500}" "${ADMIN_PORT:=7600}"
+: "${STORM_PLAYERS:=200000}" "${RESTART_INTERVAL:=20}"
 # The rows of the table, in their order, with their seconds.
 : "${ROWS:=cold:120 warm:600 restart-stores:330 restart-nodes:60 kill-store:70 login-storm:60 kill-all:100 lose-store:300 add-stores:240}"
 
 IFS=, read -ra store_hosts <<<"$STORES"
 # The first stores hold only the commit log.
 log_store_count=3
-restart_interval=20
 addresses=${STORES//,/:$PORT,}:$PORT
 
 sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
@@ -35,9 +35,11 @@ print_row_start() {
   echo "$second"
 }
 
-# limit_page_cache fills the memory that neither the store nor PAGE_CACHE_GIB of page cache needs. It needs root.
+# limit_page_cache fills the memory that neither the store nor PAGE_CACHE_GIB of page cache needs. It needs root,
+# unless PAGE_CACHE_GIB is "unlimited".
 limit_page_cache() {
   local filler=$DIRECTORY/filler available_kib
+  [ "$PAGE_CACHE_GIB" != unlimited ] || return 0
   mkdir -p "$filler"
   ! mountpoint -q "$filler" || return 0
   mount -t tmpfs -o size=100% tmpfs "$filler"
@@ -45,10 +47,13 @@ limit_page_cache() {
   fallocate -l "$((available_kib - (MEMORY_GIB + PAGE_CACHE_GIB) * 1024 * 1024))KiB" "$filler/file"
 }
 
+# print_listen_host HOST DEFAULT prints HOST if it is a loopback address, so that stores can share a machine.
+print_listen_host() { if [[ $1 == 127.* ]]; then echo "$1"; else echo "$2"; fi; }
+
 start_store() {
-  "$SEQKV" store --insecure --name "$1" --listen "0.0.0.0:$PORT" --advertise "$1:$PORT" --peers "$addresses" \
-    --data-dir "$DIRECTORY/data" --admin-listen "127.0.0.1:$ADMIN_PORT" --pprof \
-    --memory "${MEMORY_GIB}GiB" --log-retention 2GiB >>"$RESULTS/$1.log" 2>&1 </dev/null &
+  "$SEQKV" store --insecure --name "$1" --advertise "$1:$PORT" --peers "$addresses" --data-dir "$DIRECTORY/data" \
+    --listen "$(print_listen_host "$1" 0.0.0.0):$PORT" --admin-listen "$(print_listen_host "$1" 127.0.0.1):$ADMIN_PORT" \
+    --pprof --memory "${MEMORY_GIB}GiB" --log-retention 2GiB >>"$RESULTS/$1.log" 2>&1 </dev/null &
   echo $! >"$DIRECTORY/pid"
 }
 
@@ -66,7 +71,8 @@ sample_metrics() {
       echo "time $EPOCHSECONDS"
       awk '/^cpu / { print "machine_idle_ticks", $5 + $6; print "machine_steal_ticks", $9 }' /proc/stat
       awk '$3 ~ /^(vd|sd|xvd)[a-z]$|^nvme[0-9]+n1$/ { count += $4 } END { print "machine_disk_reads", count }' /proc/diskstats
-      curl -s -m 5 "127.0.0.1:$ADMIN_PORT/metrics" | grep -E '^(seqkv|process_cpu)' | grep -v _bucket || true
+      curl -s -m 5 "$(print_listen_host "$1" 127.0.0.1):$ADMIN_PORT/metrics" |
+        grep -E '^(seqkv|process_cpu)' | grep -v _bucket || true
     } >>"$RESULTS/$1.metrics"
     sleep $((10 - EPOCHSECONDS % 10))
   done
@@ -81,7 +87,7 @@ run_store() {
     case ${row%:*}:$index in
     restart-stores:*)
       ((index < ${#store_hosts[@]})) || continue
-      sleep $((index * restart_interval))
+      sleep $((index * RESTART_INTERVAL))
       stop_store TERM
       start_store "$host"
       ;;
@@ -102,9 +108,58 @@ run_store() {
 }
 
 run_load() {
+  local row event_flags=()
+  for row in $ROWS; do
+    case ${row%:*} in
+    login-storm | restart-nodes) event_flags+=("--${row%:*}-at=$(print_row_start "${row%:*}")s") ;;
+    esac
+  done
   "$SEQKV" bench --insecure --stores "$addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
     --login-rate "$LOGIN_RATE" --nodes "$NODES" --rate "$RATE" --part "$1/$LOAD_MACHINES" --exclude-from-lease \
-    --warmup 0s --duration "$(print_row_start end)s" --start-at "$2" --skip-scan --output "$RESULTS/part-$1.json"
+    --warmup 0s --duration "$(print_row_start end)s" --start-at "$2" --skip-scan --output "$RESULTS/part-$1.json" \
+    --storm-players "$STORM_PLAYERS" "${event_flags[@]}"
+}
+
+# print_reads_per_login FIRST END divides the stores' reads of table files between those seconds by the logins.
+print_reads_per_login() {
+  local start file name value time first_time first_count last_time last_count reads_per_1000_seconds=0
+  # The first "start" in a part is that of its measurement, in nanoseconds.
+  start=$(grep -oE '"start":[0-9]+' "$RESULTS/part-1.json")
+  start=${start%%$'\n'*}
+  start=$((${start#*:} / 1000000000))
+  for file in "$RESULTS"/*.metrics; do
+    first_time=0 last_time=0
+    while read -r name value; do
+      if [ "$name" = time ]; then
+        time=$value
+      elif ((time >= start + $1 && time <= start + $2)); then
+        LC_ALL=C printf -v last_count %.0f "$value"
+        last_time=$time
+        ((first_time)) || first_time=$time first_count=$last_count
+      fi
+    done < <(grep -E '^(time|seqkv_storage_table_reads_total) ' "$file")
+    if ((last_time == first_time)); then
+      echo "disk reads per login: unknown; $file has fewer than 2 samples of them in the row warm"
+      return
+    fi
+    reads_per_1000_seconds=$((reads_per_1000_seconds + 1000 * (last_count - first_count) / (last_time - first_time)))
+  done
+  LC_ALL=C printf 'disk reads per login: %.2f\n' "$((reads_per_1000_seconds / LOGIN_RATE))e-3"
+}
+
+print_report() {
+  local row first end=0 merge_flags=() warm_seconds=()
+  for row in $ROWS; do
+    first=$end end=$((end + ${row#*:}))
+    case ${row%:*} in
+    cold) first=$((first + 30)) ;;
+    kill-all) first=$((first + 20)) ;;
+    warm) merge_flags+=(--baseline warm) warm_seconds=("$first" "$end") ;;
+    esac
+    merge_flags+=(--rows "${row%:*}:$first:$end")
+  done
+  "$SEQKV" bench merge "${merge_flags[@]}" "$RESULTS"/part-*.json
+  ((${#warm_seconds[@]} == 0 || LOGIN_RATE == 0)) || print_reads_per_login "${warm_seconds[@]}"
 }
 
 mkdir -p "$DIRECTORY" "$RESULTS"
@@ -120,6 +175,7 @@ init:1)
 load:2) "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease ;;
 run-store:3) run_store "$2" "$3" ;;
 run-load:3) run_load "$2" "$3" ;;
+report:1) print_report ;;
 *)
   echo "$usage" >&2
   exit 2

@@ -37,7 +37,7 @@ func (a *auditor) observe(record *loadgen.Record) {
 	defer a.mutex.Unlock()
 	switch record.State {
 	case loadgen.StateCommitted:
-		a.auditData.addCommit(record.Version, record.Tag&^loadgen.TagLarge)
+		a.auditData.addCommit(record.Version, record.Tag&^loadgen.TagFlags)
 	case loadgen.StateWrongAnswer:
 		a.auditData.WrongAnswerCount++
 	case loadgen.StatePending, loadgen.StateError:

@@ -194,6 +194,30 @@ func TestCheckStaysExactWithBusySequencer(t *testing.T) {
 	require.Positive(t, report.ExcludedCount)
 }
 
+// loginFlags give a storm that replaces half of the online players.
+var loginFlags = []string{"--online-players=200", "--login-rate=2", "--storm-players=100"}
+
+func TestLoginStormReportsPlayersAlreadyOnline(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, slices.Concat(loginFlags, []string{"--event=login-storm"})...)
+	phases := report.Events[0].Trials[0].Phases
+	require.Equal(t, []string{"storm", "recovery"}, []string{phases[0].Name, phases[1].Name})
+	require.Zero(t, report.Steady.OnlineP99)
+	require.Positive(t, phases[0].OnlineP99)
+	require.Positive(t, phases[1].WorstOnlineP99)
+	require.NotNil(t, report.Usage.PerLogin.DiskReads)
+}
+
+func TestCheckStaysExactThroughRestartOfAllStores(t *testing.T) {
+	t.Parallel()
+	trial := runBench(t, "--event=restart-all").Events[0].Trials[0]
+	require.Len(t, trial.Victims, 3)
+	require.Positive(t, trial.ReadySeconds)
+	require.Equal(t, []string{"restart", "recovered"}, []string{trial.Phases[0].Name, trial.Phases[1].Name})
+	require.GreaterOrEqual(t, trial.Phases[0].Seconds, 20.0)
+	require.Positive(t, trial.Phases[1].CommittedPerSecond)
+}
+
 func requireNamespaces(t *testing.T) {
 	command := exec.Command("unshare", "--net", "--user", "--map-root-user", "ip", "link", "add", "type", "veth")
 	if output, err := command.CombinedOutput(); err != nil {
@@ -212,9 +236,40 @@ func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
 
 func TestPartsMergeIntoOneCheckedReport(t *testing.T) {
 	t.Parallel()
+	_, paths := runParts(t, "--workload=hotkey")
+	output, err := runCommand(t, "bench", "merge", "--json", paths[1], paths[0])
+	require.NoError(t, err)
+	report := decodeReport(t, output)
+	require.Equal(t, []any{bench.CheckOK, true, 200.0}, []any{report.Check, report.IsScanned, report.Rate})
+	_, err = runCommand(t, "bench", "merge", paths[0], paths[0])
+	require.ErrorContains(t, err, "expected each of 2 parts once")
+}
+
+func TestPartsStayExactThroughTimedEvents(t *testing.T) {
+	t.Parallel()
+	directory, paths := runParts(t,
+		slices.Concat(loginFlags, []string{"--duration=12s", "--login-storm-at=2s", "--restart-nodes-at=0s"})...)
+	output, err := runCommand(t, "bench", "merge", "--json", "--rows=before:0:2,restarted:10:12", "--baseline=before",
+		paths[0], paths[1])
+	require.NoError(t, err)
+	report := decodeReport(t, output)
+	require.Equal(t, []any{bench.CheckOK, true}, []any{report.Check, report.IsScanned})
+	require.Zero(t, report.Rows[0].WorstOnlineP99)
+	require.Positive(t, report.Rows[1].WorstOnlineP99, "a restarted node must know of the storm")
+	var timelines []byte
+	for _, part := range []string{"1", "2"} {
+		timeline, err := os.ReadFile(filepath.Join(directory, part, "logs", "timeline.log"))
+		require.NoError(t, err)
+		timelines = append(timelines, timeline...)
+	}
+	require.Equal(t, 3, bytes.Count(timelines, []byte("restarting node-")))
+}
+
+// runParts runs two parts with flags. directory has the --dir of each under its number, and paths are their outputs.
+func runParts(t *testing.T, flags ...string) (directory string, paths []string) {
 	_, storesFlag := startStores(t)
-	directory := t.TempDir()
-	paths := []string{filepath.Join(directory, "1.json"), filepath.Join(directory, "2.json")}
+	directory = t.TempDir()
+	paths = []string{filepath.Join(directory, "1.json"), filepath.Join(directory, "2.json")}
 	for _, part := range []string{"1/2", "2/2"} {
 		_, err := runCommand(t, "load", storesFlag, "--players=500", "--part="+part)
 		require.NoError(t, err)
@@ -225,21 +280,15 @@ func TestPartsMergeIntoOneCheckedReport(t *testing.T) {
 	for index, path := range paths {
 		group.Go(func() error {
 			arguments := []string{
-				storesFlag, startFlag, "--warmup=5s", "--workload=hotkey", fmt.Sprintf("--part=%d/2", index+1),
-				"--output=" + path,
+				storesFlag, startFlag, "--warmup=5s", fmt.Sprintf("--part=%d/2", index+1), "--output=" + path,
+				"--dir=" + filepath.Join(directory, fmt.Sprint(index+1)),
 			}
-			_, err := runCommand(t, slices.Concat(smallRun, arguments)...)
+			_, err := runCommand(t, slices.Concat(smallRun, arguments, flags)...)
 			return err
 		})
 	}
 	require.NoError(t, group.Wait())
-
-	output, err := runCommand(t, "bench", "merge", "--json", paths[1], paths[0])
-	require.NoError(t, err)
-	report := decodeReport(t, output)
-	require.Equal(t, []any{bench.CheckOK, true, 200.0}, []any{report.Check, report.IsScanned, report.Rate})
-	_, err = runCommand(t, "bench", "merge", paths[0], paths[0])
-	require.ErrorContains(t, err, "expected each of 2 parts once")
+	return directory, paths
 }
 
 func TestInvalidFlagsAreNamed(t *testing.T) {
@@ -252,6 +301,8 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		"--duration=1500ms":       "--duration is 1.5s",
 		"--event=kill-everything": `--event is "kill-everything"`,
 		"--event=rolling-upgrade": "requires --old-binary",
+		"--event=login-storm":     "requires --online-players",
+		"--restart-nodes-at=1s":   "--restart-nodes-at has 1s",
 		"--part=1/2":              "--part requires",
 		"--backend=mysql":         `--backend is "mysql"`,
 	} {

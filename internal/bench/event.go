@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,11 +20,14 @@ const (
 	eventRollingRestart = "rolling-restart"
 	eventRollingUpgrade = "rolling-upgrade"
 	eventOverload       = "overload"
+	eventLoginStorm     = "login-storm"
+	eventRestartAll     = "restart-all"
 )
 
 // EventSyntax describes the names of events.
-const EventSyntax = "rolling-restart, rolling-upgrade, overload, or ACTION-TARGET[+ACTION-TARGET] with ACTION " +
-	"kill, restart, pause, partition, drop or busy and TARGET sequencer, standby, store-leader, store-follower or both"
+const EventSyntax = "rolling-restart, rolling-upgrade, restart-all, overload, login-storm, or " +
+	"ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop or busy and " +
+	"TARGET sequencer, standby, store-leader, store-follower or both"
 
 const (
 	// A cluster has recovered when no transaction has been in flight for recoveredAge.
@@ -46,6 +50,10 @@ type PhaseResult struct {
 	Longest             float64 `json:"longest_stall_ms"`
 	LongestWithoutRetry float64 `json:"longest_without_retry_ms"`
 	FailedCount         int64   `json:"failed"`
+	RefusedCount        int64   `json:"refused"`
+	// OnlineP99 is loadgen.Interval.GetOnlineP99.
+	OnlineP99 float64 `json:"online_p99_ms,omitempty"`
+	loadgen.WorstPeriod
 }
 
 // TrialResult is one injection of an event.
@@ -64,12 +72,13 @@ type TrialResult struct {
 
 // EventResult is the trials of one event.
 type EventResult struct {
-	Name        string         `json:"name"`
-	Longest     float64        `json:"longest_stall_ms"`
-	MedianStall float64        `json:"median_stall_ms"`
-	WorstP99    float64        `json:"worst_p99_ms"`
-	FailedCount int64          `json:"failed"`
-	Trials      []*TrialResult `json:"trials"`
+	Name         string         `json:"name"`
+	Longest      float64        `json:"longest_stall_ms"`
+	MedianStall  float64        `json:"median_stall_ms"`
+	WorstP99     float64        `json:"worst_p99_ms"`
+	FailedCount  int64          `json:"failed"`
+	RefusedCount int64          `json:"refused"`
+	Trials       []*TrialResult `json:"trials"`
 }
 
 // trial is the state of one injection.
@@ -92,6 +101,10 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 		return (*trial).runRollingUpgrade, nil
 	case eventOverload:
 		return (*trial).runOverload, nil
+	case eventLoginStorm:
+		return (*trial).runLoginStorm, nil
+	case eventRestartAll:
+		return (*trial).runRestartAll, nil
 	}
 	faults, ok := parseFaults(name)
 	if !ok {
@@ -126,7 +139,7 @@ func (o *Options) validateEvents() error {
 			return fmt.Errorf("--event-duration is %s, expected at least 1s", o.EventDuration)
 		case name == eventOverload && o.Workload.Name == workload.Mixed:
 			return errors.New("--event overload excludes --workload mixed, which has bursts of its own")
-		case name == eventOverload:
+		case name == eventOverload, name == eventLoginStorm:
 		case o.isExternal():
 			return fmt.Errorf("--event %s needs a cluster that the benchmark starts, not store addresses", name)
 		case o.NodeCount < 3:
@@ -139,7 +152,28 @@ func (o *Options) validateEvents() error {
 				"store-follower for a gateway", name)
 		}
 	}
+	return cmp.Or(o.validateLoginStorms(), o.validateNodeRestarts())
+}
+
+// validateTimes checks that events of the given length at times are in order, apart and within o.Duration.
+func (o *Options) validateTimes(flag string, times []time.Duration, length time.Duration) error {
+	var earliest time.Duration
+	for _, offset := range times {
+		if offset < earliest || offset > o.Duration-length {
+			return fmt.Errorf("%s has %s, expected at least %s, and %s before the end of --duration (%s)",
+				flag, offset, earliest, length, o.Duration)
+		}
+		earliest = offset + length
+	}
 	return nil
+}
+
+func (o *Options) validateNodeRestarts() error {
+	if len(o.NodeRestartTimes) > 0 && (o.Connection.isRemote() || o.WatchCount > 0) {
+		return errors.New("--restart-nodes-at requires --transport embedded, and excludes --watches")
+	}
+	return o.validateTimes("--restart-nodes-at", o.NodeRestartTimes,
+		time.Duration(min(o.NodeCount, waveCount))*timedWaveInterval)
 }
 
 // beginPhase ends the current phase, if any, and begins one with the given name.
@@ -165,6 +199,9 @@ func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseRe
 		Longest:             loadgen.ToMilliseconds(phase.Latencies.Longest),
 		LongestWithoutRetry: loadgen.ToMilliseconds(phase.LongestWithoutRetry),
 		FailedCount:         phase.Latencies.FailedCount,
+		RefusedCount:        phase.Latencies.RefusedCount,
+		OnlineP99:           phase.Intervals.Merge().GetOnlineP99(),
+		WorstPeriod:         phase.Intervals.GetWorstPeriod(),
 	}
 }
 
@@ -186,6 +223,7 @@ func (r *runner) runEvents(ctx context.Context, schedule loadgen.Schedule, stead
 			for _, phase := range result.Phases {
 				stall, event.WorstP99 = max(stall, phase.Longest), max(event.WorstP99, phase.P99)
 				event.FailedCount += phase.FailedCount
+				event.RefusedCount += phase.RefusedCount
 			}
 			stalls, event.Trials = append(stalls, stall), append(event.Trials, result)
 		}
@@ -218,6 +256,12 @@ func (r *runner) runTrial(ctx context.Context, name string, schedule loadgen.Sch
 	return &t.result, nil
 }
 
+// observeRecovery begins a phase that lasts Options.EventDuration, and at least one period.
+func (t *trial) observeRecovery(ctx context.Context, name string) error {
+	t.beginPhase(name)
+	return loadgen.SleepUntil(ctx, loadgen.Now().Add(max(t.options.EventDuration, loadgen.PeriodLength)))
+}
+
 // settle waits until the delayed effects of the current phase have finished.
 func (t *trial) settle(ctx context.Context) error {
 	if _, err := t.waitUntilStable(ctx); err != nil {
@@ -244,10 +288,15 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 func (t *TrialResult) getSummary() string {
 	parts := slices.Clone(t.Victims)
 	for _, phase := range t.Phases {
-		parts = append(parts, fmt.Sprintf(
-			"%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s, failed %d",
+		summary := fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s "+
+			"(%s in the worst 10 s), failed %d, refused %d",
 			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry,
-			loadgen.FormatLatency(phase.P99), phase.FailedCount))
+			loadgen.FormatLatency(phase.P99), loadgen.FormatLatency(phase.WorstP99), phase.FailedCount,
+			phase.RefusedCount)
+		if phase.OnlineP99 > 0 {
+			summary += ", p99 of players already online " + loadgen.FormatLatency(phase.OnlineP99)
+		}
+		parts = append(parts, summary)
 	}
 	if t.RoleMoveSeconds > 0 {
 		parts = append(parts, fmt.Sprintf("roles moved after %.2f s", t.RoleMoveSeconds))

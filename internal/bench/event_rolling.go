@@ -15,6 +15,8 @@ const (
 	waveCount = 20
 	// waveGap is the time between waves, and between stores.
 	waveGap = 200 * time.Millisecond
+	// timedWaveInterval is the time from the start of a wave of runTimedRestarts to that of the next.
+	timedWaveInterval = 2 * time.Second
 )
 
 func (t *trial) runRollingRestart(ctx context.Context) error {
@@ -51,19 +53,53 @@ func (t *trial) restartNodes(ctx context.Context, binary string) error {
 		return err
 	}
 	for wave := range slices.Chunk(t.workerPool.Workers, (len(t.workerPool.Workers)+waveCount-1)/waveCount) {
-		t.markTimeline("restarting %s to %s", wave[0].Name, wave[len(wave)-1].Name)
-		var restarts []func() error
-		for _, worker := range wave {
-			restarts = append(restarts, func() error {
-				if err := worker.Stop(); err != nil {
-					return err
-				}
-				worker.Command[0] = cmp.Or(binary, worker.Command[0])
-				return worker.Start(ctx)
-			})
-		}
-		if err := cmp.Or(runConcurrently(restarts), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
+		err := t.restartWorkers(ctx, wave, binary)
+		if err = cmp.Or(err, loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// restartWorkers restarts workers at once with SIGTERM. It requires r.injection.
+func (r *runner) restartWorkers(ctx context.Context, workers []*loadgen.Worker, binary string) error {
+	var restarts []func() error
+	for _, worker := range workers {
+		r.markTimeline("restarting %s", worker.Name)
+		restarts = append(restarts, func() error {
+			if err := worker.Stop(); err != nil {
+				return err
+			}
+			worker.Command[0] = cmp.Or(binary, worker.Command[0])
+			return worker.Start(ctx)
+		})
+	}
+	return runConcurrently(restarts)
+}
+
+// runTimedRestarts restarts this part's workers at each of Options.NodeRestartTimes after start. The parts do not
+// communicate, so each wave has a fixed time. It has every waveCount-th worker of all parts.
+func (r *runner) runTimedRestarts(ctx context.Context, start loadgen.Time) error {
+	first, _ := r.getNodeRange()
+	waves := make([][]*loadgen.Worker, waveCount)
+	for index, worker := range r.workerPool.Workers {
+		waveIndex := (first + index) % waveCount
+		waves[waveIndex] = append(waves[waveIndex], worker)
+	}
+	for _, offset := range r.options.NodeRestartTimes {
+		for index, wave := range waves {
+			if len(wave) == 0 {
+				continue
+			}
+			if err := loadgen.SleepUntil(ctx, start.Add(offset+time.Duration(index)*timedWaveInterval)); err != nil {
+				return err
+			}
+			r.injection.Lock()
+			err := r.restartWorkers(ctx, wave, "")
+			r.injection.Unlock()
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

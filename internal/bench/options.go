@@ -57,6 +57,8 @@ type Options struct {
 	// than replicas.
 	ShardCount int
 	UseTLS     bool
+	// PageCacheBytes, if not zero, is the size of each store's table files that may stay in the page cache.
+	PageCacheBytes int64
 
 	// LinkMegabits, if not zero, limits each direction of the network link of each store and node.
 	LinkMegabits int
@@ -71,6 +73,10 @@ type Options struct {
 	EventDuration time.Duration
 	// OverloadFactor multiplies the rate during an overload. Zero selects DefaultOverloadFactor.
 	OverloadFactor float64
+	// StormPlayerCount is the number of online players that a login storm replaces.
+	StormPlayerCount int
+	// LoginStormTimes and NodeRestartTimes count from the end of each warm-up. Unlike Events, they suit several parts.
+	LoginStormTimes, NodeRestartTimes []time.Duration
 	// RefusalRetryTimeout is the age up to which a refused transaction is retried at once.
 	RefusalRetryTimeout time.Duration
 
@@ -149,5 +155,5 @@ func (o *Options) Normalize() error {
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
 	return cmp.Or(o.Workload.Validate(), o.Flood.validate(o.Part), o.validateEvents(), o.validateWatches(),
-		o.normalizeTransport())
+		o.validatePageCacheLimit(), o.normalizeTransport())
 }

@@ -42,6 +42,8 @@ type Report struct {
 	// Steps is set if there are several.
 	Steps   []StepReport `json:"steps,omitempty"`
 	Watches *WatchResult `json:"watches,omitempty"`
+	// Rows is set by Recording.GetRows.
+	Rows []RowResult `json:"rows,omitempty"`
 }
 
 // GetReport summarizes r and checks the answers.
@@ -112,6 +114,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.writeTrend(table)
 	r.writeEvents(table)
+	r.writeRows(table)
 	if len(steps) > 1 {
 		fmt.Fprintf(table, "sustained rate: %.0f/s\n", r.SustainedRate)
 	}
@@ -133,6 +136,7 @@ func (s *StepReport) writeDetails(table io.Writer) {
 		fmt.Fprintf(table, "  example of %s\t%.300q\n", state, s.Errors[state])
 	}
 	fmt.Fprintf(table, "  longest stall\t%.1f ms\n", s.Longest)
+	fmt.Fprintf(table, "  p99 of the worst 10 s\t%s\n", loadgen.FormatLatency(s.WorstP99))
 	for index, class := range []*loadgen.LatencySummary{s.Small, s.Large} {
 		if class != nil {
 			fmt.Fprintf(table,
@@ -154,6 +158,9 @@ func (s *StepReport) writeDetails(table io.Writer) {
 	if usage := s.Usage; usage != nil && len(usage.Samples) > 0 {
 		fmt.Fprintf(table, "  CPU µs per transaction\t%s\n", formatMap(usage.CPUMicroseconds, "%.1f"))
 		fmt.Fprintf(table, "  per transaction\t%s\n", formatMap(usage.PerTransaction, "%.1f"))
+		if usage.PerLogin != nil {
+			fmt.Fprintf(table, "  per login\t%s\n", usage.PerLogin)
+		}
 		fmt.Fprintf(table, "  peak RSS in MB\t%s\n", formatMap(usage.PeakResidentMegabytes, "%.0f"))
 		fmt.Fprintf(table, "  private RSS in MB\t%s\n", formatMap(usage.PrivateMegabytes, "%.0f"))
 		fmt.Fprintf(table, "  store directories in MB\t%s\n",
@@ -166,13 +173,13 @@ func (s *StepReport) writeEvents(table io.Writer) {
 	if s.Steady == nil {
 		return
 	}
-	fmt.Fprintln(table, "event\ttrials\tlongest stall\tmedian stall\tworst p99\tfailed")
-	fmt.Fprintf(table, "none\t-\t%.1f ms\t-\t%s\t%d\n", s.Steady.Longest, loadgen.FormatLatency(s.Steady.P99),
-		s.Steady.FailedCount)
+	fmt.Fprintln(table, "event\ttrials\tlongest stall\tmedian stall\tworst p99\tfailed\trefused")
+	fmt.Fprintf(table, "none\t-\t%.1f ms\t-\t%s\t%d\t%d\n", s.Steady.Longest, loadgen.FormatLatency(s.Steady.P99),
+		s.Steady.FailedCount, s.Steady.RefusedCount)
 	for _, event := range s.Events {
-		fmt.Fprintf(table, "%s\t%d\t%.1f ms\t%.1f ms\t%s\t%d\n",
+		fmt.Fprintf(table, "%s\t%d\t%.1f ms\t%.1f ms\t%s\t%d\t%d\n",
 			event.Name, len(event.Trials), event.Longest, event.MedianStall,
-			loadgen.FormatLatency(event.WorstP99), event.FailedCount)
+			loadgen.FormatLatency(event.WorstP99), event.FailedCount, event.RefusedCount)
 	}
 	fmt.Fprintln(table)
 }

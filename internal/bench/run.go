@@ -48,8 +48,10 @@ type runner struct {
 	sequencers sync.Map
 	// injection is held while an event may have stopped processes.
 	injection sync.Mutex
-	cleanups  []func()
-	recording Recording
+	// loginStorms has those of all steps so far.
+	loginStorms workload.LoginStorms
+	cleanups    []func()
+	recording   Recording
 }
 
 // Run runs the benchmark. options must be normalized. A failed answer check is not an error: see
@@ -81,7 +83,8 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		defer devcluster.SetAffinity(cpus)
 	}
 	for _, stage := range []func(context.Context) error{
-		r.startCluster, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps, r.gatherAuditData, r.finishWatches,
+		r.startCluster, r.startPageCacheLimit, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps,
+		r.gatherAuditData, r.finishWatches,
 	} {
 		if err := stage(ctx); err != nil {
 			return nil, err

@@ -36,6 +36,9 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 		schedule.End = loadgen.Never
 	}
 	r.logf("%s at %.0f/s: %s of warm-up, %s measured", options.Workload.Name, rate, options.Warmup, options.Duration)
+	if err := r.addLoginStorms(ctx, start, options.LoginStormTimes...); err != nil {
+		return nil, err
+	}
 	if err := r.workerPool.Begin(ctx, schedule, options.Warmup); err != nil {
 		return nil, err
 	}
@@ -57,7 +60,13 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 		})
 	}
 	group.Go(func() (err error) {
-		if step.Usage, err = r.measureUsage(groupContext, rate, start, steadyEnd); err != nil {
+		measured, measuredContext := errgroup.WithContext(groupContext)
+		measured.Go(func() error { return r.runTimedRestarts(measuredContext, start) })
+		measured.Go(func() (err error) {
+			step.Usage, err = r.measureUsage(measuredContext, rate, start, steadyEnd)
+			return err
+		})
+		if err = measured.Wait(); err != nil {
 			return err
 		}
 		if len(options.Events) > 0 {
@@ -98,8 +107,9 @@ func (r *runner) monitor(ctx context.Context, start loadgen.Time) error {
 		r.workerPool.Update(func(measurement *loadgen.Measurement) {
 			if moment < measurement.End {
 				result := measurement.GetInterval(moment).GetResult(int(moment.Sub(start) / loadgen.IntervalLength))
-				r.logf("  second %d: committed %d, p50 %s, p99 %s, failed %d", result.Second, result.Committed,
-					loadgen.FormatLatency(result.P50), loadgen.FormatLatency(result.P99), result.FailedCount)
+				r.logf("  second %d: committed %d, p50 %s, p99 %s, failed %d, refused %d", result.Second,
+					result.Committed, loadgen.FormatLatency(result.P50), loadgen.FormatLatency(result.P99),
+					result.FailedCount, result.RefusedCount)
 			}
 		})
 	}

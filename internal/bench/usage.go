@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -49,6 +50,8 @@ type Usage struct {
 	// pages of the binary, which all processes share.
 	PrivateMegabytes map[string]float64 `json:"private_rss_mb"`
 	Samples          []Sample           `json:"samples"`
+	// PerLogin is set if players log in, and the benchmark has started bundled stores.
+	PerLogin *LoginCost `json:"per_login,omitempty"`
 	// StoreCounters is the growth of the stores' metrics.
 	StoreCounters map[string]float64 `json:"store_counters,omitempty"`
 }
@@ -71,7 +74,8 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	}
 	usage := &Usage{CoreCount: runtime.NumCPU(), StoreCounters: map[string]float64{}}
 	roles := r.getRoles(ctx)
-	finishProfiles := r.startProfiles(ctx, rate, roles, end)
+	loginCount := r.countLogins(start, end)
+	finishProfiles := r.startProfiles(ctx, rate, roles, end, loginCount > 0)
 	before := takeSnapshot(roles)
 	storeErr := addStoreCounters(ctx, usage.StoreCounters, r.getStores(), -1)
 	for moment := start.Add(sampleInterval); moment < end; moment = moment.Add(sampleInterval) {
@@ -106,7 +110,17 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	// The snapshots are slightly apart from start and end, so the count is scaled to their distance.
 	usage.setDifference(&before, &after,
 		float64(finishedCount)*after.time.Sub(before.time).Seconds()/end.Sub(start).Seconds())
-	return usage, finishProfiles()
+	if len(r.options.NodeRestartTimes) > 0 {
+		// The CPU time of the processes that have exited is unknown.
+		maps.DeleteFunc(usage.CPUMicroseconds, func(role string, _ float64) bool {
+			return role == roleNodes || role == roleSequencer || role == roleStandby
+		})
+	}
+	storeProfiles, err := finishProfiles()
+	if err == nil && loginCount > 0 {
+		usage.PerLogin, err = r.getLoginCost(ctx, loginCount, storeProfiles, usage.StoreCounters)
+	}
+	return usage, err
 }
 
 // process is a local process with its role.

@@ -162,6 +162,9 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		if transaction.IsLarge {
 			record.Tag |= loadgen.TagLarge
 		}
+		if transaction.HasNewPlayer {
+			record.Tag |= loadgen.TagNewPlayer
+		}
 		outcome, err := run()
 		for err != nil && classifyFailure(record, err) == loadgen.StateRefused &&
 			loadgen.Now().Sub(record.Start) < w.refusalRetryTimeout {

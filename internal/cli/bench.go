@@ -95,6 +95,12 @@ check fails.`,
 		"least duration of a fault or an overload")
 	flags.Float64Var(&options.OverloadFactor, "overload-factor", bench.DefaultOverloadFactor,
 		"multiple of --rate that --event overload offers")
+	flags.IntVar(&options.StormPlayerCount, "storm-players", bench.DefaultStormPlayerCount,
+		"online players that a login storm replaces within 10s")
+	flags.DurationSliceVar(&options.LoginStormTimes, "login-storm-at", nil,
+		"begin a login storm at these times within --duration; works with --part")
+	flags.DurationSliceVar(&options.NodeRestartTimes, "restart-nodes-at", nil,
+		"restart the nodes in 20 waves, 2s apart, from these times within --duration; works with --part")
 	flags.DurationVar(&options.RefusalRetryTimeout, "retry-refusals", 0,
 		"retry a refused transaction at once until it is this old")
 	flags.StringVar(&options.OldBinary, "old-binary", "", "release that runs before and after --event rolling-upgrade")
@@ -106,6 +112,8 @@ check fails.`,
 	addLayoutFlags(flags, &options.Cluster)
 	flags.Var((*mebibytes)(&options.Cluster.StoreMemoryBytes), "store-memory-mib",
 		"memory budget of each store (default: a share of 60% of memory)")
+	flags.Var((*mebibytes)(&options.PageCacheBytes), "page-cache-mib",
+		"evict each store's table files from the page cache, except the newest of this total size (default: none)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates and use mutual TLS on every link")
 	flags.IntVar(&options.NodeCores, "node-cores", bench.AutomaticNodeCores,
 		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about "+
@@ -163,7 +171,7 @@ check fails.`,
 		if *outputPath != "" {
 			err = recording.WriteFile(*outputPath)
 		}
-		return errors.Join(printBenchReport(command, recording, *isJSON), err)
+		return errors.Join(printBenchReport(command, recording.GetReport(), *isJSON), err)
 	}
 	command.AddCommand(newBenchMergeCommand())
 	return command
@@ -177,8 +185,7 @@ func addMachineFlags(flags *pflag.FlagSet, connection *bench.Connection, part *b
 		"keep this machine's nodes from becoming the sequencer")
 }
 
-func printBenchReport(command *cobra.Command, recording *bench.Recording, isJSON bool) (err error) {
-	report := recording.GetReport()
+func printBenchReport(command *cobra.Command, report *bench.Report, isJSON bool) (err error) {
 	if isJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
 	} else {
@@ -197,12 +204,19 @@ func newBenchMergeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	rows := command.Flags().StringSlice("rows", nil,
+		"also summarize these ranges of the last rate's seconds, each NAME:FIRST:END")
+	baseline := command.Flags().String("baseline", "", "name of the row whose p99 the other --rows are compared with")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		recording, err := bench.MergeFiles(paths)
 		if err != nil {
 			return err
 		}
-		return printBenchReport(command, recording, *isJSON)
+		report := recording.GetReport()
+		if report.Rows, err = recording.GetRows(*rows, *baseline); err != nil {
+			return newUsageError("%w", err)
+		}
+		return printBenchReport(command, report, *isJSON)
 	}
 	return command
 }

@@ -47,6 +47,9 @@ func (h *Histogram) UnmarshalText(text []byte) (err error) {
 type Latencies struct {
 	Successes   Histogram `json:"successes"`
 	FailedCount int64     `json:"failed_count"`
+	// RefusedCount and GivenUpCount are parts of FailedCount.
+	RefusedCount int64 `json:"refused_count,omitempty"`
+	GivenUpCount int64 `json:"given_up_count,omitempty"`
 	// Longest is the longest time to any result, including a failure.
 	Longest time.Duration `json:"longest"`
 }
@@ -58,14 +61,22 @@ func (l *Latencies) add(record *Record) {
 	l.Longest = max(l.Longest, latency)
 	if record.State.IsSuccess() {
 		l.Successes.add(latency)
-	} else {
-		l.FailedCount++
+		return
+	}
+	l.FailedCount++
+	switch record.State {
+	case StateRefused:
+		l.RefusedCount++
+	case StateGivenUp:
+		l.GivenUpCount++
 	}
 }
 
 func (l *Latencies) merge(other *Latencies) {
 	l.Successes.values.Merge(other.Successes.values)
 	l.FailedCount += other.FailedCount
+	l.RefusedCount += other.RefusedCount
+	l.GivenUpCount += other.GivenUpCount
 	l.Longest = max(l.Longest, other.Longest)
 }
 

@@ -61,12 +61,18 @@ type Record struct {
 	Version uint64
 	// Attempts counts the runs of the transaction's function.
 	Attempts uint32
-	// Tag is defined by the workload, except for TagLarge.
+	// Tag is defined by the workload, except for TagFlags.
 	Tag uint32
 }
 
-// TagLarge is the bit of Record.Tag that puts a transaction among the large ones of a Measurement.
-const TagLarge = 1 << 31
+// Bits of Record.Tag.
+const (
+	// TagLarge puts a transaction among the large ones of a Measurement.
+	TagLarge = 1 << 31
+	// TagNewPlayer leaves a transaction out of Interval.Online.
+	TagNewPlayer = 1 << 30
+	TagFlags     = TagLarge | TagNewPlayer
+)
 
 func (r *Record) loadState() State       { return State(atomic.LoadUint32((*uint32)(&r.State))) }
 func (r *Record) storeState(state State) { atomic.StoreUint32((*uint32)(&r.State), uint32(state)) }

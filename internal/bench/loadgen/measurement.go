@@ -8,12 +8,8 @@ import (
 	"time"
 )
 
-const (
-	// IntervalLength is the resolution of the time series.
-	IntervalLength = time.Second
-	// slowLatency is the stall that players notice.
-	slowLatency = 100 * time.Millisecond
-)
+// slowLatency is the stall that players notice.
+const slowLatency = 100 * time.Millisecond
 
 // Measurement accumulates the records of one offered rate. Latencies cover the transactions whose
 // intended start is from Start up to End. Throughput covers those that finished in that time.
@@ -33,10 +29,10 @@ type Measurement struct {
 	FinishedCount int64 `json:"finished_count"`
 	SlowCount     int64 `json:"slow_count"`
 	// ExcludedCount counts the transactions of workers that were killed, paused or partitioned.
-	ExcludedCount int64       `json:"excluded_count"`
-	AttemptCount  int64       `json:"attempt_count"`
-	ConflictCount int64       `json:"conflict_count"`
-	Intervals     []*Interval `json:"intervals"`
+	ExcludedCount int64     `json:"excluded_count"`
+	AttemptCount  int64     `json:"attempt_count"`
+	ConflictCount int64     `json:"conflict_count"`
+	Intervals     Intervals `json:"intervals"`
 
 	// Counters is the growth of the targets' metrics, warm-up included.
 	Counters map[string]float64 `json:"counters"`
@@ -58,12 +54,6 @@ func (c *SizeClass) merge(other *SizeClass) {
 	c.MaxAttempts = max(c.MaxAttempts, other.MaxAttempts)
 }
 
-// Interval is one second of a Measurement.
-type Interval struct {
-	Latencies     Latencies `json:"latencies"`
-	FinishedCount int64     `json:"finished_count"`
-}
-
 // Phase has the transactions that finished from Start until the next phase began. Attribution by
 // the end makes a fault's phase include the transactions that were in flight at the fault.
 type Phase struct {
@@ -71,6 +61,8 @@ type Phase struct {
 	Latencies Latencies
 	// LongestWithoutRetry separates the stall of the service from the conflicts that follow it.
 	LongestWithoutRetry time.Duration
+	// Intervals count from Start.
+	Intervals Intervals
 }
 
 func newMeasurement(rate float64, start, end Time) *Measurement {
@@ -97,11 +89,7 @@ func (m *Measurement) contains(moment Time) bool { return m.Start <= moment && m
 
 // GetInterval returns the interval that includes moment, which must not be before Start.
 func (m *Measurement) GetInterval(moment Time) *Interval {
-	index := int(moment.Sub(m.Start) / IntervalLength)
-	for len(m.Intervals) <= index {
-		m.Intervals = append(m.Intervals, &Interval{Latencies: newLatencies(coarseDigits)})
-	}
-	return m.Intervals[index]
+	return m.Intervals.getOrCreate(moment.Sub(m.Start))
 }
 
 func (m *Measurement) add(record *Record, isExcluded bool) {
@@ -124,10 +112,11 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	}
 	class.Latencies.add(record)
 	class.MaxAttempts = max(class.MaxAttempts, record.Attempts)
-	m.GetInterval(record.Start).Latencies.add(record)
+	m.GetInterval(record.Start).add(record)
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
 			phase.Latencies.add(record)
+			phase.Intervals.getOrCreate(record.End.Sub(phase.Start)).add(record)
 			if record.Attempts <= 1 {
 				phase.LongestWithoutRetry = max(phase.LongestWithoutRetry, record.End.Sub(record.Start))
 			}
@@ -157,10 +146,16 @@ func (m *Measurement) Validate() error {
 		}) {
 		return errors.New("measurement is incomplete")
 	}
-	// A recording of an earlier release has no size classes.
+	// A recording of an earlier release has no size classes, and no Interval.Online.
 	for _, class := range []*SizeClass{&m.Small, &m.Large} {
 		if class.Latencies.Successes.values == nil {
 			class.Latencies = newLatencies(fineDigits)
+		}
+	}
+	for _, interval := range m.Intervals {
+		if interval.Online.Successes.values == nil {
+			interval.Online = newLatencies(coarseDigits)
+			interval.Online.merge(&interval.Latencies)
 		}
 	}
 	if m.End <= m.Start {
@@ -188,9 +183,7 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.AttemptCount += other.AttemptCount
 	m.ConflictCount += other.ConflictCount
 	for index, interval := range other.Intervals {
-		merged := m.GetInterval(m.Start.Add(time.Duration(index) * IntervalLength))
-		merged.Latencies.merge(&interval.Latencies)
-		merged.FinishedCount += interval.FinishedCount
+		m.Intervals.getOrCreate(time.Duration(index) * IntervalLength).merge(interval)
 	}
 	for name, value := range other.Counters {
 		m.Counters[name] += value

@@ -54,6 +54,29 @@ func TestPhaseIncludesTransactionsInFlightAtItsStart(t *testing.T) {
 		[]time.Duration{steady.Latencies.Longest, fault.Latencies.Longest})
 }
 
+func TestWorstPeriodShowsWhatTheWholeHides(t *testing.T) {
+	measurement := newMeasurement(100, testStart, testStart.Add(25*time.Second))
+	phase := measurement.BeginPhase(testStart)
+	for second := range time.Duration(25) {
+		addRecords(measurement, 100, StateCommitted, second*time.Second, time.Millisecond)
+	}
+	start := testStart.Add(12 * time.Second)
+	for range 15 {
+		measurement.add(&Record{State: StateRefused, Start: start, End: start, Tag: TagNewPlayer}, false)
+	}
+	// These would be the p99 of a last period of 5 s.
+	addRecords(measurement, 8, StateGivenUp, 24*time.Second, time.Millisecond)
+
+	result := measurement.GetResult()
+	require.Equal(t, 1.0, result.P99)
+	require.Equal(t, WorstPeriod{WorstP99: 60_000, WorstOnlineP99: 1}, result.WorstPeriod)
+	require.Equal(t, result.WorstPeriod, phase.Intervals.GetWorstPeriod())
+	last := result.Periods[2]
+	require.Equal(t, []any{15, 1.0, int64(8), int64(0)}, []any{last.Second, last.P99, last.FailedCount, last.RefusedCount})
+	require.Equal(t, []int64{15, 15, 15},
+		[]int64{result.RefusedCount, result.Intervals[12].RefusedCount, phase.Latencies.RefusedCount})
+}
+
 func TestMergedPartsEqualOneMeasurement(t *testing.T) {
 	whole, parts := newTestMeasurement(), []*Measurement{newTestMeasurement(), newTestMeasurement()}
 	whole.Rate *= 2
@@ -62,6 +85,8 @@ func TestMergedPartsEqualOneMeasurement(t *testing.T) {
 			addRecords(measurement, 500, StateCommitted, time.Duration(index)*time.Second,
 				time.Duration(1+20*index)*time.Millisecond)
 			addRecords(measurement, index, StateError, 0, time.Second)
+			addRecords(measurement, 3, StateRefused, 0, time.Second)
+			measurement.add(&Record{State: StateCommitted, Start: testStart, End: testStart, Tag: TagNewPlayer}, false)
 		}
 	}
 	encoded, err := json.Marshal(parts[1])

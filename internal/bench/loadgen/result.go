@@ -25,6 +25,7 @@ type Result struct {
 	SuccessP99           float64            `json:"success_p99_ms"`
 	SlowCount            int64              `json:"over_100ms"`
 	FailedCount          int64              `json:"failed"`
+	RefusedCount         int64              `json:"refused"`
 	ConflictRate         float64            `json:"conflict_rate"`
 	IsSustained          bool               `json:"sustained"`
 	TransactionCount     int64              `json:"transactions"`
@@ -35,7 +36,9 @@ type Result struct {
 	GeneratorLatenessP99 float64            `json:"generator_lateness_p99_ms"`
 	Counters             map[string]float64 `json:"counters,omitempty"`
 	Intervals            []IntervalResult   `json:"intervals"`
-	MaxAttempts          uint32             `json:"max_attempts"`
+	Periods              []IntervalResult   `json:"periods"`
+	WorstPeriod
+	MaxAttempts uint32 `json:"max_attempts"`
 	// Small and Large are set if the workload has large transactions.
 	Small *LatencySummary `json:"small,omitempty"`
 	Large *LatencySummary `json:"large,omitempty"`
@@ -62,21 +65,20 @@ func (c *SizeClass) summarize() LatencySummary {
 
 // SummarizeIntervals summarizes the intervals with indexes from first up to end.
 func (m *Measurement) SummarizeIntervals(first, end int) LatencySummary {
-	merged := SizeClass{Latencies: newLatencies(coarseDigits)}
-	for index := first; index < min(end, len(m.Intervals)); index++ {
-		merged.Latencies.merge(&m.Intervals[index].Latencies)
-	}
+	merged := SizeClass{Latencies: m.Intervals.Slice(first, end).Merge().Latencies}
 	return merged.summarize()
 }
 
-// IntervalResult summarizes an Interval.
+// IntervalResult summarizes an Interval, or a period that begins at Second.
 type IntervalResult struct {
-	Second      int     `json:"second"`
-	Committed   int64   `json:"committed"`
-	FailedCount int64   `json:"failed"`
-	P50         float64 `json:"p50_ms"`
-	P99         float64 `json:"p99_ms"`
-	Longest     float64 `json:"longest_stall_ms"`
+	Second       int     `json:"second"`
+	Committed    int64   `json:"committed"`
+	FailedCount  int64   `json:"failed"`
+	RefusedCount int64   `json:"refused"`
+	P50          float64 `json:"p50_ms"`
+	P99          float64 `json:"p99_ms"`
+	OnlineP99    float64 `json:"online_p99_ms,omitempty"`
+	Longest      float64 `json:"longest_stall_ms"`
 }
 
 // GetResult summarizes m.
@@ -96,6 +98,7 @@ func (m *Measurement) GetResult() Result {
 		SuccessP99:         ToMilliseconds(latencies.Successes.getQuantile(0.99)),
 		SlowCount:          m.SlowCount,
 		FailedCount:        latencies.FailedCount,
+		RefusedCount:       m.StateCounts[StateRefused],
 		ConflictRate:       float64(m.ConflictCount) / float64(max(m.AttemptCount, 1)),
 		IsSustained: count > 0 && latencies.GetQuantile(0.99) < LatencyLimit &&
 			float64(latencies.FailedCount) <= maxFailedFraction*float64(count),
@@ -106,6 +109,8 @@ func (m *Measurement) GetResult() Result {
 		GeneratorLatenessP50: ToMilliseconds(m.Lateness.getQuantile(0.5)),
 		GeneratorLatenessP99: ToMilliseconds(m.Lateness.getQuantile(0.99)),
 		Counters:             m.Counters,
+		Periods:              m.Intervals.getPeriods(),
+		WorstPeriod:          m.Intervals.GetWorstPeriod(),
 		MaxAttempts:          max(m.Small.MaxAttempts, m.Large.MaxAttempts),
 	}
 	if large := m.Large.summarize(); large.TransactionCount > 0 {
@@ -125,12 +130,14 @@ func (m *Measurement) GetResult() Result {
 // GetResult summarizes the interval with the given index.
 func (i *Interval) GetResult(index int) IntervalResult {
 	return IntervalResult{
-		Second:      index,
-		Committed:   i.FinishedCount,
-		FailedCount: i.Latencies.FailedCount,
-		P50:         ToMilliseconds(i.Latencies.GetQuantile(0.5)),
-		P99:         ToMilliseconds(i.Latencies.GetQuantile(0.99)),
-		Longest:     ToMilliseconds(i.Latencies.Longest),
+		Second:       index,
+		Committed:    i.FinishedCount,
+		FailedCount:  i.Latencies.FailedCount,
+		RefusedCount: i.Latencies.RefusedCount,
+		OnlineP99:    i.GetOnlineP99(),
+		P50:          ToMilliseconds(i.Latencies.GetQuantile(0.5)),
+		P99:          ToMilliseconds(i.Latencies.GetQuantile(0.99)),
+		Longest:      ToMilliseconds(i.Latencies.Longest),
 	}
 }
 

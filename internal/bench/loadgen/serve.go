@@ -31,6 +31,8 @@ type openRequest struct {
 // Request is a later message to a worker. The worker acts on each field that is set.
 type Request struct {
 	Schedule *Schedule `json:"schedule,omitempty"`
+	// Parameters are passed to a Target with a method SetParameters([]byte) error.
+	Parameters json.RawMessage `json:"parameters,omitempty"`
 	// StartProfile is the path of a CPU profile to write until StopProfile.
 	StartProfile string `json:"start_profile,omitempty"`
 	StopProfile  bool   `json:"stop_profile,omitempty"`
@@ -127,6 +129,11 @@ func openWorkerServer(ctx context.Context, request *openRequest, open OpenFunc) 
 
 func (s *workerServer) handle(request *Request) Reply {
 	var reply Reply
+	if target, ok := s.target.(interface{ SetParameters([]byte) error }); ok && request.Parameters != nil {
+		if err := target.SetParameters(request.Parameters); err != nil {
+			return Reply{Error: err.Error()}
+		}
+	}
 	if request.Schedule != nil {
 		s.generator.setSchedule(*request.Schedule)
 	}

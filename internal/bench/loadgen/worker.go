@@ -57,7 +57,7 @@ type workerRun struct {
 	counters map[string]float64 // The latest report.
 }
 
-// Start runs the process, waits until it has connected, and gives it the current schedule.
+// Start runs the process, waits until it has connected, and gives it the current schedule and parameters.
 func (w *Worker) Start(ctx context.Context) error {
 	config, err := json.Marshal(w.Config)
 	if err != nil {
@@ -78,9 +78,9 @@ func (w *Worker) Start(ctx context.Context) error {
 		return err
 	}
 	workerPool.mutex.Lock()
-	schedule := workerPool.workerSchedule
+	schedule, parameters := workerPool.workerSchedule, workerPool.parameters
 	workerPool.mutex.Unlock()
-	return w.Call(ctx, Request{Schedule: &schedule})
+	return w.Call(ctx, Request{Schedule: &schedule, Parameters: parameters})
 }
 
 func (w *Worker) startProcess() (*workerRun, error) {

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -57,6 +58,7 @@ type WorkerPool struct {
 	mutex          sync.Mutex
 	random         *rand.Rand
 	workerSchedule Schedule
+	parameters     json.RawMessage
 	measurement    *Measurement // Nil between measurements.
 }
 
@@ -182,6 +184,18 @@ func (p *WorkerPool) SetSchedule(ctx context.Context, schedule Schedule) error {
 	p.workerSchedule = schedule
 	p.mutex.Unlock()
 	return p.broadcast(ctx, Request{Schedule: &schedule})
+}
+
+// SetParameters sends parameters as Request.Parameters to every worker, now and after each restart.
+func (p *WorkerPool) SetParameters(ctx context.Context, parameters any) error {
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	p.parameters = encoded
+	p.mutex.Unlock()
+	return p.broadcast(ctx, Request{Parameters: encoded})
 }
 
 // GetLeadTime returns how far ahead a schedule must start for every worker to receive it in time.

@@ -47,6 +47,8 @@ type Transaction struct {
 	Counter int
 	// IsLarge marks a transaction with 100 players or with a blob.
 	IsLarge bool
+	// HasNewPlayer marks a transaction with a player who has logged in since the latest login storm began.
+	HasNewPlayer bool
 
 	start                  loadgen.Time
 	isPeriodic, isPurchase bool
@@ -75,13 +77,14 @@ func (w *Workload) NewTransaction(random *rand.Rand) *Transaction {
 func (t *Transaction) Draw(now loadgen.Time) {
 	name := t.workload.spec.Name
 	t.Keys, t.keyBuffer, t.WriteCount, t.Counter = t.Keys[:0], t.keyBuffer[:0], 0, -1
+	t.HasNewPlayer = false
 	t.start, t.IsLarge, t.isPeriodic = now, false, (name == Blobs || name == Ranking) && t.workload.claimPeriodic(now)
 	switch {
 	case name == Blobs && (t.isPeriodic || t.random.IntN(blobPeriod) == 0):
 		t.IsLarge = true
 	case name == Ranking && t.isPeriodic:
 		for t.players = t.players[:0]; len(t.players) < matchPlayerCount; {
-			t.players = append(t.players, t.workload.getPlayer(now, len(t.players)))
+			t.addPlayer(len(t.players))
 		}
 		t.drawMatchKeys()
 	case name == Mixed && t.random.IntN(matchPeriod) == 0:
@@ -128,9 +131,15 @@ func (t *Transaction) drawTrade(name string) {
 
 func (t *Transaction) drawPlayers(count int) {
 	for t.players = t.players[:0]; len(t.players) < count; {
-		if player := t.workload.drawPlayer(t.start, t.random); !slices.Contains(t.players, player) {
-			t.players = append(t.players, player)
-		}
+		t.addPlayer(t.workload.playerRanks.drawRank(t.random))
+	}
+}
+
+// addPlayer adds the player who has rank, unless t has that player.
+func (t *Transaction) addPlayer(rank int) {
+	if player := t.workload.getPlayer(t.start, rank); !slices.Contains(t.players, player) {
+		t.players = append(t.players, player)
+		t.HasNewPlayer = t.HasNewPlayer || t.workload.isNewPlayer(t.start, rank)
 	}
 }
 

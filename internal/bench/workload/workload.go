@@ -4,7 +4,6 @@ package workload
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -109,6 +108,7 @@ type Workload struct {
 	slots, players permutation
 	// lastPeriodicSecond is the Unix second of this node's last periodic transaction.
 	lastPeriodicSecond atomic.Int64
+	loginStorms        atomic.Pointer[LoginStorms]
 }
 
 // New returns the workload that spec selects.
@@ -120,14 +120,16 @@ func New(spec Spec) (*Workload, error) {
 	if onlineCount == 0 {
 		onlineCount = spec.PlayerCount
 	}
-	return &Workload{
+	workload := &Workload{
 		spec:        spec,
 		onlineCount: onlineCount,
 		playerRanks: newZipf(onlineCount, playerExponent),
 		counters:    newZipf(CounterCount, counterExponent),
 		slots:       newPermutation(onlineCount, spec.Seed),
 		players:     newPermutation(spec.PlayerCount, spec.Seed+1),
-	}, nil
+	}
+	workload.SetLoginStorms(nil)
+	return workload, nil
 }
 
 // claimPeriodic reports whether the arrival at now is the one periodic transaction of its second.
@@ -138,10 +140,6 @@ func (w *Workload) claimPeriodic(now loadgen.Time) bool {
 		w.lastPeriodicSecond.CompareAndSwap(last, second)
 }
 
-func (w *Workload) drawPlayer(now loadgen.Time, random *rand.Rand) int {
-	return w.getPlayer(now, w.playerRanks.drawRank(random))
-}
-
 // getPlayer returns the player who has rank at now. Login number n occupies slot n mod onlineCount,
 // so each login replaces the player who has been online longest, and the others keep their ranks.
 func (w *Workload) getPlayer(now loadgen.Time, rank int) int {
@@ -149,6 +147,5 @@ func (w *Workload) getPlayer(now loadgen.Time, rank int) int {
 	if w.spec.OnlineCount == 0 {
 		return slot
 	}
-	lastLogin := w.onlineCount - 1 + int(time.Duration(now).Seconds()*w.spec.LoginRate)
-	return w.players.apply(lastLogin - (lastLogin-slot)%w.onlineCount)
+	return w.players.apply(w.getLogin(now, slot))
 }

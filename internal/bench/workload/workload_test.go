@@ -243,7 +243,7 @@ func TestOnlineSetShiftsAtLoginRate(t *testing.T) {
 	start, players := loadgen.Time(1_800_000_000*time.Second), map[int]bool{}
 	for step, now := range []loadgen.Time{start, start.Add(10 * time.Second)} {
 		for range 20_000 {
-			players[transaction.workload.drawPlayer(now, transaction.random)] = true
+			players[transaction.workload.getPlayer(now, transaction.workload.playerRanks.drawRank(transaction.random))] = true
 		}
 		require.Len(t, players, 200+50*step)
 	}
