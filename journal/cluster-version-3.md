@@ -27,6 +27,7 @@ a sequencer. The command asks each store instead.
 
 ## The PostgreSQL upgrade test
 
-At the default feed retention the log is reclaimed only after 64 MiB or 10 minutes, so the test writes that much.
-The first attempt wrote exactly 64 MiB and timed out: a gateway counts bytes from its first cleanup interval, 4 s
-after its start. The test now keeps writing while it waits.
+At the default feed retention the log is reclaimed after 10 minutes, or after 64 MiB while no feed is open. The test
+timed out at that default even when it wrote 64 MiB. The first guess was that a gateway counts bytes only from its
+first cleanup interval, which is true but was not the cause: the workload had gained watches, which rightly raise the
+limit to 1 GiB. The test now runs the workload without watches, and writes until the log is reclaimed.

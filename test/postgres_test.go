@@ -16,8 +16,11 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/workload"
 )
 
 // startMixedPostgres starts the previous release, which creates the schema.
@@ -26,14 +29,18 @@ func startMixedPostgres(t *testing.T) (*mixedCluster, *pgcluster.Cluster) {
 	return startMixedLayout(t, devcluster.Options{PostgresURL: database.GetURL()}), database
 }
 
+func checkQuery(ctx context.Context, server *pgcluster.Server, condition string) error {
+	var isTrue bool
+	if err := server.Query(ctx, condition, &isTrue); err != nil || isTrue {
+		return err
+	}
+	return fmt.Errorf("false: %s", condition)
+}
+
 func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
 	t.Helper()
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		var isTrue bool
-		if err := server.Query(ctx, condition, &isTrue); err != nil || isTrue {
-			return err
-		}
-		return fmt.Errorf("false: %s", condition)
+		return checkQuery(ctx, server, condition)
 	}))
 }
 
@@ -41,21 +48,26 @@ func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
 func TestPostgresRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	c, database := startMixedPostgres(t)
-	// The default keeps the log for 10 minutes or store.IdleFeedBytes. The previous release ignores the variable.
-	for _, gateway := range c.Stores {
-		gateway.Environment = append(gateway.Environment, "SEQKV_FEED_RETENTION=2s")
-	}
 	primary := database.GetPrimary()
 	waitForCleanup := func() {
 		var position int64
 		require.NoError(t, primary.Query(t.Context(), `SELECT max(log_position) FROM (TABLE seqkv.log_0
 			UNION ALL TABLE seqkv.log_1 UNION ALL TABLE seqkv.log_2 UNION ALL TABLE seqkv.log_3) AS log`, &position))
-		waitForQuery(t, primary, fmt.Sprintf(`SELECT min(last_position) > %d FROM seqkv.log_tables`, position))
+		// The default retention keeps store.IdleFeedBytes, counted from a gateway's first cleanup interval.
+		filler := newPut("filler", strings.Repeat("x", txn.MaxValueBytes))
+		for range store.IdleFeedBytes / txn.MaxValueBytes {
+			commit(t, c.Clients[0], filler)
+		}
+		condition := fmt.Sprintf(`SELECT min(last_position) > %d FROM seqkv.log_tables`, position)
+		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+			commit(t, c.Clients[0], filler)
+			return checkQuery(ctx, primary, condition)
+		}))
 	}
-	stop := startWorkload(t, c.Clients, 1)
+	// A watch would keep the log for 10 minutes.
+	stop := startCustomWorkload(t, c.Clients, workload.Options{Seed: 1, OmitsWatches: true})
 	c.decideEveryStatus()
 	c.swapBinary(c.newBinary, c.Stores[0])
-	waitForQuery(t, primary, "SELECT relreplident = 'f' FROM pg_class WHERE oid = 'seqkv.outcomes'::regclass")
 	require.NoError(t, primary.Query(t.Context(), "CREATE PUBLICATION everything FOR ALL TABLES"))
 	c.decideEveryStatus()
 	for _, binary := range []string{c.newBinary, c.oldBinary} {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
@@ -25,6 +26,17 @@ func (c *mixedCluster) requireClusterVersion(expected uint32) {
 	require.Equal(c.t, expected, status.ClusterVersion)
 }
 
+// waitForTableOptions waits until a gateway has set the options that the first release's schema lacks.
+func waitForTableOptions(t *testing.T, url string) {
+	connection, err := pgx.Connect(t.Context(), url)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		return connection.QueryRow(ctx,
+			"SELECT FROM pg_class WHERE oid = 'seqkv.outcomes'::regclass AND relreplident = 'f'").Scan()
+	}))
+}
+
 // TestReleasesOpenDataOfVersion3 opens and restores what the first release has stored, and what the
 // second one has added before and after its finalization.
 func TestReleasesOpenDataOfVersion3(t *testing.T) {
@@ -32,7 +44,8 @@ func TestReleasesOpenDataOfVersion3(t *testing.T) {
 	for name, getOptions := range releaseLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, version4Binary := startVersion3Cluster(t, getOptions(t)), getReleaseBinary(t, version4Commit)
+			options := getOptions(t)
+			c, version4Binary := startVersion3Cluster(t, options), getReleaseBinary(t, version4Commit)
 			checkNewRelease := func(expectedVersion uint32) {
 				c.writeTablesAndLog()
 				target := &mixedCluster{Cluster: startCluster(t, harness.Options{Options: getOptions(t)}), t: t}
@@ -43,6 +56,9 @@ func TestReleasesOpenDataOfVersion3(t *testing.T) {
 				c.requireClusterVersion(expectedVersion)
 			}
 			checkNewRelease(3)
+			if options.PostgresURL != "" {
+				waitForTableOptions(t, options.PostgresURL)
+			}
 			c.reopenWith(version4Binary)
 			checkNewRelease(3)
 			c.reopenWith(version4Binary)

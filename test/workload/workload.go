@@ -39,6 +39,8 @@ type Options struct {
 	HasDeadlines bool
 	// HasLongSnapshots adds a reader of long snapshots to each client.
 	HasLongSnapshots bool
+	// OmitsWatches opens no change feed, so that the stores keep only the log of an idle feed.
+	OmitsWatches bool
 }
 
 // Start runs workers and a watch on each of clients. The returned function stops them and waits for their calls.
@@ -70,7 +72,9 @@ func Start(clients []*Client, options Options) (stop func()) {
 	watchContext, stopWatches := context.WithCancel(context.Background())
 	for index, client := range clients {
 		w := &worker{generator: generator{Rand: rand.New(rand.NewPCG(options.Seed, ^uint64(index)))}, home: client}
-		group.Go(func() { w.runWatches(watchContext) })
+		if !options.OmitsWatches {
+			group.Go(func() { w.runWatches(watchContext) })
+		}
 		if options.HasLongSnapshots {
 			reader := &worker{generator: generator{Rand: rand.New(rand.NewPCG(^options.Seed, uint64(index)))}}
 			reader.home, reader.clients = client, clients
