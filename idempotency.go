@@ -33,7 +33,7 @@ func (db *DB) checkIdempotencyOutcome(
 	key := transaction.IdempotencyKey
 	hasData := len(outcome.Failures) > 0 && outcome.Failures[0].Reason == FailureIdempotencyKeyHasData
 	if outcome.Status == StatusDuplicate {
-		// A sequencer of protocol version 3 reports a duplicate for any value.
+		// The first release, which Dial can still reach, reports a duplicate for any value.
 		response, err := db.readIdempotencyKey(ctx, key)
 		if err != nil {
 			readErr := ErrUnavailable.Withf("cannot read idempotency_key: %v", err)

@@ -291,7 +291,6 @@ type Error struct {
 	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Tells the refusal of a read for the size of its result from other errors with its reason.
-	// Protocol version 3 does not set it.
 	IsResultTooLarge bool `protobuf:"varint,4,opt,name=is_result_too_large,json=isResultTooLarge,proto3" json:"is_result_too_large,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -361,7 +360,7 @@ type Candidate struct {
 	// Random, non-zero identifier of one run of a node process.
 	Origin uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Address on which the node pushes verdicts below cluster version 4, or that of its store process.
+	// Address of the store process that the candidate runs in, if any.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Higher is preferred. Zero excludes the node.
 	Priority uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
@@ -2534,7 +2533,7 @@ type StoreStatus struct {
 	QueueDepth uint64    `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
 	Members    []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Warnings   []string  `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// The last report of the sequencer, from cluster version 4.
+	// The last report of the sequencer.
 	Sequencer     *SequencerStatus `protobuf:"bytes,8,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2860,51 +2859,6 @@ func (x *RelayState) GetIsLinked() bool {
 	return false
 }
 
-// Subscription opens a direct verdict link.
-type Subscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Subscription) Reset() {
-	*x = Subscription{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Subscription) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Subscription) ProtoMessage() {}
-
-func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
-func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Subscription) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
 // UpdateResult answers an Update. A refused update has both fields.
 type UpdateResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2916,7 +2870,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +2882,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +2895,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -2969,7 +2923,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +2935,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +2982,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +2994,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,9 +3295,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\")\n" +
 	"\n" +
 	"RelayState\x12\x1b\n" +
-	"\tis_linked\x18\x01 \x01(\bR\bisLinked\"&\n" +
-	"\fSubscription\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\x06R\x06origin\"f\n" +
+	"\tis_linked\x18\x01 \x01(\bR\bisLinked\"f\n" +
 	"\fUpdateResult\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05errorB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
@@ -3361,7 +3313,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
@@ -3397,10 +3349,9 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*Announcement)(nil),            // 31: seqkv.wire.v1.Announcement
 	(*RelayReport)(nil),             // 32: seqkv.wire.v1.RelayReport
 	(*RelayState)(nil),              // 33: seqkv.wire.v1.RelayState
-	(*Subscription)(nil),            // 34: seqkv.wire.v1.Subscription
-	(*UpdateResult)(nil),            // 35: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 36: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 37: seqkv.wire.v1.SequencerStatus.HotKey
+	(*UpdateResult)(nil),            // 34: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 35: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 36: seqkv.wire.v1.SequencerStatus.HotKey
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
@@ -3431,10 +3382,10 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	7,  // 25: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
 	28, // 26: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
 	30, // 27: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 28: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	37, // 29: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	35, // 28: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	36, // 29: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
 	30, // 30: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 31: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	35, // 31: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
 	7,  // 32: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
 	4,  // 33: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
 	34, // [34:34] is the sub-list for method output_type
@@ -3456,7 +3407,7 @@ func file_seqkv_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -22,8 +21,7 @@ type ReadFunc func(context.Context, *pb.ReadRequest) (*pb.ReadResult, error)
 func ReadInParts(ctx context.Context, read ReadFunc, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	result, err := read(ctx, request)
 	ids := request.OutcomeIds
-	// Protocol version 3 does not mark ErrReadTooLarge. Any other invalid request fails in its first part.
-	if !errors.Is(err, txn.ErrInvalidArgument) || len(ids) < 2 || len(request.Keys) > 0 || request.Scan != nil {
+	if !txn.IsResultTooLarge(err) || len(ids) < 2 || len(request.Keys) > 0 || request.Scan != nil {
 		return result, err
 	}
 	var merged *pb.ReadResult

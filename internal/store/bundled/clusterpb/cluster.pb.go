@@ -28,7 +28,6 @@ const (
 type Readiness int32
 
 const (
-	// The sender has protocol version 3, and only its Report.health tells.
 	Readiness_READINESS_UNSPECIFIED Readiness = 0
 	Readiness_READINESS_UNREADY     Readiness = 1
 	// The process is current, but its reads would miss its cache.
