@@ -38,7 +38,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		}
 		r.ids.insert(it.transaction.ID, it.idHash)
 		for _, keyRange := range it.transaction.ReadRanges {
-			r.window.prefixes.observeRange(keyRange, r.window.end)
+			r.window.prefixes.observeRange(keyRange, r.window.end, r.window.end)
 		}
 		status, detail := store.ReadResult(&results)
 		if status == store.StatusSkipped {

@@ -115,7 +115,8 @@ type Resolver struct {
 	detail        []byte
 	operandByHash map[uint64]int
 	// loadSink keeps the compiler from removing loads that only warm the CPU cache.
-	loadSink uint64
+	loadSink    uint64
+	prefixHeads []*uint64
 }
 
 // New returns a Resolver that continues from state with an empty conflict window. seed keys the
@@ -263,10 +264,18 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 // independent, so the CPU overlaps their cache misses.
 func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 	heads, sum := r.window.heads, uint64(0)
-	for _, it := range b.items[first:min(first+loadGroupEntries, len(b.items))] {
+	items := b.items[first:min(first+loadGroupEntries, len(b.items))]
+	for _, it := range items {
 		for _, hash := range it.hashes {
 			sum += *heads.getSlot(hash)
 		}
+	}
+	r.prefixHeads = r.prefixHeads[:0]
+	for _, it := range items {
+		r.prefixHeads = r.window.prefixes.appendHeads(r.prefixHeads, &it.transaction)
+	}
+	for _, head := range r.prefixHeads {
+		sum += *head
 	}
 	r.loadSink += sum
 }

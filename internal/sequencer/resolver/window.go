@@ -45,7 +45,7 @@ func newWindow(limits Limits, version uint64) window {
 	w := window{
 		writeLog:    newWriteLog(limits.BucketBits, limits.PageBits, limits.LeafRecords),
 		points:      rangeIndex{leafRecords: limits.LeafRecords},
-		prefixes:    prefixIndex{limits: limits},
+		prefixes:    prefixIndex{bucketBits: limits.BucketBits},
 		ends:        allocateTable(limits.VersionBits),
 		winners:     allocateTable(limits.VersionBits + 1),
 		floor:       version,
@@ -110,9 +110,7 @@ func (w *window) getWinnerID(version uint64) *txn.ID {
 
 func (w *window) indexPoint(key []byte, position uint64) {
 	w.points.add(&w.recordLog, position)
-	if len(w.prefixes.logs) > 0 {
-		w.prefixes.add(key, position)
-	}
+	w.prefixes.add(key, position)
 }
 
 // findConflict reports whether a read of t is invalid, and if so fills conflict. hashes has the
@@ -161,21 +159,14 @@ func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
 		return 0
 	}
 	q := query{log: &w.recordLog, from: from, start: keyRange.Start, end: keyRange.End, steps: &w.searchSteps}
-	if position := w.findPointInRange(&q); position != 0 {
+	position := w.prefixes.findWrite(&q)
+	if position == positionUnknown {
+		position = w.points.find(&q)
+	}
+	if position != 0 {
 		return position
 	}
 	return w.rangeDeletes.find(&q)
-}
-
-func (w *window) findPointInRange(q *query) uint64 {
-	keyRange := txn.Range{Start: q.start, End: q.end}
-	if log, prefix := w.prefixes.observeRange(keyRange, w.end); log != nil && q.from >= log.coveredFrom {
-		if position := log.findLastWrite(prefix, q.from); position == 0 ||
-			keyRange.Contains(w.getRecord(position).getKey()) {
-			return position
-		}
-	}
-	return w.points.find(q)
 }
 
 // expire raises the floor over the writes that are older than txn.SnapshotAge at the monotonic time
