@@ -39,6 +39,8 @@ var plantedBugs = []plantedBug{
 		"add ignores its own transaction", "resolver", "resolver/fold.go", "scratch.start, before)",
 		"scratch.end, before)",
 	},
+	{"add ignores a range delete of its transaction", "resolver", "resolver/segment.go",
+		"it.hasDependentAdd || hasRangeDelete ||", "it.hasDependentAdd ||"},
 	{"add sees a loser", "resolver", "resolver/fold.go", "scratch.truncate(scratch.end)", ""},
 	{
 		"range read ignores range deletes", "resolver", "resolver/window.go",

@@ -105,7 +105,7 @@ func (b *Batch) addOperands(it *item) {
 	_, hashes := it.getHashes()
 	for index := range t.Mutations {
 		if mutation := &t.Mutations[index]; mutation.Kind == txn.MutationAdd {
-			b.addOperand(it, operand{key: mutation.Key, hash: hashes[index], isCacheable: true})
+			b.addOperand(it, operand{key: mutation.Key, hash: hashes[index], isAdd: true, isCacheable: true})
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		}
 	}
 	if it.hasOperands {
-		r.evaluateAdds(b, t, mutationHashes, operandIndex+len(t.Conditions))
+		r.evaluateAdds(b, it, operandIndex+len(t.Conditions))
 	}
 	if len(outcome.Failures) > 0 {
 		outcome.Status = txn.StatusConditionFailed
@@ -84,9 +84,10 @@ func evaluateCondition(condition *txn.Condition, current *value) txn.FailureReas
 	return txn.FailureNone
 }
 
-// evaluateAdds appends the result or the failure of each add of t to r.outcome. An add sees the
-// earlier mutations of t, which go to r.scratch so that a loser leaves no trace in the window.
-func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, operandIndex int) {
+// evaluateAdds appends the result or the failure of each add of it to r.outcome. A dependent add sees the
+// earlier mutations of it, which go to r.scratch so that a loser leaves no trace in the window.
+func (r *Resolver) evaluateAdds(b *Batch, it *item, operandIndex int) {
+	t, hashes := &it.transaction, it.attempt.MutationHashes
 	end := len(t.Mutations)
 	for end > 0 && t.Mutations[end-1].Kind != txn.MutationAdd {
 		end--
@@ -103,7 +104,10 @@ func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, o
 		if mutation.Kind == txn.MutationAdd {
 			before := r.getCurrentValue(b, operandIndex)
 			operandIndex++
-			current := scratch.overlay(hashes[index], mutation.Key, scratch.start, before)
+			current := before
+			if it.hasDependentAdd {
+				current = scratch.overlay(hashes[index], mutation.Key, scratch.start, before)
+			}
 			number, reason := mutation.EvaluateAdd(current.getSummary(), current.exists())
 			if reason != txn.FailureNone {
 				outcome.Failures = append(outcome.Failures, txn.Failure{
@@ -118,6 +122,8 @@ func (r *Resolver) evaluateAdds(b *Batch, t *txn.Transaction, hashes []uint64, o
 				r.addExpiries = append(r.addExpiries, kept)
 			}
 		}
-		scratch.appendMutation(mutation, hashes[index], summary, r.window.version+1, expireTime)
+		if it.hasDependentAdd {
+			scratch.appendMutation(mutation, hashes[index], summary, r.window.version+1, expireTime)
+		}
 	}
 }

@@ -31,6 +31,7 @@ type operand struct {
 	value            value
 	asOf             uint64
 	class            valueClass
+	isFetched, isAdd bool
 	isCacheable      bool
 	isIdempotencyKey bool
 }
@@ -50,7 +51,17 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 	}
 	r.prepared = append(r.prepared, b)
 	r.listUnknownIDs(b)
+	r.loadOperandChains(b, &r.window.recordLog)
+	r.loadOperandChains(b, &r.cache)
 	return r.PlanPrefetch(b)
+}
+
+func (r *Resolver) loadOperandChains(b *Batch, log *recordLog) {
+	r.operandHashes = r.operandHashes[:0]
+	for index := range b.operands {
+		r.operandHashes = append(r.operandHashes, b.operands[index].hash)
+	}
+	log.loadChains(r.operandHashes)
 }
 
 // PlanPrefetch returns the next reads that the prepared batch b needs, most urgent first, or nil. Their results
@@ -160,6 +171,15 @@ func (r *Resolver) loadFromMemory(o *operand) bool {
 	return true
 }
 
+// cacheOperands remembers the values that the resolved batch b has fetched, unless the window has a later one.
+func (r *Resolver) cacheOperands(b *Batch) {
+	for index := range b.operands {
+		if o := &b.operands[index]; o.isFetched && o.isCacheable && o.isLoaded && !(o.isAdd && o.owner.isCommitted) {
+			r.addToCache(o)
+		}
+	}
+}
+
 // addToCache remembers a fetched value. It stays usable while the window covers o.asOf.
 func (r *Resolver) addToCache(o *operand) {
 	var buffer [8 + store.ExpireTimeBytes + maxSummaryBytes]byte
@@ -215,9 +235,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 		o := &b.operands[operandIndex]
 		o.value, o.asOf, o.class = newValue(version, summary), result.Version, class
 		o.value.expireTime, o.isLoaded = expireTime, true
-		if o.isCacheable {
-			r.addToCache(o)
-		}
+		o.isFetched = true
 	}
 	return nil
 }

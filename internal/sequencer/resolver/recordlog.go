@@ -3,6 +3,7 @@ package resolver
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/platform/offheap"
 	"github.com/seqkv/seqkv/internal/store"
@@ -28,6 +29,8 @@ const (
 	// this recent are in the CPU cache, and unlinking them keeps a hot key from filling its chain.
 	unlinkDistance = 256 << 10
 	maxSparePages  = 8
+	// loadedChainRecords covers most chains of a full window.
+	loadedChainRecords = 3
 )
 
 func (r record) getDistance() uint64 { return uint64(binary.LittleEndian.Uint32(r)) }
@@ -135,6 +138,21 @@ func (l *recordLog) find(hash uint64, key []byte, from uint64) uint64 {
 		position = getPrevious(position, r)
 	}
 	return 0
+}
+
+// loadChains brings the first records of the chains of hashes into the CPU cache, and overwrites hashes. Each
+// pass makes independent loads, so their cache misses overlap.
+func (l *recordLog) loadChains(hashes []uint64) {
+	positions := hashes
+	for index, hash := range hashes {
+		positions[index] = *l.heads.getSlot(hash)
+	}
+	for range loadedChainRecords {
+		positions = slices.DeleteFunc(positions, func(position uint64) bool { return position < l.start })
+		for index, position := range positions {
+			positions[index] = getPrevious(position, l.getRecord(position))
+		}
+	}
 }
 
 func (l *recordLog) addPage() {

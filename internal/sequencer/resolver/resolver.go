@@ -115,8 +115,9 @@ type Resolver struct {
 	detail        []byte
 	operandByHash map[uint64]int
 	// loadSink keeps the compiler from removing loads that only warm the CPU cache.
-	loadSink    uint64
-	prefixHeads []*uint64
+	loadSink      uint64
+	prefixHeads   []*uint64
+	operandHashes []uint64
 }
 
 // New returns a Resolver that continues from state with an empty conflict window. seed keys the
@@ -208,9 +209,10 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		write.Results = store.AppendResult(write.Results, status, r.detail)
 		b.Counts[status]++
 		if status == txn.StatusCommitted {
-			b.winners = append(b.winners, &it.transaction)
+			b.winners, it.isCommitted = append(b.winners, &it.transaction), true
 		}
 	}
+	r.cacheOperands(b)
 	write.LastVersion, write.MaxExpireTime = r.window.version, r.deadlines.maxExpireTime
 	b.ExpiredKeys = write.ExpiredKeys
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)

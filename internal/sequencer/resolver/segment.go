@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/sequencer/reservation"
@@ -12,7 +13,9 @@ const (
 	// operationBytes is the size that an operation counts for in addition to its keys. It exceeds
 	// the encoding of a failure, so Limits.BatchBytes also bounds the results of a batch.
 	operationBytes = 32
-	segmentBits    = 18
+	// maxComparedMutations keeps the search for a dependent add from being quadratic.
+	maxComparedMutations = 64
+	segmentBits          = 18
 	// SegmentBytes is the size after which no further entry is added to a Segment.
 	SegmentBytes = 1 << segmentBits
 )
@@ -36,7 +39,10 @@ type item struct {
 	isMalformed bool
 	// hasOperands says that the transaction has an idempotency key, a condition or an add.
 	hasOperands bool
-	hasExpiry   bool
+	// hasDependentAdd says that an add may see an earlier mutation of its transaction.
+	hasDependentAdd bool
+	hasExpiry       bool
+	isCommitted     bool
 	// hasUncheckedRange says that a read range may have an expired key if expiry is behind.
 	hasUncheckedRange bool
 	transaction       txn.Transaction
@@ -128,7 +134,7 @@ func (s *Segment) hashKeys(it *item) bool {
 	t, firstHash := &it.transaction, len(s.hashes)
 	size := len(t.IdempotencyKey) +
 		operationBytes*(len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations))
-	hasOperands := len(t.IdempotencyKey)+len(t.Conditions) > 0
+	hasOperands, hasRangeDelete := len(t.IdempotencyKey)+len(t.Conditions) > 0, false
 	for _, key := range t.ReadKeys {
 		s.hashes = append(s.hashes, hashKey(key))
 		size += len(key)
@@ -144,8 +150,13 @@ func (s *Segment) hashKeys(it *item) bool {
 		if len(mutation.Value) > maxSummaryBytes {
 			return false
 		}
-		s.hashes = append(s.hashes, hashKey(mutation.Key))
-		hasOperands = hasOperands || mutation.Kind == txn.MutationAdd
+		hash := hashKey(mutation.Key)
+		if mutation.Kind == txn.MutationAdd {
+			hasOperands = true
+			it.hasDependentAdd = it.hasDependentAdd || hasRangeDelete || index > maxComparedMutations ||
+				slices.Contains(s.hashes[len(s.hashes)-index:], hash)
+		}
+		s.hashes, hasRangeDelete = append(s.hashes, hash), hasRangeDelete || mutation.Kind == txn.MutationDeleteRange
 		size += len(mutation.Key) + len(mutation.End)
 	}
 	it.hashes, it.size, it.hasOperands = s.hashes[firstHash:], it.size+size, hasOperands
