@@ -24,6 +24,8 @@ type Attempt struct {
 	ReadHashes, MutationHashes []uint64
 	// Signatures is set by ComputeSignatures.
 	Signatures signatures
+	// IsNew says that no earlier entry had the ID of Transaction.
+	IsNew bool
 }
 
 // signatures are the values by which a later attempt is recognized.
@@ -71,10 +73,25 @@ type footprint struct {
 	size       int
 }
 
+// footprintMemory holds the footprint of a typical transaction next to its reservation, in one page.
+type footprintMemory struct {
+	readRanges [2]txn.Range
+	readHashes [20]uint64
+	writes     [10]write
+	keyBytes   [320]byte
+}
+
+func (m *footprintMemory) getFootprint() footprint {
+	return footprint{
+		readHashes: m.readHashes[:0], readRanges: m.readRanges[:0], writes: m.writes[:0], keyBytes: m.keyBytes[:0],
+	}
+}
+
 func truncate[T any](list []T) []T { return list[:min(len(list), maxOperations)] }
 
-// copyFootprint reuses the memory of the footprint of r, which must be in no index.
+// copyFootprint replaces the footprint of r, which must be in no index.
 func (r *Reservation) copyFootprint(attempt *Attempt) {
+	r.footprint = r.memory.getFootprint()
 	ranges, mutations := truncate(attempt.Transaction.ReadRanges), truncate(attempt.Transaction.Mutations)
 	byteCount := 0
 	for _, keyRange := range ranges {
@@ -83,13 +100,13 @@ func (r *Reservation) copyFootprint(attempt *Attempt) {
 	for index := range mutations {
 		byteCount += len(mutations[index].Key)
 	}
-	r.keyBytes = slices.Grow(r.keyBytes[:0], byteCount)
+	r.keyBytes = slices.Grow(r.keyBytes, byteCount)
 	copyKey := func(key []byte) []byte {
 		r.keyBytes = append(r.keyBytes, key...)
 		return r.keyBytes[len(r.keyBytes)-len(key):]
 	}
-	r.readHashes = append(r.readHashes[:0], truncate(attempt.ReadHashes)...)
-	r.writes, r.readRanges = slices.Grow(r.writes[:0], len(mutations)), r.readRanges[:0]
+	r.readHashes = append(r.readHashes, truncate(attempt.ReadHashes)...)
+	r.writes = slices.Grow(r.writes, len(mutations))
 	for index := range mutations {
 		node := hashNode{hash: attempt.MutationHashes[index], owner: r}
 		r.writes = append(r.writes, write{hashNode: node, key: copyKey(mutations[index].Key)})
@@ -97,5 +114,5 @@ func (r *Reservation) copyFootprint(attempt *Attempt) {
 	for _, keyRange := range ranges {
 		r.readRanges = append(r.readRanges, txn.Range{Start: copyKey(keyRange.Start), End: copyKey(keyRange.End)})
 	}
-	r.size = max(r.size, byteCount+operationBytes*(len(r.readHashes)+len(ranges)+len(mutations)))
+	r.size = byteCount + operationBytes*(len(r.readHashes)+len(ranges)+len(mutations))
 }

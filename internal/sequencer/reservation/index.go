@@ -159,7 +159,7 @@ type readRange struct {
 
 func (x *readIndex) add(r *Reservation) {
 	x.ownerCount++
-	r.readNodes = slices.Grow(r.readNodes[:0], len(r.readHashes))[:len(r.readHashes)]
+	r.readNodes = make([]hashNode, len(r.readHashes))
 	for index, hash := range r.readHashes {
 		r.readNodes[index] = hashNode{hash: hash, owner: r}
 		x.byHash.add(&r.readNodes[index])
@@ -178,6 +178,7 @@ func (x *readIndex) remove(r *Reservation) {
 	for index := range r.readNodes {
 		r.readNodes[index].unlink()
 	}
+	r.readNodes = nil
 	if len(r.readRanges) > 0 {
 		x.ranges = slices.DeleteFunc(x.ranges, func(element readRange) bool { return element.owner == r })
 		x.updateHighestEnds()

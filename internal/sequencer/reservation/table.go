@@ -45,8 +45,8 @@ const (
 	maxActiveWrites    = 16 << 10
 	maxExclusiveCount  = 64
 	maxExclusiveRanges = 2 * maxOperations
-	// maxSpareBytes is the size of the largest footprint whose memory is reused.
-	maxSpareBytes = 2 << 10
+	// slabReservations is the number of reservations that are allocated together.
+	slabReservations = 64
 )
 
 // NoDeadline is the deadline of a Table that waits for nothing.
@@ -88,6 +88,7 @@ type Reservation struct {
 	// attemptDuration is the time that the last retry took from releaseTime to its decision.
 	attemptDuration time.Duration
 	lossCount       int
+	memory          *footprintMemory
 }
 
 // timer says when FinishBatch must look at a reservation. Timers are adjacent in memory, and reservations are not.
@@ -150,6 +151,9 @@ func (t *Table) Find(attempt *Attempt, now time.Duration) *Reservation {
 }
 
 func (t *Table) findDeferred(attempt *Attempt) *Reservation {
+	if attempt.IsNew {
+		return nil
+	}
 	id := attempt.Transaction.ID
 	signature, s := getIDSignature(id), search{}
 	for node := t.inactiveSignatures.getChain(signature); node != nil && s.takeStep(); node = node.next {
@@ -252,16 +256,22 @@ func (t *Table) withhold(r *Reservation, attempt *Attempt, verdict store.Verdict
 	return r
 }
 
-func (t *Table) addReservation(now time.Duration) (r *Reservation) {
-	if last := len(t.spare) - 1; last >= 0 {
-		r, t.spare = t.spare[last], t.spare[:last]
-		*r = Reservation{footprint: r.footprint, readNodes: r.readNodes}
-	} else {
-		r = &Reservation{}
+func (t *Table) addReservation(now time.Duration) *Reservation {
+	if len(t.spare) == 0 {
+		slab := new([slabReservations]struct {
+			Reservation
+			footprintMemory
+		})
+		for index := range slab {
+			slab[index].memory = &slab[index].footprintMemory
+			t.spare = append(t.spare, &slab[index].Reservation)
+		}
 	}
+	r := t.spare[len(t.spare)-1]
+	t.spare, *r = t.spare[:len(t.spare)-1], Reservation{memory: r.memory}
 	t.lastOrder++
 	r.order, r.index, r.createTime = t.lastOrder, len(t.all), now
-	t.all, t.timers, t.count, t.size = append(t.all, r), append(t.timers, timer{}), t.count+1, t.size+r.size
+	t.all, t.timers, t.count = append(t.all, r), append(t.timers, timer{}), t.count+1
 	return r
 }
 
@@ -272,10 +282,8 @@ func (t *Table) End(r *Reservation) {
 	}
 	r.unlinkSignatures()
 	t.setState(r, stateEnded, NoDeadline)
-	t.count, t.size, r.blocker, r.verdict = t.count-1, t.size-r.size, nil, store.Verdict{}
-	if r.size > maxSpareBytes {
-		r.footprint, r.readNodes = footprint{}, nil
-	}
+	t.count, t.size = t.count-1, t.size-r.size
+	r.blocker, r.verdict, r.footprint = nil, store.Verdict{}, footprint{}
 }
 
 func (r *Reservation) unlinkSignatures() {
@@ -368,7 +376,7 @@ func (t *Table) removeEnded() {
 		if t.timers[index].time != NoDeadline {
 			r.index, t.all[count], t.timers[count] = count, r, t.timers[index]
 			count++
-		} else if len(t.spare) < maxCount {
+		} else {
 			t.spare = append(t.spare, r)
 		}
 	}

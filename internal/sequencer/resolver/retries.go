@@ -24,7 +24,7 @@ type replayedSkip struct {
 
 // findReservation sets r.attempt and r.reservation for it.
 func (r *Resolver) findReservation(it *item) {
-	r.attempt = &it.attempt
+	r.attempt, it.attempt.IsNew = &it.attempt, it.isNew
 	r.reservation = r.reservations.Find(r.attempt, r.now)
 }
 
