@@ -28,7 +28,7 @@ const maxConcurrentReads = 16
 
 var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "seqkv_sequencer_busy_seconds_total",
-	Help: "Time in the serial stage: resolve, replay and publish. A rate near 1 means that the sequencer is saturated.",
+	Help: "Time in the serial stage: resolve and replay. A rate near 1 means that the sequencer is saturated.",
 })
 
 // driver runs one machine.Machine. It implements machine.Environment.
@@ -46,6 +46,8 @@ type driver struct {
 	// queueDelay is the last result of Machine.GetQueueDelay.
 	queueDelay atomic.Int64
 
+	commits, publications stage
+
 	// mutex guards inbox. The requests of the Machine and its flow control bound the inbox.
 	mutex  sync.Mutex
 	inbox  []machine.Event
@@ -54,6 +56,7 @@ type driver struct {
 
 func newDriver(config Config) *driver {
 	d := &driver{config: config, done: make(chan struct{}), wakeup: make(chan struct{}, 1)}
+	d.commits, d.publications = newStage(), newStage()
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -84,6 +87,9 @@ func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 	d.reportSequencing(true)
 	defer d.reportSequencing(false)
 	d.log = d.config.OpenLog()
+	var stages sync.WaitGroup
+	stages.Go(d.commits.runTasks)
+	stages.Go(d.publications.runTasks)
 	boot, start := platform.ReadBootClock(), time.Now()
 	getTime := func() resolver.Time {
 		reading := d.log.ReadClock()
@@ -128,6 +134,9 @@ func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 	}
 	timer.Stop()
 	d.cancel()
+	close(d.commits)
+	close(d.publications)
+	stages.Wait()
 	d.log.Close()
 	m.Close()
 	d.requests.Wait()
@@ -140,6 +149,10 @@ func (d *driver) reportSequencing(isActive bool) {
 }
 
 func (d *driver) Update(update *pb.Update) {
+	if update.Kind == pb.Update_KIND_VACATE {
+		// The nodes look up the verdicts that they have not received when the holder changes.
+		d.publications.waitForTasks()
+	}
 	var lossDelay time.Duration
 	if d.config.MeasureLossDelay != nil {
 		lossDelay = d.config.MeasureLossDelay(time.Now())
@@ -186,10 +199,15 @@ func (d *driver) readConcurrently(requests []*pb.ReadRequest, timeout time.Durat
 }
 
 func (d *driver) Commit(batch *pb.Batch) {
-	d.log.Commit(batch, func(err error) { d.post(machine.CommitEvent{Sequence: batch.Sequence, Err: err}) })
+	d.commits <- func() {
+		d.log.Commit(batch, func(err error) { d.post(machine.CommitEvent{Sequence: batch.Sequence, Err: err}) })
+	}
 }
 
-func (d *driver) Publish(verdicts []store.Verdict) { d.config.Publish(verdicts) }
+func (d *driver) Publish(verdicts []store.Verdict) {
+	verdicts = cloneVerdicts(verdicts)
+	d.publications <- func() { d.config.Publish(verdicts) }
+}
 
 func (d *driver) ReportPhase(phase machine.Phase, epoch uint64, cause error) {
 	attributes := []any{"node", d.config.Candidate.Name, "phase", phase.String(), "epoch", epoch}

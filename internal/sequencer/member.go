@@ -25,7 +25,7 @@ type Log interface {
 // repeatedOfferInterval exceeds the time after which a store repeats an offer that no candidate has accepted.
 const repeatedOfferInterval = time.Second
 
-// Config configures a Member. The functions are called by one goroutine at a time.
+// Config configures a Member. Each function is called by one goroutine at a time.
 type Config struct {
 	Candidate *pb.Candidate
 	// Limits defaults to resolver.DefaultLimits.

@@ -74,7 +74,7 @@ func (r *serialRun) Read(sequence uint64, requests []*pb.ReadRequest, _ time.Dur
 	r.reads[sequence] = requests
 }
 
-// Publish copies each verdict, as the publisher does.
+// Publish copies each verdict, as the driver does.
 func (r *serialRun) Publish(verdicts []store.Verdict) {
 	for _, verdict := range verdicts {
 		r.published = txn.AppendBytes(binary.AppendUvarint(r.published, verdict.Origin), verdict.Record)
