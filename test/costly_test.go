@@ -70,6 +70,23 @@ func TestManyRangesDuringExpiryBacklogKeepTheEpoch(t *testing.T) {
 	}
 }
 
+func TestQueueThatStoppedThePreviousReleaseDrains(t *testing.T) {
+	skipWithRaceDetector(t)
+	c := startMixedCluster(t)
+	db := c.Clients[3].DB
+	undecided := commitRangesWhileKeysExpire(t, db)
+	require.True(t, undecided != nil, "the previous release decided every entry")
+	killAll(c.Stores)
+	for _, store := range c.Stores {
+		store.Command[0] = c.newBinary
+		require.NoError(t, store.Start())
+	}
+	require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
+	outcome, err := db.GetOutcome(t.Context(), undecided.ID)
+	require.NoError(t, err)
+	require.NotEqual(t, seqkv.StatusCommitted, outcome.Status)
+}
+
 // TestStatusCheckFailsWhileCommitsMakeNoProgress pauses the holder and the standby, whose slots outlast the test.
 func TestStatusCheckFailsWhileCommitsMakeNoProgress(t *testing.T) {
 	t.Parallel()
