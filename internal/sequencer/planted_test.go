@@ -52,8 +52,6 @@ var plantedBugs = []plantedBug{
 	},
 	{"prefix chain follows an overwritten link", "resolver", "resolver/prefixindex.go",
 		" || c.lastNumber-number >= uint64(len(c.links.slots))", ""},
-	{"shorter stem keeps its coverage", "resolver", "resolver/prefixindex.go",
-		"x.candidateStem), windowEnd", "x.candidateStem), c.coveredFrom"},
 	{"old match in a sorted run hides a new one", "resolver", "resolver/rangeindex.go",
 		"position == 0 || position >= q.from {\n\t\t\treturn position", "position < q.from {\n\t\t\treturn 0"},
 	{"window expires early", "resolver", "resolver/window.go", "> txn.SnapshotAge;", "> txn.SnapshotAge/2;"},

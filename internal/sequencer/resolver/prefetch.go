@@ -174,7 +174,7 @@ func (r *Resolver) loadFromMemory(o *operand) bool {
 // cacheOperands remembers the values that the resolved batch b has fetched, unless the window has a later one.
 func (r *Resolver) cacheOperands(b *Batch) {
 	for index := range b.operands {
-		if o := &b.operands[index]; o.isFetched && o.isCacheable && o.isLoaded && !(o.isAdd && o.owner.isCommitted) {
+		if o := &b.operands[index]; o.isFetched && o.isCacheable && o.isLoaded && (!o.isAdd || !o.owner.isCommitted) {
 			r.addToCache(o)
 		}
 	}
