@@ -233,14 +233,16 @@ func TestIncompleteRowsAreNotRecovered(t *testing.T) {
 			c.waitForEach(func(process *testProcess) error {
 				seen := map[*clusterpb.ReplayReport]bool{}
 				c.waitUntil(func() error {
-					replays := process.cluster.GetView().Local.Replays
-					require.NotEmpty(t, replays, "%s has stopped comparing", process.name)
-					if seen[replays[0]] = true; len(seen) < 3 {
+					require.Nil(t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
+					// The replay starts again if a member misses its liveness timeout.
+					if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 {
+						seen[replays[0]] = true
+					}
+					if len(seen) < 3 {
 						return errors.New("the comparison has not been repeated")
 					}
 					return nil
 				})
-				require.Nil(t, topology.FindExtent(process.shards.GetStore().GetExtents(), first))
 				return nil
 			})
 		})
