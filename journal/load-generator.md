@@ -90,3 +90,19 @@ The stall is the longest latency on a surviving node. With 400 nodes at 30,000 t
 stalls of 2 s appeared in phases whose p99 was 0.1 to 0.3 s. The likely cause is transactions on hot
 players that conflict until the retry limit while a backlog drains. Clients do see that, so it stays
 the headline; `longest_without_retry_ms` was added to separate the two.
+
+## The CPU of a login
+
+| Option | Why not |
+|---|---|
+| The stores' CPU with logins, less that without | Needs two runs, and the misses are a small difference of two noisy totals |
+| A timer around each miss | Includes waits for the disk and the scheduler, and `b5e2587` has no such timer |
+| The samples of a CPU profile under the functions that load and share rows | Chosen. It also works with `--old-binary`. It omits background garbage collection and the transport of shared rows. |
+
+A renamed function would lower the figure silently, so a test looks for each name in the binary.
+
+## Limiting the page cache
+
+A memory cgroup or a full tmpfs is exact, but needs root and affects other programs. `--page-cache-mib` evicts table
+files with `posix_fadvise` instead. It keeps the newest files, not the blocks used most recently, so it is harsher on
+the index blocks of old tables than a page cache of that size. The options were not compared by measurement.
