@@ -106,10 +106,10 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	options.EnsureDefaults()
 	options.Cache = pebble.NewCache(options.CacheSize)
 	defer options.Cache.Unref()
-	// A slow pebble.Open can start a compaction and wait for it, so compactions are not paced until
-	// watchDatabase takes its first sample.
-	e.sublevelCount.Store(urgentSublevels)
-	if e.db, err = pebble.Open(e.options.Dir, options); err != nil {
+	e.isOpening.Store(true)
+	e.db, err = pebble.Open(e.options.Dir, options)
+	e.isOpening.Store(false)
+	if err != nil {
 		// Pebble does not mark missing and truncated files, or a damaged name in OPTIONS, as corruption.
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
 			errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, io.ErrUnexpectedEOF) ||
@@ -178,7 +178,7 @@ func (e *Engine) reportError(err error) error {
 }
 
 func (e *Engine) reportCompactionError(err error) {
-	if e.lifetime.Err() == nil && e.corruption.Load() == nil {
+	if e.lifetime.Err() == nil && e.corruption.Load() == nil && !errors.Is(err, errOpening) {
 		e.options.Logger.Error("storage compaction failed", "error", e.reportError(err))
 	}
 }

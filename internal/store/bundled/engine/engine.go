@@ -71,8 +71,8 @@ type table struct {
 
 // Engine holds rows and outcomes. All methods are safe for concurrent use.
 type Engine struct {
-	// isOpen is set once Pebble and the history exist.
-	isOpen, isWarming, isDiskFull atomic.Bool
+	// isOpening is set during pebble.Open, and isOpen once the history exists too.
+	isOpening, isOpen, isWarming, isDiskFull atomic.Bool
 
 	options Options
 	// lifetime ends when Close is called.

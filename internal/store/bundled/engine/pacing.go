@@ -40,6 +40,10 @@ const (
 	writeErrorDelay = 200 * time.Millisecond
 )
 
+// errOpening ends a compaction that has started during pebble.Open, which would wait for it, for up to 20 s. Pebble
+// starts it again afterwards.
+var errOpening = errors.New("storage is being opened")
+
 // pacedFS buffers the writes to table files and limits their rate.
 type pacedFS struct {
 	vfs.FS
@@ -52,6 +56,9 @@ func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
 func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !strings.HasSuffix(name, tableFileSuffix) {
 		return f.createMetadataFile(name, category)
+	}
+	if f.engine.isOpening.Load() {
+		return nil, errOpening
 	}
 	file, err := f.FS.Create(name, category)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -83,4 +84,37 @@ func countCachedRows(e *Engine) int {
 		return -1
 	}
 	return s.Result.GetRowCount()
+}
+
+// slowStartFS keeps pebble.Open busy until Pebble has tried to start a compaction, and blocks that compaction.
+type slowStartFS struct {
+	vfs.FS
+	unblocked chan struct{}
+}
+
+func (f slowStartFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, tableFileSuffix) {
+		<-f.unblocked
+	} else if strings.HasSuffix(name, ".dbtmp") {
+		// Pebble's scheduler looks for compactions every 100 ms.
+		time.Sleep(300 * time.Millisecond)
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestOpenDoesNotWaitForCompaction(t *testing.T) {
+	memory := vfs.NewMem()
+	var e *Engine
+	e = openEngine(t, Options{FS: compactionFS{FS: memory, onWrite: func() { <-e.lifetime.Done() }}})
+	for range compactionSublevels + 2 {
+		applyWrites(t, e, makePuts(0, 100, 100)...)
+		makeCheckpoint(t, e)
+	}
+	require.NoError(t, e.Close())
+	fs := slowStartFS{FS: memory, unblocked: make(chan struct{})}
+	timer := time.AfterFunc(time.Minute, func() { close(fs.unblocked) })
+	e = openEngine(t, Options{FS: fs})
+	require.True(t, timer.Stop(), "Open waited for a compaction")
+	close(fs.unblocked)
+	waitUntil(t, func() bool { return e.getSublevelCount() < compactionSublevels })
 }
