@@ -2,8 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -15,6 +18,21 @@ const maxBisections = 48
 // EstimateRowBytes returns the size of keyRange in the table files, without the rows since the last checkpoint.
 func (e *Engine) EstimateRowBytes(keyRange txn.Range) (uint64, error) {
 	return e.estimateBytes(rowKeyspace, keyRange)
+}
+
+// HashRowTables returns a number that changes with the tables that overlap keyRange. It reads no file.
+func (e *Engine) HashRowTables(keyRange txn.Range) (uint64, error) {
+	if err := e.addUser(); err != nil {
+		return 0, err
+	}
+	defer e.users.Done()
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(
+		rowKeyspace.appendKey(nil, keyRange.Start), rowKeyspace.appendEnd(nil, rowcache.NormalizeEnd(keyRange.End))))
+	var tableNumbers []byte
+	for _, table := range slices.Concat(levels...) {
+		tableNumbers = binary.AppendUvarint(tableNumbers, uint64(table.FileNum))
+	}
+	return xxh3.Hash(tableNumbers), err
 }
 
 // EstimateOutcomeBytes is EstimateRowBytes for all outcomes.

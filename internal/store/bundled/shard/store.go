@@ -69,6 +69,8 @@ type Store struct {
 
 	sampler           sampler
 	load, storedBytes atomic.Uint64
+	// shardSizes is guarded by Manager.usageMutex.
+	shardSizes map[sizeInputs]shardSize
 }
 
 // loadCopies returns the copies, and a loss that covers what they lack.

@@ -15,6 +15,17 @@ var (
 	errMeasuring   = txn.ErrUnavailable.Withf("store is measuring its shards for another request")
 )
 
+// shardSize takes hundreds of reads to measure, and depends only on its sizeInputs.
+type shardSize struct {
+	rowBytes uint64
+	splitKey []byte
+}
+
+type sizeInputs struct {
+	start, end, appendKey string
+	tablesHash            uint64
+}
+
 // runSampling measures the totals that reports carry. It samples keys only while there is a choice of placement.
 func (d *Store) runSampling() {
 	for wakeup.Sleep(d.ctx, d.config.BalanceInterval) {
@@ -59,22 +70,35 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 		return nil, err
 	}
 	usage := &clusterpb.Usage{OutcomeBytes: outcomeBytes}
+	sizes := make(map[sizeInputs]shardSize, len(data.shardSizes))
 	for _, shard := range m.config.Cluster.GetTopology().Shards {
 		if topology.FindExtent(data.GetExtents(), shard.Extent) == nil {
 			continue
 		}
 		keyRange := topology.GetRange(shard.Extent)
 		measured, appendKey := samples.MeasureLoad(keyRange, seconds, latestSeconds)
-		if measured.RowBytes, err = data.engine.EstimateRowBytes(keyRange); err != nil {
+		inputs := sizeInputs{start: string(keyRange.Start), end: string(keyRange.End), appendKey: string(appendKey)}
+		if inputs.tablesHash, err = data.engine.HashRowTables(keyRange); err != nil {
 			return nil, err
 		}
-		if measured.RowBytes >= request.SplitBytes {
-			if measured.SizeSplitKey, err = data.findSizeSplitKey(keyRange, measured.RowBytes, appendKey); err != nil {
+		size, isKnown := data.shardSizes[inputs]
+		if !isKnown {
+			if size.rowBytes, err = data.engine.EstimateRowBytes(keyRange); err != nil {
 				return nil, err
 			}
 		}
-		usage.Shards = append(usage.Shards, measured)
+		measured.RowBytes = size.rowBytes
+		if size.rowBytes >= request.SplitBytes {
+			if size.splitKey == nil {
+				if size.splitKey, err = data.findSizeSplitKey(keyRange, size.rowBytes, appendKey); err != nil {
+					return nil, err
+				}
+			}
+			measured.SizeSplitKey = size.splitKey
+		}
+		sizes[inputs], usage.Shards = size, append(usage.Shards, measured)
 	}
+	data.shardSizes = sizes
 	return usage, nil
 }
 
