@@ -151,7 +151,7 @@ func validateChanges(changes *store.Changes) error {
 }
 
 type writeOptions struct {
-	// isAccessed treats the written rows as recently used.
+	// isAccessed treats the cached rows that are overwritten as recently used.
 	isAccessed bool
 	// discardsHistory makes all earlier snapshots expire.
 	discardsHistory bool

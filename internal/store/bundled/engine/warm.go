@@ -24,33 +24,31 @@ const (
 
 var errCacheFull = errors.New("the cache is full")
 
-// IsWarming reports whether the rows in use are still being loaded after Open. Reads are slow until then.
+// IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
 func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 
-// warmCache loads the ranges of the saved cache list that were in use, and ends the warming. It then loads the
-// others. Without a list it loads all rows if they are likely to fit.
+// warmCache loads the ranges of the saved cache list, those in use first. Without a list it loads all rows if they are
+// likely to fit.
 func (e *Engine) warmCache() {
+	defer warmingGauge.Dec()
+	defer e.isWarming.Store(false)
+	defer e.shrinkBlockCache()()
 	start, pages := time.Now(), e.readCacheList()
-	restoreBlockCache := e.shrinkBlockCache()
 	var group errgroup.Group
 	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
 	for _, page := range pages {
 		group.Go(func() error { return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, true) })
 	}
+	for _, page := range pages {
+		group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, false) })
+	}
 	if len(pages) == 0 {
 		e.warmAllRows(&group)
 	}
-	err := group.Wait()
-	restoreBlockCache()
-	e.isWarming.Store(false)
-	warmingGauge.Dec()
-	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start))
-	for w := e.newWarmer(e.lifetime, warmPercent); len(pages) > 0 && err == nil; pages = pages[1:] {
-		err = w.loadPage(pages[0], false)
-	}
-	if err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil {
+	if err := group.Wait(); err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil {
 		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
 	}
+	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start))
 }
 
 // warmAllRows loads all rows, if they are likely to fit. A part of a larger keyspace would be a poor guess of what

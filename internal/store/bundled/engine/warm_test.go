@@ -320,3 +320,15 @@ func TestColdPlayerIsReadFromOneTable(t *testing.T) {
 	// Pebble reads the statistics of new tables in the background.
 	waitUntil(t, func() bool { return countLookups(false) <= 3 })
 }
+
+func TestRowsInUseAreListedApartFromBulkLoad(t *testing.T) {
+	source, target := openEngine(t, Options{}), openColdEngine(t, Options{})
+	writePlayers(t, source, "old", listEvery(1)...)
+	requireValue(t, source, "old", listEvery(500)...)
+	page, _, err := source.ReadCachePage(txn.Range{})
+	require.NoError(t, err)
+	require.NoError(t, target.LoadCachePage(t.Context(), page))
+	cached := listCachedPlayers(target)
+	require.Subset(t, cached, listEvery(500))
+	require.Less(t, len(cached), testPlayerCount/20)
+}

@@ -51,7 +51,7 @@ type WriteContext struct {
 	Stamp Stamp
 	// BaseStamp and CheckpointStamp are recent stamps of the base and of the last checkpoint that was started.
 	BaseStamp, CheckpointStamp Stamp
-	// IsAccessed treats the written rows as recently used.
+	// IsAccessed treats the cached rows that are overwritten as recently used.
 	IsAccessed bool
 }
 

@@ -12,7 +12,8 @@ type CachedRange struct {
 }
 
 // ListCachedRanges calls visit with the cached ranges in [start, end) of the segment that has start, in key
-// order, and returns the key at which to continue. visit runs under a lock, and must not retain the range.
+// order, and returns the key at which to continue. It divides long ranges, of which only a part may be in use.
+// visit runs under a lock, and must not retain the range.
 func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []byte {
 	c := cursor{table: t, stamp: stampLatest}
 	defer c.release()
@@ -27,7 +28,7 @@ func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []
 	for hasRow := true; hasRow && IsBelow(c.getRow().getKey(), end); hasRow, isInRange = c.moveForward(), true {
 		r := c.getRow()
 		isRowCached, isGapCached := isInRange && r.version != VersionUncached, r.getGap() != gapUncached
-		if isOpen && !isRowCached {
+		if isOpen && (!isRowCached || current.RowCount == maxSharedAccessRows) {
 			current.End, isOpen = r.getKey(), false
 			visit(&current)
 		}

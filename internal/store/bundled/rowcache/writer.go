@@ -111,8 +111,9 @@ func (w *writer) setRow(c *cursor, isExact bool, key []byte, version uint64, val
 		header.setUndo(w.saveState(header, payload))
 		header.setStamp(w.Stamp)
 	}
+	// A bulk load must not displace the rows that are read.
+	header.flagsAndValueLength |= getAccessedFlag(w.IsAccessed && header.hasValue())
 	header.version = version
-	header.flagsAndValueLength |= getAccessedFlag(w.IsAccessed)
 	c.store(isExact, header, key, value)
 	c.recordWrite(w.Stamp)
 }
