@@ -33,7 +33,7 @@ func (v *View) GetAvailability() Availability {
 }
 
 // CheckStop returns nil if, without the process with name, each of its partitions keeps a quorum of current
-// voters and each of its shards a current copy. Those voters also let it recover after a restart.
+// voters and each of its shards a current copy that has loaded its cache. Those voters also let it recover after a restart.
 func (a Availability) CheckStop(name string) error {
 	if topology.FindProcess(a.Topology, name) == nil {
 		return txn.ErrInvalidArgument.Withf("the cluster has no store named %q", name)
@@ -71,6 +71,7 @@ func (a Availability) checkStops(isCandidate func(name string) bool) error {
 		name, obstacles := a.findNeededHolder(shard.Placement, 1, isCandidate, func(name string) bool {
 			report := a.Reports[name]
 			return topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying &&
+				!IsWarming(report) &&
 				len(report.Loss.GetRows())+len(report.Loss.GetOutcomes()) == 0
 		})
 		if name != "" {
@@ -116,6 +117,8 @@ func (a Availability) describeObstacle(name string) string {
 		return unreachableDescription
 	case report.IsStopping:
 		return "shutting down"
+	case IsWarming(report):
+		return "loading its cache"
 	default:
 		return "catching up"
 	}

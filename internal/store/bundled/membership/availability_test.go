@@ -46,6 +46,12 @@ func TestCheckStop(t *testing.T) {
 			[]string{"b", "c"},
 		},
 		"one copy lost": {func(r map[string]*clusterpb.Report) { delete(r, "d") }, nil},
+		"last warm copy": {
+			func(r map[string]*clusterpb.Report) {
+				r["b"].Readiness, r["c"].Readiness = clusterpb.Readiness_READINESS_WARMING, clusterpb.Readiness_READINESS_WARMING
+			},
+			[]string{"d"},
+		},
 		"last copy": {
 			func(r map[string]*clusterpb.Report) { r["b"].Lag, r["c"].Extents = LagReplaying, nil }, []string{"d"},
 		},

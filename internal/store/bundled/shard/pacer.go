@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -23,6 +24,9 @@ const (
 	minMoveShare, minRebuildShare = 0.125, 0.5
 	// An import of minPacedRate bytes per second is not what makes reads slow, so none is slowed down below that.
 	minPacedRate = 1 << 20
+	// While some store is cold, moves run at minPacedRate, but for at most maxMovePause. They may be what the cluster
+	// needs to recover.
+	maxMovePause = 2 * time.Minute
 )
 
 // pacer slows the imports of this process while the reads of the cluster's nodes are slower than without imports.
@@ -33,7 +37,8 @@ type pacer struct {
 
 	// The remaining fields belong to the caller of update. baseline is in microseconds.
 	share, baseline float64
-	lastUpdate      time.Time
+	// lastWarm is the last update at which no store was cold.
+	lastUpdate, lastWarm time.Time
 }
 
 func newPacer(copyRate rate.Limit) *pacer {
@@ -51,7 +56,9 @@ func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
 	p.lastUpdate = now
 	var sum, count int64
 	baselineIntervals := idleBaselineIntervals
+	isAnyCold := false
 	for _, report := range reports {
+		isAnyCold = isAnyCold || report.MissDelay > 0 || membership.IsWarming(report)
 		if report.ReadLatency > 0 {
 			sum, count = sum+report.ReadLatency, count+1
 		}
@@ -70,7 +77,14 @@ func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
 	} else {
 		p.share = min(p.share+speedupStep, 1)
 	}
-	p.moves.SetLimit(rate.Limit(p.copyRate * p.share))
+	if !isAnyCold || p.lastWarm.IsZero() {
+		p.lastWarm = now
+	}
+	moveRate := p.copyRate * p.share
+	if isAnyCold && now.Sub(p.lastWarm) < maxMovePause {
+		moveRate = min(moveRate, minPacedRate)
+	}
+	p.moves.SetLimit(rate.Limit(moveRate))
 	p.rebuilds.SetLimit(rate.Limit(p.copyRate * max(p.share, minRebuildShare)))
 	copyRatePercent.Set(100 * p.share)
 }

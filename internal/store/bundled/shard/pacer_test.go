@@ -29,3 +29,16 @@ func TestImportsSlowDownWhileReadsAreSlow(t *testing.T) {
 		require.Equal(t, expected, runFor(time.Minute, 20*time.Millisecond, &clusterpb.ImportReport{}))
 	}
 }
+
+func TestMovesWaitForColdStoreButNotForever(t *testing.T) {
+	const copyRate = 64 << 20
+	for _, cold := range []*clusterpb.Report{{MissDelay: 1}, {Readiness: clusterpb.Readiness_READINESS_WARMING}} {
+		p, start := newPacer(copyRate), time.Now()
+		reports := map[string]*clusterpb.Report{"warm": {}, "cold": cold}
+		p.update(start, reports)
+		require.EqualValues(t, minPacedRate, p.moves.Limit())
+		require.EqualValues(t, copyRate, p.rebuilds.Limit())
+		p.update(start.Add(maxMovePause), reports)
+		require.EqualValues(t, copyRate, p.moves.Limit())
+	}
+}
