@@ -117,7 +117,8 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 			e.completeCall(call)
 		case <-timer.C:
 			e.hedgeCalls()
-			timer.Reset(silentHedgeDelay)
+			// Thousands of reads can wait for cold copies, and a fixed interval would take a quarter of the CPU.
+			timer.Reset(max(silentHedgeDelay, time.Since(start)/2))
 		case <-ctx.Done():
 		}
 	}
