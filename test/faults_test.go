@@ -91,7 +91,8 @@ func runOnPlacements(t *testing.T, options harness.Options, test func(*testing.T
 // An element of a catalog that is repeated is drawn more often.
 var layouts = func() map[string]layout {
 	all := map[string]layout{
-		"large": startLargeLayout, "tls": startTLSLayout, "mixed": newMixedLayout(devcluster.Options{}, false),
+		"large": startLargeLayout, "large-sharded": startLargeShardedLayout, "tls": startTLSLayout,
+		"mixed":          newMixedLayout(devcluster.Options{}, false),
 		"mixed-sharded":  newMixedLayout(shardedOptions, false),
 		"mixed-postgres": newMixedLayout(devcluster.Options{}, true),
 	}

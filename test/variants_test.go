@@ -67,7 +67,13 @@ func startFaultRun(t *testing.T, name string) *faultRun {
 
 func newFaultRun(cluster *harness.Cluster, catalog []harness.Fault) *faultRun {
 	options := workload.Options{TenantCount: cluster.TenantCount}
-	return &faultRun{Cluster: cluster, catalog: catalog, clients: cluster.Clients, options: options}
+	run := &faultRun{Cluster: cluster, catalog: catalog, clients: cluster.Clients, options: options}
+	if cluster.TenantCount > 0 {
+		run.extraLoads = append(run.extraLoads, func(clients []*workload.Client, seed uint64) func() {
+			return workload.StartLogins(clients, seed, cluster.TenantCount)
+		})
+	}
+	return run
 }
 
 func (r *faultRun) startLoad(t *testing.T, seed uint64) (stop func()) {

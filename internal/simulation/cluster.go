@@ -41,6 +41,8 @@ type Cluster struct {
 	afterRecovery []func()
 	// damagedStore is the only store whose files are damaged, or nil. It may notice that at any time.
 	damagedStore *Machine
+	// cacheLists are those that any store has had at any fault of cacheFaults.
+	cacheLists   [][]byte
 	hasClockJump bool
 	clockSteps   []history.Interval
 	pauses       map[string][]history.Interval
@@ -86,10 +88,12 @@ func (c *Cluster) listStoreAddresses() (addresses []string) {
 }
 
 func (c *Cluster) startCluster() {
-	// The overlay of package wire reads this variable.
+	// The overlay reads these variables.
 	_ = os.Setenv("SIMULATED_CLUSTER_VERSION", strconv.Itoa(cmp.Or(c.layout.clusterVersion, wire.MaxVersion)))
-	// So does that of package engine.
 	_ = os.Setenv("SIMULATED_TABLE_IMPORTS", strconv.FormatBool(c.layout.importsTables))
+	if c.layout.tenantCount > 0 {
+		_ = os.Setenv("SIMULATED_STORAGE_BYTES", strconv.Itoa(pickOne(storageBudgets...)))
+	}
 	c.initializeCluster()
 	c.waitForRecovery()
 }

@@ -35,7 +35,7 @@ var (
 		}}
 
 	splitAndMove = newTopologyChange("split-and-move", func(c *Cluster) {
-		key := workload.PickSplitKey(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		key := workload.PickSplitKey(rand.New(rand.NewPCG(rand.Uint64(), 0)), c.layout.tenantCount)
 		c.runOperatorCommand("cluster", "split", "--no-wait", key)
 		c.runOperatorCommand("cluster", "rebalance", "--no-wait")
 	})

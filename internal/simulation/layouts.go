@@ -29,6 +29,8 @@ type layout struct {
 	hasArchive bool
 	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
 	importsTables bool
+	// tenantCount, if not zero, adds tenants to the workload, and makes the row caches smaller than their rows.
+	tenantCount int
 }
 
 // shortLogFlags make a store that falls behind copy its shards, slowly enough for faults to hit the copy.
@@ -70,6 +72,19 @@ var layouts = map[string]layout{
 		storeCount: 6, replicaCount: 3, partitionCount: 2, hasArchive: true,
 		initFlags:   []string{"--split-keys", splitKeys},
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, crashArchiver, failObjectStore},
+	},
+	"large": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, tenantCount: largeTenantCount, storeFlags: largeDataFlags,
+		extraFaults: slices.Repeat(cacheFaults, 4),
+	},
+	"large-ttl": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, tenantCount: largeTenantCount, hasDeadlines: true,
+		extraFaults: slices.Repeat(cacheFaults, 4),
+	},
+	"large-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, tenantCount: largeTenantCount, storeFlags: largeDataFlags,
+		initFlags:   []string{"--split-keys", strings.Join(workload.GetTenantSplitKeys(largeTenantCount), ",")},
+		extraFaults: slices.Repeat(append([]Fault{splitAndMove, setReplicas}, cacheFaults...), 4),
 	},
 	"upgraded": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,

@@ -21,6 +21,9 @@ const (
 	// lostCommit matches the violations after a reported outcome is lost and its version is used again.
 	lostCommit = `(?m)^(final-outcome|snapshot|fresh-read|gap-free):`
 	staleRead  = `(?m)^fresh-read:`
+	wrongRow   = `(?m)^snapshot:`
+
+	engineDirectory = "internal/store/bundled/engine"
 )
 
 // plantedBug replaces the only occurrence of original below directory.
@@ -153,6 +156,35 @@ var plantedBugs = []plantedBug{
 		replacement: "index == len(extents) || slot < extents[index].SlotStart ||\n" +
 			"!GetRange(extents[index]).Overlaps(GetRange(inner)) {",
 		layout: "automatic", faults: "split-after-merge", expected: `^progress:`,
+	},
+	{
+		name: "cache-shares-rows-before-base", directory: engineDirectory,
+		original: "shared.Sequence < base.sequence || ", replacement: "",
+		layout: "large", faults: "delay-shared-rows", expected: wrongRow,
+	},
+	{
+		name: "cache-trusts-empty-ranges-of-list", directory: engineDirectory,
+		original: "return w.loadRange(cached.Start,",
+		replacement: "if cached.RowCount == 0 {\nempty := rowcache.Window{Start: cached.Start, End: cached.End}\n" +
+			"w.engine.populateWindow(w.engine.base.Load(), &empty, true)\n}\nreturn w.loadRange(cached.Start,",
+		layout: "large", faults: "foreign-cache-list", expected: wrongRow,
+	},
+	{
+		name: "cache-filter-omits-deletes", directory: engineDirectory,
+		original:    "if keyspace(key[0]) != rowKeyspace {\n\t\treturn nil",
+		replacement: "if keyspace(key[0]) != rowKeyspace || internalKey.Kind() != sstable.InternalKeyKindSet {\nreturn nil",
+		layout:      "large", faults: "pause", expected: wrongRow,
+	},
+	{
+		name: "cache-filter-omits-some-keys", directory: engineDirectory,
+		original: "if index >= commonLength {", replacement: "if index >= commonLength && key[len(key)-1] != '5' {",
+		layout: "large", faults: "pause", expected: wrongRow,
+	},
+	{
+		name: "cache-misses-in-reverse-order", directory: "internal/store/bundled/shard",
+		original:    "results, replyID = results[:len(missIndexes)],",
+		replacement: "slices.Reverse(results[:len(missIndexes)])\nresults, replyID = results[:len(missIndexes)],",
+		layout:      "large-sharded", faults: "pause", expected: wrongRow,
 	},
 	{
 		name: "early-expiry", directory: "internal/sequencer/resolver",

@@ -61,6 +61,8 @@ type Result struct {
 	OperationCount int
 	CommitCount    int
 	FaultCounts    map[string]int
+	// PathCounts has the keys of overlay.CachePaths that the run has reached.
+	PathCounts map[string]int
 }
 
 // Run runs one simulation and passes its result to exit, which must end the program.
@@ -83,6 +85,7 @@ func Run(config Config, exit func(Result)) error {
 		go c.watchLimits()
 		c.result.Failure = <-c.failures
 		c.result.TraceHash, c.result.Duration = events.GetHash(), c.recorder.Now()
+		c.result.PathCounts = process.PathCounts
 		exit(c.result)
 	})
 }
@@ -91,13 +94,19 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	c.startCluster()
 	idleLatency := c.measureLatency()
 	process.SetPreemption(pickOne[uint32](0, 1000, 100, 20), pickOne(100*time.Microsecond, maxPreemption))
-	stopWorkload := workload.Start(c.clients, workload.Options{
+	options := workload.Options{
 		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4),
 		// In a cluster that is almost idle, no later request completes what an earlier one left undone.
 		MeanPause:   pickOne[time.Duration](5, 10, 10, 20, 500) * time.Millisecond,
 		HasOnlyPuts: rand.N(putsOnlyInterval) == 0, HasDeadlines: c.layout.hasDeadlines,
-		HasLongSnapshots: c.layout.hasArchive,
-	})
+		HasLongSnapshots: c.layout.hasArchive, TenantCount: c.layout.tenantCount, HasShortTenantValues: true,
+	}
+	stopLogins := func() {}
+	if options.TenantCount > 0 {
+		c.loadTenants(options)
+		stopLogins = workload.StartLogins(c.clients, options.Seed, options.TenantCount)
+	}
+	stopWorkload := workload.Start(c.clients, options)
 	if c.layout.hasArchive {
 		c.startArchivers()
 	}
@@ -107,6 +116,7 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 		c.runRound(c.pickFaults(faults, random))
 	}
 	stopWorkload()
+	stopLogins()
 	process.SetPreemption(0, 0)
 	c.completeHistory()
 	c.checkHistory()

@@ -113,16 +113,22 @@ func (r run) check(t *testing.T) Result {
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	binary := buildSimulator(t)
-	results := make([]Result, *seedCount)
-	var runs sync.WaitGroup
-	for index := range results {
-		runs.Go(func() {
-			r := run{binary: binary, layout: *layoutName, faults: *faultNames, seed: *firstSeed + uint64(index)}
-			results[index] = r.check(t)
-		})
+	runs := make([]run, *seedCount)
+	for index := range runs {
+		runs[index] = run{binary: binary, layout: *layoutName, faults: *faultNames, seed: *firstSeed + uint64(index)}
 	}
-	runs.Wait()
-	total := Result{FaultCounts: make(map[string]int)}
+	runSeeds(t, runs)
+}
+
+// runSeeds requires all runs to pass, and returns the sum of their results.
+func runSeeds(t *testing.T, runs []run) Result {
+	results := make([]Result, len(runs))
+	var group sync.WaitGroup
+	for index, r := range runs {
+		group.Go(func() { results[index] = r.check(t) })
+	}
+	group.Wait()
+	total := Result{FaultCounts: make(map[string]int), PathCounts: make(map[string]int)}
 	for _, result := range results {
 		total.Duration += result.Duration
 		total.OperationCount += result.OperationCount
@@ -130,9 +136,13 @@ func TestSimulation(t *testing.T) {
 		for name, count := range result.FaultCounts {
 			total.FaultCounts[name] += count
 		}
+		for name, count := range result.PathCounts {
+			total.PathCounts[name] += count
+		}
 	}
-	t.Logf("%d seeds, %s simulated, %d calls, %d commits, faults %v",
-		len(results), total.Duration.Round(time.Second), total.OperationCount, total.CommitCount, total.FaultCounts)
+	t.Logf("%d seeds, %s simulated, %d calls, %d commits, faults %v, paths %v", len(results),
+		total.Duration.Round(time.Second), total.OperationCount, total.CommitCount, total.FaultCounts, total.PathCounts)
+	return total
 }
 
 // TestSeedDeterminesTrace runs each seed twice, with garbage collections at different moments. It
@@ -175,10 +185,9 @@ var failedRuns = []run{
 func TestSeedsThatHaveFailed(t *testing.T) {
 	t.Parallel()
 	binary := buildSimulator(t)
-	var runs sync.WaitGroup
-	for _, r := range failedRuns {
-		r.binary = binary
-		runs.Go(func() { r.check(t) })
+	runs := slices.Clone(failedRuns)
+	for index := range runs {
+		runs[index].binary = binary
 	}
-	runs.Wait()
+	runSeeds(t, runs)
 }

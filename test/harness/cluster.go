@@ -165,7 +165,7 @@ func (c *Cluster) LoadTenants(ctx context.Context, tenantCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
 	defer cancel()
 	c.TenantCount = tenantCount
-	return workload.LoadTenants(ctx, c.Clients, tenantCount)
+	return workload.LoadTenants(ctx, c.Clients, workload.Options{TenantCount: tenantCount})
 }
 
 // LogEvent appends a line to logs/events.log, with the wall clock and the clock of the history.

@@ -73,14 +73,16 @@ var (
 		return content[:i.pickOffset(content)]
 	})
 
-	Corruption = newFileDamage("corruption", func(i *Injector, content []byte) []byte {
-		damaged := content[i.pickOffset(content):]
-		for index := range min(len(damaged), 1+i.Random.IntN(maxCorruptBytes)) {
-			damaged[index] ^= byte(1 + i.Random.IntN(255))
-		}
-		return content
-	})
+	Corruption = newFileDamage("corruption", (*Injector).corruptContent)
 )
+
+func (i *Injector) corruptContent(content []byte) []byte {
+	damaged := content[i.pickOffset(content):]
+	for index := range min(len(damaged), 1+i.Random.IntN(maxCorruptBytes)) {
+		damaged[index] ^= byte(1 + i.Random.IntN(255))
+	}
+	return content
+}
 
 // SetSyncDelay adds delay to each fsync of stores.
 func (c *Cluster) SetSyncDelay(delay time.Duration, stores ...*devcluster.Process) (err error) {

@@ -41,7 +41,8 @@ var (
 		}}
 
 	SplitAndMove = newLayoutChange("split-and-move", func(ctx context.Context, i *Injector) error {
-		return errors.Join(i.RunClusterCommand(ctx, "split", "--no-wait", workload.PickSplitKey(i.Random)),
+		key := workload.PickSplitKey(i.Random, i.TenantCount)
+		return errors.Join(i.RunClusterCommand(ctx, "split", "--no-wait", key),
 			i.RunClusterCommand(ctx, "rebalance", "--no-wait"))
 	})
 

@@ -41,6 +41,8 @@ type Injector struct {
 	// mayExit has the processes whose exit the current round explains.
 	mayExit     map[*devcluster.Process]bool
 	corruptible *devcluster.Process
+	// cacheLists are those that the stores have had at each fault of a cache list.
+	cacheLists [][]byte
 	// minClusterOffset is a lower bound of cluster time less the true time: the lowest offset of
 	// the wall clocks from which cluster time may last have started.
 	minClusterOffset time.Duration

@@ -32,9 +32,12 @@ var KeyRanges = []history.Range{
 	{Start: "reused", End: "reused0"}, {Start: "z/once/", End: "z/once0"},
 }
 
-// PickSplitKey returns a new key that falls between two keys of the workload.
-func PickSplitKey(random *rand.Rand) string {
+// PickSplitKey returns a new key that falls between two keys of the workload, which has tenantCount tenants.
+func PickSplitKey(random *rand.Rand, tenantCount int) string {
 	g := generator{Rand: random}
+	if tenantCount > 0 {
+		g.tenantPrefix = getTenantPrefix(g.IntN(tenantCount))
+	}
 	return fmt.Sprint(pickOne(g, g.pickKey(), g.pickKey(), "a/once/", "z/once/"), g.Uint32())
 }
 
@@ -42,8 +45,8 @@ func PickSplitKey(random *rand.Rand) string {
 type generator struct {
 	*rand.Rand
 	// tenantPrefix precedes the keys of players.
-	tenantPrefix string
-	hasDeadlines bool
+	tenantPrefix                       string
+	hasDeadlines, hasShortTenantValues bool
 }
 
 func (g generator) hasChance(percent int) bool { return g.IntN(100) < percent }

@@ -22,11 +22,15 @@ const (
 	// TenantBytes is the mean size of the values of one tenant.
 	TenantBytes = playerCount * itemCount * (minTenantValueBytes + maxTenantValueBytes) / 2
 
+	// shortValueDivisor gives the values of Options.HasShortTenantValues 16 to 79 bytes.
+	shortValueDivisor = 32
+
 	// sharedTenantInterval is how long all workers agree on one tenant.
 	sharedTenantInterval = 50 * time.Millisecond
 	// sharedTenantStride is a prime that separates consecutive shared tenants.
 	sharedTenantStride = 7919
 	loadConcurrency    = 8
+	maxLoginPlayers    = 4
 )
 
 // getTenantValues returns random values, which do not compress.
@@ -43,24 +47,35 @@ var getTenantValues = sync.OnceValue(func() []string {
 
 func getTenantPrefix(tenant int) string { return fmt.Sprintf("member/tenant/%05d/", tenant) }
 
+func (g generator) pickTenantValue() string {
+	value := pickOne(g, getTenantValues()...)
+	if g.hasShortTenantValues {
+		return value[:len(value)/shortValueDivisor]
+	}
+	return value
+}
+
 // buildTenantWrite returns a transaction that writes every item of the tenant of g.
 func (g generator) buildTenantWrite() *history.Transaction {
 	transaction := &history.Transaction{}
 	for index := range playerCount * itemCount {
 		key := g.tenantPrefix + GetPlayerPrefix(index/itemCount) + "item/" + strconv.Itoa(index%itemCount)
 		transaction.Mutations = append(transaction.Mutations,
-			history.Mutation{Kind: history.Put, Key: key, Value: pickOne(g, getTenantValues()...)})
+			history.Mutation{Kind: history.Put, Key: key, Value: g.pickTenantValue()})
 	}
 	return transaction
 }
 
-// LoadTenants commits the items of tenantCount tenants.
-func LoadTenants(ctx context.Context, clients []*Client, tenantCount int) error {
+// LoadTenants commits the items of options.TenantCount tenants.
+func LoadTenants(ctx context.Context, clients []*Client, options Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loadConcurrency)
-	for tenant := range tenantCount {
+	for tenant := range options.TenantCount {
 		client := clients[tenant%len(clients)]
-		g := generator{Rand: rand.New(rand.NewPCG(uint64(tenant), 0)), tenantPrefix: getTenantPrefix(tenant)}
+		g := generator{
+			Rand: rand.New(rand.NewPCG(uint64(tenant), 0)), tenantPrefix: getTenantPrefix(tenant),
+			hasShortTenantValues: options.HasShortTenantValues,
+		}
 		transaction := g.buildTenantWrite()
 		group.Go(func() error {
 			for {
@@ -95,5 +110,29 @@ func (w *worker) switchTenant(tenantCount int) {
 		if w.hasChance(4) && w.home.recorder.hasClusterTime() {
 			w.submitTransaction(w.buildTenantWrite())
 		}
+	}
+}
+
+// StartLogins reads the items of several players at once. They belong to random tenants, so that one read misses the
+// cache on several shards.
+func StartLogins(clients []*Client, seed uint64, tenantCount int) (stop func()) {
+	return startWorkers(clients, seed, 2, 40*time.Millisecond, func(w *worker) {
+		var keys []string
+		for range 1 + w.IntN(maxLoginPlayers) {
+			w.tenantPrefix = getTenantPrefix(w.IntN(tenantCount))
+			prefix := w.pickPlayerPrefix()
+			for _, item := range w.Perm(itemCount)[:pickOne(w.generator, 1, 2, itemCount)] {
+				keys = append(keys, prefix+"item/"+strconv.Itoa(item))
+			}
+		}
+		w.home.Read(context.Background(), keys, nil)
+	})
+}
+
+// GetTenantSplitKeys divides tenantCount tenants into four shards. One key lies within a player.
+func GetTenantSplitKeys(tenantCount int) []string {
+	return []string{
+		getTenantPrefix(tenantCount / 4), getTenantPrefix(tenantCount/2) + GetPlayerPrefix(6) + "item/3",
+		getTenantPrefix(tenantCount * 3 / 4),
 	}
 }

@@ -33,6 +33,8 @@ type Options struct {
 	MeanPause time.Duration
 	// TenantCount, if not zero, moves most scenarios to the tenants that LoadTenants wrote.
 	TenantCount int
+	// HasShortTenantValues suits a row cache of less than a megabyte.
+	HasShortTenantValues bool
 	// HasOnlyPuts replaces every scenario with the commit of one put.
 	HasOnlyPuts bool
 	// HasDeadlines gives TTLs to most puts and idempotency keys. It needs the change feed of the whole run.
@@ -52,6 +54,7 @@ func Start(clients []*Client, options Options) (stop func()) {
 		w := &worker{
 			generator: generator{
 				Rand: rand.New(rand.NewPCG(options.Seed, uint64(index))), hasDeadlines: options.HasDeadlines,
+				hasShortTenantValues: options.HasShortTenantValues,
 			},
 			home: clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
 		}

@@ -34,25 +34,38 @@ func (d *Disk) DamageFile() (description string, err error) {
 		return "the disk has no file to damage", nil
 	}
 	path := paths[rand.N(len(paths))]
-	content, err := d.content.UnsafeGetFileDataBuffer(path)
-	if err != nil {
-		return "", err
-	}
+	content, description := DamageContent(d.ReadFile(path))
+	return path + " is " + description, d.WriteFile(path, content)
+}
+
+// DamageContent truncates content, or changes some of its bytes, and describes what it did. content must have a byte
+// other than zero.
+func DamageContent(content []byte) (damaged []byte, description string) {
 	// The zeros at the end pad a preallocated file.
 	offset := rand.N(len(bytes.TrimRight(content, "\x00")))
 	if rand.N(2) == 0 {
-		content, description = content[:offset], fmt.Sprintf("truncated %s at offset %d", path, offset)
-	} else {
-		for index := range min(len(content)-offset, 1+rand.N(maxCorruptBytes)) {
-			content[offset+index] ^= byte(1 + rand.N(255))
-		}
-		description = fmt.Sprintf("corrupted %s at offset %d", path, offset)
+		return content[:offset], fmt.Sprint("truncated at offset ", offset)
 	}
+	for index := range min(len(content)-offset, 1+rand.N(maxCorruptBytes)) {
+		content[offset+index] ^= byte(1 + rand.N(255))
+	}
+	return content, fmt.Sprint("corrupted at offset ", offset)
+}
+
+// ReadFile returns a copy of the file at path, or nil if there is none. A process may be running.
+func (d *Disk) ReadFile(path string) []byte {
+	content, _ := d.content.UnsafeGetFileDataBuffer(path)
+	return bytes.Clone(content)
+}
+
+// WriteFile replaces the file at path, and syncs the whole disk.
+func (d *Disk) WriteFile(path string, content []byte) error {
+	d.content = cloneContent(d.content, 100)
 	file, err := d.content.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return "", err
+		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.Write(bytes.Clone(content))
 	d.content = cloneContent(d.content, 100)
-	return description, errors.Join(err, file.Close())
+	return errors.Join(err, file.Close())
 }

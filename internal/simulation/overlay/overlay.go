@@ -53,7 +53,8 @@ func New(ctx context.Context, productPatches ...Patch) (*Overlay, error) {
 		moduleRoot: filepath.Dir(settings["GOMOD"]), libraryRoot: filepath.Join(settings["GOROOT"], "src"),
 		files: make(map[string]string),
 	}
-	return o, errors.Join(o.patchLibrary(), o.patchProduct(), o.applyPatches(o.moduleRoot, productPatches))
+	return o, errors.Join(o.patchLibrary(), o.patchProduct(), o.patchCache(),
+		o.applyPatches(o.moduleRoot, productPatches))
 }
 
 func (o *Overlay) readFile(path string) (string, error) {

@@ -43,12 +43,17 @@ var (
 // processes is indexed by Process.id. The first runs the workload and injects the faults.
 var processes = []*Process{{Name: "driver", exited: make(chan struct{})}}
 
+// PathCounts has the number of times that any process has reached each code path that the overlay counts.
+var PathCounts = map[string]int{}
+
 // Process is one run of a program.
 type Process struct {
 	// Name is that of the machine, and so is the same after a restart.
 	Name string
 	// StorageDelay is the time that the storage of a store takes for the batches that it has read.
 	StorageDelay time.Duration
+	// SharingDelay is the longest time before a store caches the rows that a peer has loaded.
+	SharingDelay time.Duration
 
 	id           int32
 	terminate    context.CancelFunc
