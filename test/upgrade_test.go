@@ -248,7 +248,9 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 // only the new one read them.
 func TestUpgradeOpensQueuedTransactions(t *testing.T) {
 	t.Parallel()
-	c := startMixedLayout(t, withNodeSequencer(devcluster.Options{}))
+	// The command lines of the previous release keep working.
+	nodeFlags := []string{"--verdict-listen", "127.0.0.1:0", "--verdict-advertise", "127.0.0.1:7401"}
+	c := startMixedLayout(t, withNodeSequencer(devcluster.Options{NodeFlags: nodeFlags}))
 	c.decideEveryStatus()
 	submitter := c.Nodes[0]
 	submitter.Command = append(submitter.Command, "--priority", "0")
