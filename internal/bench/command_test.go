@@ -80,9 +80,13 @@ func TestEachWorkloadPassesItsCheck(t *testing.T) {
 	// The inventory workload renames keys, so it comes last.
 	for _, name := range []string{
 		workload.Trade, workload.TradeAll, workload.HotKey, workload.Mixed, workload.Market, workload.Documents,
-		workload.Blobs, workload.Ranking, workload.Inventory,
+		workload.Blobs, workload.Ranking, workload.Guild, workload.Inventory,
 	} {
-		report := runBench(t, storesFlag, "--workload="+name)
+		nodesFlag := "--nodes-per-process=1"
+		if name == workload.Guild {
+			nodesFlag = "--nodes-per-process=3"
+		}
+		report := runBench(t, storesFlag, nodesFlag, "--workload="+name)
 		require.Equal(t, name == workload.Mixed, report.StateCounts["read_only"] > 0)
 		if name == workload.Blobs {
 			require.Equal(t, report.TransactionCount, report.Small.TransactionCount+report.Large.TransactionCount)

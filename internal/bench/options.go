@@ -38,6 +38,8 @@ type Options struct {
 	Warmup, Duration time.Duration
 	// NodeProcs is the GOMAXPROCS of a worker. Zero selects 1, or 2 if there are enough cores.
 	NodeProcs int
+	// NodesPerProcess is the number of nodes, or of clients, among which each worker spreads its load. Zero means 1.
+	NodesPerProcess int
 	// NodeCores is the number of CPUs that the nodes are pinned to, 0 or AutomaticNodeCores.
 	NodeCores int
 
@@ -141,6 +143,8 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--overload-factor is %g, expected 1 to %d", o.OverloadFactor, maxOverloadFactor)
 	case o.RefusalRetryTimeout < 0:
 		return fmt.Errorf("--retry-refusals is %s, expected at least 0s", o.RefusalRetryTimeout)
+	case o.NodesPerProcess < 0 || o.NodesPerProcess > maxNodeCount/o.NodeCount:
+		return fmt.Errorf("--nodes-per-process is %d, expected 1 to %d", o.NodesPerProcess, maxNodeCount/o.NodeCount)
 	case o.NodeProcs < 0:
 		return fmt.Errorf("--node-procs is %d, expected at least 1", o.NodeProcs)
 	case o.ShardCount < 0 || o.ShardCount > o.Workload.PlayerCount:

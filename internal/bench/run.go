@@ -78,7 +78,9 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 	}()
 	if !options.isExternal() {
 		cpus := devcluster.ListCPUs()
-		r.placement = newPlacement(options.NodeCores, options.NodeCount, options.Connection.Transport, cpus)
+		nodeCount := options.NodeCount * max(options.NodesPerProcess, 1)
+		r.placement = newPlacement(options.NodeCores, nodeCount, options.Connection.Transport, cpus)
+		r.placement.hasManyNodes = r.placement.hasManyNodes && nodeCount == options.NodeCount
 		devcluster.SetAffinity(r.placement.serviceCPUs)
 		defer devcluster.SetAffinity(cpus)
 	}
@@ -123,6 +125,9 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	if len(r.placement.nodeCPUs) > 0 {
 		procs = cmp.Or(options.NodeProcs, 1)
 	}
+	if options.NodeProcs == 0 && options.NodesPerProcess > 1 {
+		procs = min(procs*options.NodesPerProcess, cmp.Or(len(r.placement.nodeCPUs), runtime.NumCPU()))
+	}
 	role, binary := devcluster.RoleNode, cmp.Or(options.OldBinary, options.Binary)
 	if options.Connection.isRemote() {
 		role, binary = clientProcessName, options.Binary
@@ -141,7 +146,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 			config := workerConfig{
 				Connection: options.Connection, Workload: options.Workload, WatchCount: options.WatchCount,
 				NodeCPUs: r.placement.getNodeCPUs(workerCount), SequencerCPUs: r.placement.serviceCPUs,
-				RefusalRetryTimeout: options.RefusalRetryTimeout,
+				RefusalRetryTimeout: options.RefusalRetryTimeout, NodesPerProcess: options.NodesPerProcess,
 			}
 			config.Connection.Endpoints = orderEndpoints(options.Connection.Endpoints, first+workerCount)
 			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount

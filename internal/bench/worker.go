@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv"
@@ -73,6 +74,7 @@ type workerConfig struct {
 	Workload                workload.Spec `json:"workload"`
 	WatchCount              int           `json:"watches,omitempty"`
 	RefusalRetryTimeout     time.Duration `json:"refusal_retry_timeout,omitempty"`
+	NodesPerProcess         int           `json:"nodes_per_process,omitempty"`
 }
 
 // ServeWorker is the main function of a worker process: a game server that embeds a node or calls one.
@@ -80,8 +82,10 @@ func ServeWorker(ctx context.Context) error { return loadgen.ServeWorker(ctx, op
 
 type worker struct {
 	*busyWork
-	db       *seqkv.DB
-	workload *workload.Workload
+	// The executors take turns with dbs.
+	dbs           []*seqkv.DB
+	executorCount atomic.Int64
+	workload      *workload.Workload
 	// isDirect selects runDirectly.
 	isDirect            bool
 	refusalRetryTimeout time.Duration
@@ -115,6 +119,13 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 	}
 	configureRuntime(false)
 	db, err := config.Connection.open(ctx, name, configureRuntime)
+	dbs := []*seqkv.DB{db}
+	// Only the first node can be the sequencer, because that role configures the whole process.
+	for config.Connection.ExcludeFromLease = true; err == nil && len(dbs) < config.NodesPerProcess; {
+		var further *seqkv.DB
+		further, err = config.Connection.open(ctx, fmt.Sprintf("%s-%d", name, len(dbs)+1), nil)
+		dbs = append(dbs, further)
+	}
 	if config.Connection.isRemote() {
 		randomizeFirstCollection()
 	}
@@ -122,7 +133,7 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 		err = startPlayerWatches(db, config.Workload, config.WatchCount)
 	}
 	return &worker{
-		busyWork: busy, db: db, workload: selected, isDirect: config.Workload.Name == workload.Market,
+		busyWork: busy, dbs: dbs, workload: selected, isDirect: config.Workload.Name == workload.Market,
 		refusalRetryTimeout: config.RefusalRetryTimeout,
 	}, err
 }
@@ -138,7 +149,7 @@ func randomizeFirstCollection() {
 
 func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 	// The library bounds every call, so a transaction needs no context with a timer.
-	ctx := context.Background()
+	ctx, db := context.Background(), w.dbs[int(w.executorCount.Add(1))%len(w.dbs)]
 	transaction := w.workload.NewTransaction(random)
 	var current *loadgen.Record
 	runAttempt := func(tx *seqkv.Txn) error {
@@ -151,9 +162,9 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 	}
 	run := func() (*seqkv.Outcome, error) {
 		if w.isDirect {
-			return runDirectly(ctx, w.db, transaction, current)
+			return runDirectly(ctx, db, transaction, current)
 		}
-		return w.db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		return db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
 	}
 	return func(record *loadgen.Record) (loadgen.State, error) {
 		current = record
@@ -213,4 +224,9 @@ func (w *worker) GetCounters() map[string]float64 {
 	return counters
 }
 
-func (w *worker) Close() error { return w.db.Close() }
+func (w *worker) Close() (err error) {
+	for _, db := range w.dbs {
+		err = errors.Join(err, db.Close())
+	}
+	return err
+}

@@ -118,6 +118,8 @@ check fails.`,
 	flags.IntVar(&options.NodeCores, "node-cores", bench.AutomaticNodeCores,
 		"pin nodes to this many cores, and stores and the sequencer to the others; 0 pins nothing, -1 takes about "+
 			"half of 16 or more cores")
+	flags.IntVar(&options.NodesPerProcess, "nodes-per-process", 1,
+		"nodes, or clients with --transport, that share each of the --nodes processes")
 	flags.IntVar(&options.NodeProcs, "node-procs", 0,
 		"GOMAXPROCS of a node that is not sequencing (default 1, or 2 if cores allow)")
 	addMachineFlags(flags, &options.Connection, &options.Part)

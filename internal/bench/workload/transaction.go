@@ -32,7 +32,7 @@ type Txn interface {
 	Delete(key []byte)
 }
 
-// adder is the further method that the Txn of the hotkey workload needs.
+// adder is the further method that the Txn of the hotkey and guild workloads needs.
 type adder interface {
 	Add(key []byte, delta int64, options ...seqkv.AddOption)
 }
@@ -67,7 +67,7 @@ func (w *Workload) NewTransaction(random *rand.Rand) *Transaction {
 	for index := range transaction.items {
 		transaction.items[index] = uint8(index)
 	}
-	if w.spec.Name == HotKey {
+	if w.spec.Name == HotKey || w.spec.Name == Guild {
 		transaction.addOptions = []seqkv.AddOption{seqkv.WithMin(0), seqkv.WithMax(maxCounterValue)}
 	}
 	return transaction
@@ -94,6 +94,9 @@ func (t *Transaction) Draw(now loadgen.Time) {
 		t.drawDocuments()
 	case name == Inventory:
 		t.drawPlayers(2)
+	case name == Guild:
+		t.drawPlayers(2)
+		t.Counter = t.players[0] % CounterCount
 	case name == Market:
 		t.drawPlayers(2)
 		t.isPurchase = t.random.IntN(2) == 0
@@ -151,7 +154,18 @@ func (t *Transaction) addKey(player, item int) {
 
 // Run is one attempt.
 func (t *Transaction) Run(ctx context.Context, tx Txn) error {
+	err := t.changeRows(ctx, tx)
+	if err == nil && t.Counter >= 0 {
+		t.valueBuffer = AppendCounterKey(t.valueBuffer[:0], t.Counter)
+		tx.(adder).Add(t.valueBuffer, 1, t.addOptions...)
+	}
+	return err
+}
+
+func (t *Transaction) changeRows(ctx context.Context, tx Txn) error {
 	switch name := t.workload.spec.Name; {
+	case name == Guild:
+		return t.exchangeItems(ctx, tx)
 	case name == Inventory:
 		return t.moveItems(ctx, tx)
 	case name == Market:
@@ -166,14 +180,7 @@ func (t *Transaction) Run(ctx context.Context, tx Txn) error {
 	if err != nil {
 		return err
 	}
-	if err := t.Rewrite(items, tx); err != nil {
-		return err
-	}
-	if t.Counter >= 0 {
-		t.valueBuffer = AppendCounterKey(t.valueBuffer[:0], t.Counter)
-		tx.(adder).Add(t.valueBuffer, 1, t.addOptions...)
-	}
-	return nil
+	return t.Rewrite(items, tx)
 }
 
 // Writer receives the writes of Rewrite. Put must copy value.

@@ -23,12 +23,13 @@ const (
 	Documents = "documents"
 	Blobs     = "blobs"
 	Ranking   = "ranking"
+	Guild     = "guild"
 	// Soak is Trade. The benchmark adds the client and the report of its --soak flag.
 	Soak = "soak"
 )
 
 // Names lists the workloads.
-var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Soak}
+var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Guild, Soak}
 
 const (
 	// RetryTimeout is how long conflicts are retried.

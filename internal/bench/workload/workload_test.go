@@ -91,7 +91,7 @@ func TestEveryWorkloadConservesTotalsAndExposesALostWrite(t *testing.T) {
 				require.NoError(t, transaction.Run(t.Context(), store))
 			}
 			require.NoError(t, store.checkTotals(t, dataset, playerCount))
-			require.Equal(t, name == HotKey, store.addCount == transactionCount)
+			require.Equal(t, name == HotKey || name == Guild, store.addCount == transactionCount)
 
 			for store.skipsPut = true; store.skipsPut; {
 				transaction.Draw(0)
