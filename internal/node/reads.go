@@ -27,7 +27,7 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 	}
 	ctx, cancel := limitContext(ctx, admitted)
 	defer cancel()
-	request.MaxBytes = lane.MaxSmallBytes
+	request.MaxBytes, request.Timeout = lane.MaxSmallBytes, getTimeout(ctx)
 	result, err := n.store.Read(ctx, request)
 	if errors.Is(err, store.ErrLargeResult) {
 		// The wait for the store's large lane must not hold the window of the small requests.
@@ -49,6 +49,15 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 		n.limiter.Release(admitted)
 	}
 	return result, nil
+}
+
+// getTimeout returns the pb.ReadRequest.Timeout of a call with ctx.
+func getTimeout(ctx context.Context) uint32 {
+	timeout := client.CallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(max(time.Until(deadline), 0), timeout)
+	}
+	return uint32(timeout.Milliseconds()) + 1
 }
 
 // Read returns the requested keys from one snapshot. Each Item.Key aliases the request.

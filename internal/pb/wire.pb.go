@@ -2048,7 +2048,10 @@ type ReadRequest struct {
 	// Not valid with keys, scan, outcome_ids or version.
 	ExpiryScan *ExpiryScan `protobuf:"bytes,30,opt,name=expiry_scan,json=expiryScan,proto3" json:"expiry_scan,omitempty"`
 	// Between stores: fail with CACHE_MISS instead of reading rows from the disk. A store may ignore it.
-	IsMemoryOnly  bool `protobuf:"varint,8,opt,name=is_memory_only,json=isMemoryOnly,proto3" json:"is_memory_only,omitempty"`
+	IsMemoryOnly bool `protobuf:"varint,8,opt,name=is_memory_only,json=isMemoryOnly,proto3" json:"is_memory_only,omitempty"`
+	// If not zero, the milliseconds for which the node still waited when it sent the request. A store drops a read that
+	// has waited that long for its disk. A store may ignore it.
+	Timeout       uint32 `protobuf:"varint,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2151,6 +2154,13 @@ func (x *ReadRequest) GetIsMemoryOnly() bool {
 		return x.IsMemoryOnly
 	}
 	return false
+}
+
+func (x *ReadRequest) GetTimeout() uint32 {
+	if x != nil {
+		return x.Timeout
+	}
+	return 0
 }
 
 type ScanRange struct {
@@ -3207,7 +3217,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x92\x03\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xac\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -3221,7 +3231,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12:\n" +
 	"\vexpiry_scan\x18\x1e \x01(\v2\x19.seqkv.wire.v1.ExpiryScanR\n" +
 	"expiryScan\x12$\n" +
-	"\x0eis_memory_only\x18\b \x01(\bR\fisMemoryOnlyB\n" +
+	"\x0eis_memory_only\x18\b \x01(\bR\fisMemoryOnly\x12\x18\n" +
+	"\atimeout\x18\t \x01(\rR\atimeoutB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +

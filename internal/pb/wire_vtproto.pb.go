@@ -608,6 +608,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.MaxBytes = m.MaxBytes
 	r.ExpiryScan = m.ExpiryScan.CloneVT()
 	r.IsMemoryOnly = m.IsMemoryOnly
+	r.Timeout = m.Timeout
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1840,6 +1841,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.IsMemoryOnly != that.IsMemoryOnly {
+		return false
+	}
+	if this.Timeout != that.Timeout {
 		return false
 	}
 	if this.SnapshotId != that.SnapshotId {
@@ -3929,6 +3933,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.Timeout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timeout))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsMemoryOnly {
 		i--
 		if m.IsMemoryOnly {
@@ -5476,6 +5485,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.IsMemoryOnly {
 		n += 2
+	}
+	if m.Timeout != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timeout))
 	}
 	if m.SnapshotId != 0 {
 		n += 10
@@ -10198,6 +10210,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMemoryOnly = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeout", wireType)
+			}
+			m.Timeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timeout |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)
@@ -16690,6 +16721,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMemoryOnly = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeout", wireType)
+			}
+			m.Timeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timeout |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)

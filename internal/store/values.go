@@ -41,6 +41,11 @@ var ErrLargeResult = &txn.Error{
 // ErrCacheMiss answers a read with is_memory_only that needs the disk. It never reaches a node.
 var ErrCacheMiss = &txn.Error{Code: txn.CodeFailedPrecondition, Reason: "CACHE_MISS", Message: "rows are not in memory"}
 
+// ErrReadExpired answers a read whose node no longer waits, so no other copy is asked.
+var ErrReadExpired = &txn.Error{
+	Code: txn.CodeDeadlineExceeded, Reason: "READ_EXPIRED", Message: "read has waited for the disk until its timeout",
+}
+
 // IsCacheMiss reports whether result is ErrCacheMiss.
 func IsCacheMiss(result *pb.ReadResult) bool { return result.Error.GetReason() == ErrCacheMiss.Reason }
 

@@ -122,7 +122,7 @@ func newPendingCall() any {
 
 func isRetryable(err error) bool {
 	return errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrDeadlineExceeded) ||
-		errors.Is(err, txn.ErrCanceled)
+		errors.Is(err, txn.ErrCanceled) || errors.Is(err, store.ErrReadExpired)
 }
 
 // Read sends request on the primary link, and again after failures, for at most CallTimeout.

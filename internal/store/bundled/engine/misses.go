@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
 // Goroutines share the CPU equally, so a thousand reads of tables would starve the few compactions.
@@ -22,22 +26,33 @@ const (
 	urgentMissWeight = 2
 )
 
+var expiredReads = metrics.NewCounter("seqkv_storage_expired_reads_total",
+	"Reads that were dropped because they waited for the disk until their timeout.")
+
 func newMissLimiter() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(missesPerProc * runtime.GOMAXPROCS(0)))
 }
 
-// admitMiss waits until a client's read may use the tables. The caller passes the result to finishMiss.
-func (e *Engine) admitMiss() (weight int64) {
+// admitMiss waits until a client's read may use the tables, or for timeout if that is not zero. Unless it fails, the
+// caller passes weight to finishMiss.
+func (e *Engine) admitMiss(timeout time.Duration) (weight int64, err error) {
 	weight = 1
 	if e.sublevelCount.Load() >= urgentSublevels {
 		weight = urgentMissWeight
 	}
 	arrival := time.Now()
 	e.missQueue.waiterCount.Add(1)
-	_ = e.missLimiter.Acquire(context.Background(), weight)
+	if !e.missLimiter.TryAcquire(weight) {
+		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(timeout, math.MaxInt64))
+		defer cancel()
+		if e.missLimiter.Acquire(ctx, weight) != nil {
+			expiredReads.Inc()
+			err = store.ErrReadExpired
+		}
+	}
 	now := time.Now()
 	e.missQueue.meter.ObserveDeparture(now, now.Sub(arrival), e.missQueue.waiterCount.Add(-1) > 0)
-	return weight
+	return weight, err
 }
 
 // missQueue measures the reads in admitMiss.

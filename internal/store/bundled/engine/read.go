@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -69,6 +70,7 @@ func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult
 	}
 	r := readerPool.Get().(*reader)
 	r.engine, r.snapshot, r.isMemoryOnly = e, s, request.IsMemoryOnly
+	r.scanner.missTimeout = time.Duration(request.Timeout) * time.Millisecond
 	err := r.read(request, result)
 	bufferBytes := max(cap(r.values), cap(r.loadedValues))
 	if max(bufferBytes, r.scanner.Result.GetCapacity(), r.scanner.window.GetCapacity()) <= maxPooledBytes {
@@ -203,7 +205,11 @@ func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byt
 func (r *reader) loadMisses(t table) error {
 	// The sequencer, which reads summaries and outcomes, must not wait behind clients.
 	if t.keyspace == rowKeyspace && !r.summarize {
-		defer r.engine.finishMiss(r.engine.admitMiss())
+		weight, err := r.engine.admitMiss(r.scanner.missTimeout)
+		if err != nil {
+			return err
+		}
+		defer r.engine.finishMiss(weight)
 	}
 	stored, err := r.engine.openBase(t.keyspace)
 	if err != nil {

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -26,6 +28,8 @@ type scanner struct {
 	isMerging bool
 	// isMemoryOnly makes a scan fail with store.ErrCacheMiss instead of reading the base.
 	isMemoryOnly bool
+	// missTimeout, if not zero, limits each wait in admitMiss.
+	missTimeout time.Duration
 }
 
 // configure sets the table and the snapshot that s reads, and the limits of its result.
@@ -85,7 +89,11 @@ func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
 // read of the range, and return false.
 func (e *Engine) loadWindow(s *scanner, start, end []byte, mayWait bool) (isMerged bool, err error) {
 	if s.IsCached {
-		defer e.finishMiss(e.admitMiss())
+		weight, err := e.admitMiss(s.missTimeout)
+		if err != nil {
+			return false, err
+		}
+		defer e.finishMiss(weight)
 		if mayWait {
 			finishLoad := e.loads.startOrWait(start)
 			if finishLoad == nil {

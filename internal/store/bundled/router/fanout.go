@@ -152,7 +152,7 @@ func (r *shardedRead) newPart(shardIndex int, hasVersion bool) *readPart {
 		shard: shardIndex,
 		request: &pb.ReadRequest{
 			MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes,
-			IsMemoryOnly: r.request.IsMemoryOnly,
+			IsMemoryOnly: r.request.IsMemoryOnly, Timeout: r.request.Timeout,
 		},
 	}
 	if hasVersion {

@@ -103,5 +103,6 @@ func (r *Router) getKnownHeadFor(requests []*pb.ReadRequest) partition.Head {
 // snapshots that the others still have.
 func isDefinite(result *pb.ReadResult) bool {
 	return result.Error == nil || result.Error.Code == uint32(txn.CodeInvalidArgument) ||
-		result.Error.Reason == txn.ErrSnapshotUnknown.Reason || store.IsCacheMiss(result)
+		result.Error.Reason == txn.ErrSnapshotUnknown.Reason || store.IsCacheMiss(result) ||
+		result.Error.Reason == store.ErrReadExpired.Reason
 }
