@@ -26,11 +26,12 @@ func TestEveryFlagIsReadAsWrittenOrRefused(t *testing.T) {
 	decimal := []string{"0x1p4", "NaN", "Inf", "-1", "1_0", "60,000"}
 	examplesByType := map[string]examples{
 		"int": integer, "int32": integer, "int64": integer, "uint": integer, "uint32": integer, "uint64": integer,
-		"float64":      {"010.5", "10.5", decimal},
-		"float64Slice": {"010,200", "[10.000000,200.000000]", decimal},
-		"duration":     {"010s", "10s", []string{"10", "-1s", "3d", "1,5s"}},
-		"size":         {"0100MiB", "100MiB", []string{"0x1p30", "1,5GiB", "16G", "-1GiB", "InfB", "1e30"}},
-		"stringSlice":  {"a:1,b:2\r\n", "[a:1,b:2]", []string{"a:1\nb:2", "a:1\rb:2", "a:1, b:2"}},
+		"float64":       {"010.5", "10.5", decimal},
+		"float64Slice":  {"010,200", "[10.000000,200.000000]", decimal},
+		"duration":      {"010s", "10s", []string{"10", "-1s", "3d", "1,5s"}},
+		"durationSlice": {"010s,1m", "[10s,1m0s]", []string{"10", "-1s", "3d", "1,5s", "1s, 2s"}},
+		"size":          {"0100MiB", "100MiB", []string{"0x1p30", "1,5GiB", "16G", "-1GiB", "InfB", "1e30"}},
+		"stringSlice":   {"a:1,b:2\r\n", "[a:1,b:2]", []string{"a:1\nb:2", "a:1\rb:2", "a:1, b:2"}},
 	}
 	testedCount := 0
 	visitFlags(newRootCommand(&application{}), func(name string, flag *pflag.Flag) {
