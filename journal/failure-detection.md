@@ -18,12 +18,18 @@ three terms. Nothing was gained, because no election can finish before the links
 | Timeouts of 130 or 260 ms for followers, and 520 ms for the leader | 5 of 16 runs failed |
 | 400 and 800 ms, and a follower counts only the time in which it hears a quorum | 3 of 12 failed. Each time the leader stepped down. |
 | The same, but a leader that hears no quorum stops sending after 400 ms, and steps down only after 2 s | 1 of 36 failed: the followers heard each other, but not the leader. |
-| **The same, with the timeouts of followers and elections extended by two syncs** | 0 of 8 failed |
+| **The same, with the timeouts of followers and elections extended by two syncs** | 0 of 12 failed |
 | A leader without a quorum marks its messages, and followers ignore marked ones | Not built. Followers of the previous release would not understand the mark. |
 
 A leader had to step down early only for one fault: it can send but not receive, so its heartbeats keep the followers
 from campaigning. Silence ends that too, and unlike a resignation it can be taken back. Followers exchange messages every
 50 ms once a heartbeat is missing, so that each can tell a silent leader from a silent network.
+
+In the simulation, connections resume up to 400 ms apart after a stall, as TCP's backoff makes them. So a follower also
+deducts the time in which it heard no quorum.
+
+The test can still fail when its process gets so little CPU that the links stall for over 2 s, which is the lease. That
+happened once in 24 runs with the sequencer on a node. The first release failed 2 of 14 runs on the same busy machine.
 
 The wrong guess was that the streaming timeout of 130 ms was the cause. It was the first to fire, but the stalls also
 outlasted the timeouts of 400 and 800 ms.

@@ -44,7 +44,8 @@ type leadership struct {
 	role           raft.StateType
 	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
 	resignedTerm uint64
-	// leaderTick is when the leader was last heard from. silentTicks counts the later ticks in contact with a quorum.
+	// leaderTick is when the leader was last heard from. silentTicks is the later ticks in contact with a quorum,
+	// less the others.
 	leaderTick, silentTicks int64
 	campaignTick            int64
 	// refusalTick is when this replica last ignored a pre-vote because it had a leader, or zero.
@@ -217,6 +218,9 @@ func (r *replica) tickLeadership() {
 	}
 	if r.hasHeardQuorum(contactTicks) {
 		r.silentTicks++
+	} else {
+		// After a stall, TCP's backoff can keep the leader's connections silent for as long again.
+		r.silentTicks--
 	}
 	if r.silentTicks >= leaderTimeoutTicks+r.getVoteTicks() || r.now-r.leaderTick >= quorumTimeoutTicks {
 		r.forgetLeader(r.addresses[r.leaderID])

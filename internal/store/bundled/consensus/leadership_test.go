@@ -36,11 +36,11 @@ func TestLeaderSurvivesStallOfAllLinks(t *testing.T) {
 		for _, node := range s.nodes {
 			s.isolateNode(node)
 		}
-		s.runFor(1500 * time.Millisecond)
+		s.runFor(1200 * time.Millisecond)
 		for _, follower := range followers {
 			s.releaseLinks(follower, s.nodes...)
 		}
-		s.runFor(100 * time.Millisecond)
+		s.runFor(600 * time.Millisecond)
 		s.releaseLinks(leader, s.nodes...)
 	})
 }
