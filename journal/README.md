@@ -48,7 +48,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [A full disk at the start, and mismatched add results](invalid-input-to-storage.md)
 - [Failure detection with slack](failure-detection.md)
 - [Moving work off slow stores](slow-machines.md)
-- [Moving roles off slow machines](slow-roles.md)
+- [One health signal, and one handover](health.md)
 - [Stores on a machine that is shared with nodes](shared-machine.md)
 
 ## Shards

@@ -12,7 +12,7 @@ within minutes. Their nodes are more than 1% of the load, so they set the p99.
 | Each node probes a second store and moves if it is faster | 200 handshakes per second with 400 nodes, and one sample says little. Not built. |
 | Each store scores its own requests, and the sequencer spreads the scores | Works on PostgreSQL too, but a store without nodes has no samples, and scans distort them. Not built. |
 | A slow store is avoided outright | All its nodes leave, it then looks fast, and they all return. Not built. |
-| **Stores ping each other, and a slow one integrates a penalty** | Independent of the workload, and the same figure serves nodes, reads, streams and roles. |
+| **Stores ping each other, and a slow one integrates a penalty** | Independent of the workload, and the same figure serves nodes, reads and streams. |
 
 Nodes choose by weighted rendezvous hashing, so a change of one penalty moves only the nodes that it must.
 The lower median makes one slow peer of two harmless. PostgreSQL gateways have no penalty.
@@ -40,4 +40,5 @@ not return with the planted bug `read-delay-ignored`.
 12 stores at 60,000 tx/s, single runs of 8 s on the same VMs: p50 57 and p99 206 ms without penalties, and 56
 and 167 with them. That is within the variation between runs. One to four stores had a penalty at the end of a
 run, and a store with a penalty of 50 to 80% received about half of the packets of the others, because it remains a
-follower and a source of entries. [slow-roles.md](slow-roles.md) covers leaders and the lease.
+follower and a source of entries. [health.md](health.md) covers leaders and the lease, and replaces the mean
+round trip with the shortest.

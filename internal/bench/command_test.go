@@ -333,12 +333,25 @@ func TestFloodIsCheckedAndReported(t *testing.T) {
 	}
 }
 
-// Without lanes, the flood's bytes precede the renewals of the lease, and the workload is refused.
-func TestFloodOnLimitedLinksKeepsTheEpochAndProgress(t *testing.T) {
+func requireLinkLimits(t *testing.T) {
 	requireNamespaces(t)
 	if _, err := exec.LookPath("tc"); err != nil {
 		t.Skip(err)
 	}
+}
+
+// Commits of up to 4 KiB are not paced, so they keep a queue at the leader's network interface.
+func TestUnpacedFloodKeepsTheEpoch(t *testing.T) {
+	requireLinkLimits(t)
+	report := runBench(t, "--link-mbit=100", "--flood=commits", "--flood-clients=400", "--flood-bytes=3800",
+		"--flood-keys=1", "--duration=6s", "--store-memory-mib=1024")
+	require.Zero(t, report.Flood.EpochChangeCount)
+	require.Positive(t, report.Flood.GoodputMegabytes)
+}
+
+// Without lanes, the flood's bytes precede the renewals of the lease, and the workload is refused.
+func TestFloodOnLimitedLinksKeepsTheEpochAndProgress(t *testing.T) {
+	requireLinkLimits(t)
 	for name, flags := range map[string][]string{
 		"commits":                  {"--flood=commits"},
 		"commits, node sequencing": {"--flood=commits", "--store-flag=--sequencer-priority=0"},

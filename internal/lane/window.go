@@ -71,7 +71,7 @@ func (w *Window) getLimit() int {
 	return w.limitBytes
 }
 
-// Reserve waits until byteCount more bytes may be in flight, and records a wait in activity. The caller
+// Reserve waits until byteCount more bytes may be in flight. activity is that of the process. The caller
 // passes the result to Acknowledge.
 func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity) (Fragment, error) {
 	if delay := w.advancePace(byteCount); delay > minPacingDelay && !wakeup.Sleep(ctx, delay) {
@@ -83,7 +83,6 @@ func (w *Window) Reserve(ctx context.Context, byteCount int, activity *Activity)
 			fragment.queueShare = activity.getQueueShare()
 			return fragment, nil
 		}
-		activity.MarkFull()
 		select {
 		case <-acknowledged:
 		case <-ctx.Done():

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
@@ -34,7 +35,8 @@ func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Confi
 		}
 		c.publisher.SetActive(isActive)
 	}
-	config.MeasureLossDelay = endpoint.NewLossMeter("").MeasureDelay
+	linkMeter := endpoint.NewLinkMeter("")
+	config.MeasureLossRate = func(now time.Time) float64 { return linkMeter.MeasureStats(now).LossRate }
 	c.Member = sequencer.New(config)
 	return c
 }

@@ -443,7 +443,7 @@ type Slot struct {
 	Renewal uint64 `protobuf:"varint,2,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// Set by a standby whose conflict window is warm.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	// How long the occupant's renewals take, in microseconds, or zero. Set from cluster version 4.
+	// The delay of the occupant's lease updates, in microseconds, or zero. Set from cluster version 4.
 	Latency       int64 `protobuf:"varint,4,opt,name=latency,proto3" json:"latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

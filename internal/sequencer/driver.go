@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/platform"
@@ -82,7 +83,7 @@ func (d *driver) takeEvents(spare []machine.Event) []machine.Event {
 	return events
 }
 
-func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
+func (d *driver) run(view *pb.View, handover *health.Handover) {
 	// A successful claim makes every node connect, so the host adds its threads first.
 	d.reportSequencing(true)
 	defer d.reportSequencing(false)
@@ -97,7 +98,7 @@ func (d *driver) run(view *pb.View, penalty *machine.Penalty) {
 	}
 	config := machine.Config{
 		Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64(),
-		Penalty: penalty, Boot: boot,
+		Handover: handover, Start: start, Boot: boot,
 	}
 	m := machine.New(config, d, view, getTime())
 	timer := time.NewTimer(time.Hour)
@@ -153,13 +154,16 @@ func (d *driver) Update(update *pb.Update) {
 		// The nodes look up the verdicts that they have not received when the holder changes.
 		d.publications.waitForTasks()
 	}
-	var lossDelay time.Duration
-	if d.config.MeasureLossDelay != nil {
-		lossDelay = d.config.MeasureLossDelay(time.Now())
+	var lossRate float64
+	if d.config.MeasureLossRate != nil {
+		lossRate = d.config.MeasureLossRate(time.Now())
 	}
+	start := time.Now()
 	d.requests.Go(func() {
 		state, err := d.log.Update(d.ctx, update)
-		d.post(machine.UpdateEvent{Update: update, State: state, Err: err, LossDelay: lossDelay})
+		d.post(machine.UpdateEvent{
+			Update: update, State: state, Err: err, RoundTrip: time.Since(start), LossRate: lossRate,
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
@@ -36,8 +37,8 @@ type Config struct {
 	Publish func([]store.Verdict)
 	// OnSequencing, if not nil, is called before the node claims a lease slot, and when it has none.
 	OnSequencing func(active bool)
-	// MeasureLossDelay, if not nil, returns the latency that this node's packet loss is equivalent to.
-	MeasureLossDelay func(now time.Time) time.Duration
+	// MeasureLossRate, if not nil, returns the share of this node's recent packets that were lost.
+	MeasureLossRate func(now time.Time) float64
 }
 
 // Member is the sequencer role of one node. It has no goroutine, timer or large allocation while it
@@ -52,10 +53,10 @@ type Member struct {
 	// hasOffer says that an offer arrived before the first view or during an attempt.
 	hasOffer   bool
 	isShutDown bool
-	// penalty belongs to the goroutine of driver, if there is one.
-	penalty machine.Penalty
-	// lastOfferTime is when an offer was last accepted or ignored.
-	lastOfferTime time.Time
+	// handover belongs to the goroutine of driver, if there is one.
+	handover health.Handover
+	// lastDeclineTime is when an offer of the vacant standby slot was last declined.
+	lastDeclineTime time.Time
 }
 
 // New returns a Member without a lease slot.
@@ -95,20 +96,32 @@ func (m *Member) AcceptOffer() {
 	m.startIfOffered()
 }
 
+// shouldDeclineOffer leaves the standby slot to the other candidates, whatever their rank, during a backoff.
+// No holder would hand over to this node.
+func (m *Member) shouldDeclineOffer(now time.Time) bool {
+	if !m.handover.Backoff.IsActive(now) {
+		return false
+	}
+	if m.view.GetState().GetStandby() != nil {
+		return true
+	}
+	isRepeated := now.Sub(m.lastDeclineTime) < repeatedOfferInterval
+	m.lastDeclineTime = now
+	return !isRepeated
+}
+
 func (m *Member) startIfOffered() {
 	if !m.hasOffer || m.driver != nil || m.view == nil || m.isShutDown {
 		return
 	}
-	isRepeated := time.Since(m.lastOfferTime) < repeatedOfferInterval
-	m.hasOffer, m.lastOfferTime = false, time.Now()
-	if m.penalty.IsActive() && !isRepeated {
-		// No holder would hand over to this node, so the other candidates get their offers first.
+	m.hasOffer = false
+	if m.shouldDeclineOffer(time.Now()) {
 		return
 	}
 	d, view := newDriver(m.config), m.view
 	m.driver = d
 	go func() {
-		d.run(view, &m.penalty)
+		d.run(view, &m.handover)
 		m.mutex.Lock()
 		m.driver = nil
 		m.startIfOffered()

@@ -216,7 +216,7 @@ func TestHigherPriorityTakesOverOnceReady(t *testing.T) {
 	})
 }
 
-// A standby with a penalty would keep the next slow holder from handing over.
+// A standby in a backoff would keep the next slow holder from handing over.
 func TestNodeThatWasSlowIsTheLastChoiceOfStandby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)
@@ -233,6 +233,27 @@ func TestNodeThatWasSlowIsTheLastChoiceOfStandby(t *testing.T) {
 		spare.member.Shutdown(t.Context())
 		c.waitUntil(2*time.Second, slow.isReadyStandby)
 	})
+}
+
+func TestPreferredNodeWhoseBatchesAreLostDoesNotWinTheLeaseBack(t *testing.T) {
+	for _, otherCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 1)
+			c.change(func() { c.store.State.ClusterVersion = wire.ClusterVersion4 })
+			preferred := c.startNode(5)
+			for range otherCount {
+				c.addNode(1)
+			}
+			c.change(func() { preferred.areCommitsHeld = true })
+			time.Sleep(30 * time.Second)
+			require.EqualValues(t, 2, c.getState().Epoch)
+			c.change(func() {
+				require.Equal(t, otherCount == 1, preferred.isReadyStandby(), "it is the last choice of standby")
+				preferred.areCommitsHeld = false
+			})
+			c.waitUntil(10*time.Second, preferred.isHolder)
+		})
+	}
 }
 
 func TestShutdownEndsWithItsContext(t *testing.T) {

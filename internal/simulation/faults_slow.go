@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/simulation/network"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
@@ -15,11 +19,24 @@ const (
 	roleMoveTimeout  = 5 * time.Second
 	// slowStorageDelay causes less lag than reads avoid by themselves.
 	slowStorageDelay = 40 * time.Millisecond
+	// slowLeaderCount is the number of store leaders in a row that must each be replaced.
+	slowLeaderCount = 4
+	// queueDuration and drainedDuration alternate on a link that bursts of traffic fill.
+	queueDuration, drainedDuration = 600 * time.Millisecond, 300 * time.Millisecond
+	// networkStallDuration exceeds the leader timeout twice, and is half of a lease.
+	networkStallDuration = time.Second
+	// batchLossDuration has room for six tenures of a sequencer whose batches are lost.
+	batchLossDuration = 15 * time.Second
 )
 
 var slowFaults = []Fault{
-	newSlowRoleFault("slow-store-leader", "store leader", faultplan.StoreLeader, (*seqkv.ClusterStatus).GetStoreLeader),
-	newSlowRoleFault("slow-sequencer", "sequencer", faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer),
+	newSlowRoleFault("slow-store-leader", "store leader", slowLeaderCount, faultplan.StoreLeader,
+		(*seqkv.ClusterStatus).GetStoreLeader),
+	newSlowRoleFault("slow-sequencer", "sequencer", 1, faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer),
+	newHarmlessFault("slow-network", faultplan.WholeCluster, delayAllLinks),
+	newHarmlessFault("stall-network", faultplan.WholeCluster, stallAllLinks),
+	newHarmlessFault("queue-at-store-leader", faultplan.StoreLeader, queueAtMachine),
+	{Name: "lose-batches", Target: faultplan.Sequencer, IsExclusive: true, Inject: loseBatches},
 	{Name: "slow-storage", Target: faultplan.AnyStore, IsExclusive: true, Inject: delayStorage},
 }
 
@@ -41,24 +58,118 @@ func delayStorage(c *Cluster, target *Machine) func() {
 	return func() { slow.StorageDelay = 0 }
 }
 
-// newSlowRoleFault delays the machine that has a role. As the first fault, it requires the role to move.
-func newSlowRoleFault(name, roleName string, role faultplan.Target, getHolder func(*seqkv.ClusterStatus) string) Fault {
+// getRoles returns a status that names both the store leader and the sequencer.
+func (c *Cluster) getRoles() (status *seqkv.ClusterStatus) {
+	c.waitUntil("both roles are taken", func(context.Context) error {
+		if status = c.getStatus(); status.StoreLeader == "" || status.Sequencer == "" {
+			return fmt.Errorf("the store leader is %q, and the sequencer %q", status.StoreLeader, status.Sequencer)
+		}
+		return nil
+	})
+	return status
+}
+
+// getSettledRoles is getRoles that first waits, in the first fault, for the lease to reach the preferred candidate.
+func (c *Cluster) getSettledRoles(faultName string) *seqkv.ClusterStatus {
+	if c.isFirstFault(faultName) {
+		time.Sleep(longGap)
+	}
+	return c.getRoles()
+}
+
+func (c *Cluster) delayMachine(target *Machine) (heal func()) {
+	return c.network.AddRule(network.Rule{
+		Delay: slowMachineDelay, Matches: func(link network.Link) bool { return link.GetPeer(target.name) != "" },
+	})
+}
+
+// newSlowRoleFault delays the machine that has a role. As the first fault, it does so holderCount times in a row,
+// and requires the role to move each time.
+func newSlowRoleFault(
+	name, roleName string, holderCount int, role faultplan.Target, getHolder func(*seqkv.ClusterStatus) string,
+) Fault {
 	return Fault{Name: name, Target: role, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
-		isFirstFault := c.isFirstFault(name)
-		if isFirstFault {
-			// The lease reaches the preferred candidate.
-			time.Sleep(longGap)
+		status := c.getSettledRoles(name)
+		for count := 1; ; count++ {
+			target, holder := c.pickTarget(role, status), getHolder(status)
+			c.trace.Logf("%s is slow", target.name)
+			heal := c.delayMachine(target)
+			time.Sleep(roleMoveTimeout)
+			if !c.isFirstFault(name) || status.ClusterVersion < wire.ClusterVersion4 {
+				return heal
+			}
+			if status = c.getRoles(); getHolder(status) == holder {
+				c.failf("progress: after %s of delay, %s is still the %s", roleMoveTimeout, holder, roleName)
+			}
+			if count == holderCount {
+				return heal
+			}
+			heal()
 		}
-		status := c.getStatus()
-		target, holder := c.pickTarget(role, status), getHolder(status)
-		c.trace.Logf("%s is slow", target.name)
-		heal := c.network.AddRule(network.Rule{
-			Delay: slowMachineDelay, Matches: func(link network.Link) bool { return link.GetPeer(target.name) != "" },
-		})
-		time.Sleep(roleMoveTimeout)
-		if isFirstFault && status.ClusterVersion >= wire.ClusterVersion4 && getHolder(c.getStatus()) == holder {
-			c.failf("progress: after %s of delay, %s is still the %s", roleMoveTimeout, holder, roleName)
-		}
-		return heal
 	}}
+}
+
+// newHarmlessFault runs disturb. As the first fault, it requires the store leader and the epoch to stay.
+func newHarmlessFault(name string, role faultplan.Target, disturb func(*Cluster, *Machine)) Fault {
+	return Fault{Name: name, Target: role, IsExclusive: true, Inject: func(c *Cluster, target *Machine) func() {
+		before := c.getSettledRoles(name)
+		disturb(c, target)
+		if !c.isFirstFault(name) {
+			return nil
+		}
+		c.waitForCommits()
+		if after := c.getRoles(); after.Epoch != before.Epoch || after.GetStoreLeader() != before.GetStoreLeader() {
+			c.failf("progress: a role has moved: epoch %d and store leader %s became %d and %s",
+				before.Epoch, before.GetStoreLeader(), after.Epoch, after.GetStoreLeader())
+		}
+		return nil
+	}}
+}
+
+func matchAnyLink(network.Link) bool { return true }
+
+func delayAllLinks(c *Cluster, _ *Machine) {
+	defer c.network.AddRule(network.Rule{Delay: slowMachineDelay, Matches: matchAnyLink})()
+	time.Sleep(roleMoveTimeout)
+}
+
+// stallAllLinks ends the stall of the store leader's links last, so that pre-votes would precede its heartbeats.
+func stallAllLinks(c *Cluster, _ *Machine) {
+	leader := c.getRoles().GetStoreLeader()
+	defer c.network.AddRule(network.Rule{Matches: func(link network.Link) bool { return link.GetPeer(leader) != "" }})()
+	release := c.network.AddRule(network.Rule{Matches: matchAnyLink})
+	time.Sleep(networkStallDuration)
+	release()
+	time.Sleep(networkStallDuration / 10)
+}
+
+func queueAtMachine(c *Cluster, target *Machine) {
+	for range 2 * roleMoveTimeout / (queueDuration + drainedDuration) {
+		drain := c.delayMachine(target)
+		time.Sleep(queueDuration)
+		drain()
+		time.Sleep(drainedDuration)
+	}
+}
+
+// loseBatches holds the batches of a sequencer outside the stores, but not its renewals. As the first fault, it
+// requires that the lease leaves that node once, whatever its priority.
+func loseBatches(c *Cluster, _ *Machine) func() {
+	before := c.getSettledRoles("lose-batches")
+	sequencer := before.GetSequencer()
+	if !slices.ContainsFunc(c.nodes, func(node *Machine) bool { return node.name == sequencer }) {
+		return nil
+	}
+	heal := c.holdLinks(func(link network.Link) bool {
+		return link.From == sequencer && link.HasCarried(store.TypeCommit)
+	})
+	if c.isFirstFault("lose-batches") {
+		time.Sleep(batchLossDuration)
+		// The standby may pass the lease on to a candidate of a higher rank.
+		if after := c.getStatus(); after.Epoch > before.Epoch+2 {
+			c.failf("progress: the lease moved %d times while the batches of %s were lost",
+				after.Epoch-before.Epoch, sequencer)
+		}
+	}
+	return heal
 }

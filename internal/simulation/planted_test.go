@@ -117,17 +117,37 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "slow-leader-stays", directory: "internal/store",
-		original: "case membership.IsSlow(view.Local):", replacement: "case false:",
+		original: "p.handover.Decide(now, local, members)", replacement: "p.handover.Decide(now, local, nil)",
 		layout: "three", faults: "slow-store-leader", expected: `progress: .* is still the store leader`,
 	},
 	{
 		name: "slow-sequencer-stays", directory: "internal/sequencer",
-		original: "&& m.isSlowHandoffDue():", replacement: "&& false:",
+		original: "m.handOffIfSlow()\n", replacement: "\n",
 		layout: "node-sequencer", faults: "slow-sequencer", expected: `progress: .* is still the sequencer`,
 	},
 	{
-		name: "read-delay-ignored", directory: "internal/store",
-		original: "max(excess, t.readDelays.", replacement: "max(excess, 0*t.readDelays.",
+		name: "queueing-counts-as-delay", directory: "internal/health",
+		original: "return old.roundTrip >= roundTrip ||", replacement: "return true ||",
+		layout: "three", faults: "queue-at-store-leader", expected: `progress: a role has moved`,
+	},
+	{
+		name: "delay-is-absolute", directory: "internal/health",
+		original: "delay > slowRatio*other+slowMargin", replacement: "delay > slowMargin",
+		layout: "three", faults: "slow-network", expected: `progress: a role has moved`,
+	},
+	{
+		name: "stall-blames-the-leader", directory: "internal/store",
+		original: "if r.hasHeardQuorum(contactTicks) {", replacement: "if true {",
+		layout: "three", faults: "stall-network", expected: `progress: a role has moved`,
+	},
+	{
+		name: "failed-sequencer-returns", directory: "internal/sequencer",
+		original: "if m.areBatchesLost() {", replacement: "if false {",
+		layout: "node-sequencer", faults: "lose-batches", expected: `progress: the lease moved \d+ times`,
+	},
+	{
+		name: "read-delay-ignored", directory: "internal/health",
+		original: " p.measureReadExcess(elapsed", replacement: " 0*p.measureReadExcess(elapsed",
 		layout: "three", faults: "slow-storage", expected: `progress: expected that the former latency returns`,
 	},
 	{

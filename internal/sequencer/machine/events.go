@@ -104,8 +104,10 @@ type UpdateEvent struct {
 	Update *pb.Update
 	State  *pb.State
 	Err    error
-	// LossDelay is the latency that this node's packet loss is equivalent to.
-	LossDelay time.Duration
+	// RoundTrip is the duration of the update, without the wait of this event for the serial stage.
+	RoundTrip time.Duration
+	// LossRate is the share of this node's recent packets that were lost.
+	LossRate float64
 }
 
 // segmentEvent has the entries of a Drain from position start.

@@ -87,6 +87,9 @@ func (e CandidateEvent) applyTo(m *Machine) {
 
 func (e UpdateEvent) applyTo(m *Machine) {
 	m.observeState(e.State)
+	if e.Err == nil {
+		m.updateMeter.AddSample(m.getInstant(), e.RoundTrip, e.LossRate)
+	}
 	switch e.Update.Kind {
 	case pb.Update_KIND_CLAIM_STANDBY:
 		m.handleClaim(e)
@@ -94,7 +97,9 @@ func (e UpdateEvent) applyTo(m *Machine) {
 		m.handleAcquisition(e)
 	case pb.Update_KIND_RENEW:
 		m.isRenewing = false
-		m.observeRenewalLatency(e.LossDelay)
+		if e.Err == nil {
+			m.confirmedRenewal = m.lastRenewal
+		}
 		if e.Err == nil && m.phase == PhaseStandby {
 			m.ensureFollowing(e.State)
 			m.observeProbe(e.State)
@@ -128,7 +133,7 @@ func (m *Machine) handleAcquisition(e UpdateEvent) {
 		m.setPhase(PhaseStandby, e.Err)
 		return
 	}
-	m.epoch, m.acquiredState, m.lastFastTime = e.State.Epoch, e.State, m.now.Monotonic
+	m.epoch, m.acquiredState = e.State.Epoch, e.State
 	m.phaseDeadline = m.now.Monotonic + catchUpTimeout
 	m.setPhase(PhaseCatchingUp, nil)
 	if e.State.Sequence == m.claimedSequence && e.State.Sequence > 0 {
@@ -160,6 +165,7 @@ func (m *Machine) advanceLease() {
 }
 
 func (m *Machine) advanceStandby() {
+	m.observeHolderDelay()
 	// The holder slot can be this node's through a delayed acquisition of an earlier Machine.
 	hasHolderSlot := m.isOwnSlot(m.state.Holder)
 	switch {
@@ -183,14 +189,16 @@ func (m *Machine) advanceStandby() {
 }
 
 func (m *Machine) advanceHolder() {
+	if m.areBatchesLost() {
+		m.config.Handover.Backoff.Start(m.getInstant())
+	}
 	switch {
 	case m.state.Epoch != m.epoch || !m.isOwnSlot(m.state.Holder):
 		m.setPhase(PhaseEnded, txn.ErrFenced.Withf("lease of epoch %d was revoked", m.epoch))
 	case m.phase == PhaseHolding && m.isHandoffDue():
 		m.setPhase(PhaseFinishing, nil)
-	case m.phase == PhaseHolding && m.isSlowHandoffDue():
-		m.setPhase(PhaseFinishing, txn.ErrUnavailable.Withf("renewals take %d µs, and those of standby %q take %d µs",
-			m.state.Holder.Latency, m.state.Standby.Candidate.GetName(), m.state.Standby.Latency))
+	case m.phase == PhaseHolding:
+		m.handOffIfSlow()
 	}
 }
 
@@ -198,7 +206,7 @@ func (m *Machine) isHandoffDue() bool {
 	standby := m.state.Standby
 	if !m.isShuttingDown {
 		return standby.GetReady() && store.GetRank(standby.Candidate) > store.GetRank(m.config.Candidate) &&
-			!isSlower(standby, m.state.Holder)
+			!m.isStandbySlower()
 	}
 	if standby != nil {
 		m.lastStandbyTime = m.now.Monotonic
@@ -224,9 +232,8 @@ func (m *Machine) renewIfDue() {
 		if m.isOwnSlot(m.state.GetHolder()) {
 			slot = m.state.Holder
 		}
-		m.renewalStart = m.now.Monotonic
 		m.sendUpdate(&pb.Update{
-			Kind: pb.Update_KIND_RENEW, Renewal: slot.GetRenewal(), Ready: isReady, Latency: m.getReportedLatency(),
+			Kind: pb.Update_KIND_RENEW, Renewal: slot.GetRenewal(), Ready: isReady, Latency: m.getReportedDelay(),
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
@@ -56,10 +57,11 @@ type Config struct {
 	Depth int
 	// Seed keys the hash of transaction IDs.
 	Seed uint64
-	// Penalty, which may be nil, is shared by the consecutive Machines of one node.
-	Penalty *Penalty
-	// Boot is read at the monotonic time zero.
-	Boot platform.BootClock
+	// Handover, which may be nil, is shared by the consecutive Machines of one node.
+	Handover *health.Handover
+	// Start and Boot are read at the monotonic time zero.
+	Start time.Time
+	Boot  platform.BootClock
 }
 
 // DefaultDepth is the Config.Depth of a node.
@@ -89,14 +91,14 @@ type Machine struct {
 	rewind
 	takeover
 	logLeader
-	slowness
+	handoff
 	pipeline
 	expiry
 }
 
 // New returns a Machine that claims the standby slot. The caller must call Close.
 func New(config Config, environment Environment, view *pb.View, now resolver.Time) *Machine {
-	config.Penalty = cmp.Or(config.Penalty, &Penalty{})
+	config.Handover = cmp.Or(config.Handover, &health.Handover{})
 	m := &Machine{
 		config: config, environment: environment, now: now,
 		leaseDuration: defaultLeaseDuration, partitionCount: 1, expiryClock: expiryClock{boot: config.Boot},

@@ -1232,12 +1232,12 @@ type Report struct {
 	IsStopping      bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	Build           string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
 	MaxVersion      uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	// Median round trip to the peers, in microseconds.
+	// Median of the mean round trips to the peers, in microseconds. Only protocol version 4 sets it.
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
-	// From 0 to 100. It grows while latency exceeds that of the other processes.
+	// Median of the delays to the peers, which exclude queueing, in microseconds. Set from protocol version 5.
+	Delay int64 `protobuf:"varint,35,opt,name=delay,proto3" json:"delay,omitempty"`
+	// From 0 to 100. It grows while delay exceeds that of the other processes.
 	Penalty uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
-	// The delay in microseconds that the sender's paced messages may currently add to round trips.
-	QueueDelay int64 `protobuf:"varint,34,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
 	// Absent unless the copies in extents lack something.
 	Loss *Loss `protobuf:"bytes,40,opt,name=loss,proto3" json:"loss,omitempty"`
 	// The log of the sender is large, and a storage checkpoint would let it be truncated.
@@ -1435,16 +1435,16 @@ func (x *Report) GetLatency() int64 {
 	return 0
 }
 
-func (x *Report) GetPenalty() uint32 {
+func (x *Report) GetDelay() int64 {
 	if x != nil {
-		return x.Penalty
+		return x.Delay
 	}
 	return 0
 }
 
-func (x *Report) GetQueueDelay() int64 {
+func (x *Report) GetPenalty() uint32 {
 	if x != nil {
-		return x.QueueDelay
+		return x.Penalty
 	}
 	return 0
 }
@@ -2886,7 +2886,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xe5\t\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xed\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2911,10 +2911,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05build\x18\x10 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\x11 \x01(\rR\n" +
 	"maxVersion\x12\x18\n" +
-	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x18\n" +
-	"\apenalty\x18\x1f \x01(\rR\apenalty\x12\x1f\n" +
-	"\vqueue_delay\x18\" \x01(\x03R\n" +
-	"queueDelay\x12*\n" +
+	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x14\n" +
+	"\x05delay\x18# \x01(\x03R\x05delay\x12\x18\n" +
+	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
@@ -2927,7 +2926,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tcpu_delay\x18F \x01(\x03R\bcpuDelay\x12\x1d\n" +
 	"\n" +
 	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
-	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\"\xb9\x01\n" +
+	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplaysJ\x04\b\"\x10#R\vqueue_delay\"\xb9\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\x04R\n" +

@@ -402,8 +402,8 @@ func (m *Report) CloneVT() *Report {
 	r.Build = m.Build
 	r.MaxVersion = m.MaxVersion
 	r.Latency = m.Latency
+	r.Delay = m.Delay
 	r.Penalty = m.Penalty
-	r.QueueDelay = m.QueueDelay
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
@@ -1599,7 +1599,7 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.Penalty != that.Penalty {
 		return false
 	}
-	if this.QueueDelay != that.QueueDelay {
+	if this.Delay != that.Delay {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
@@ -3486,12 +3486,12 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.QueueDelay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelay))
+	if m.Delay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0x98
 	}
 	if m.Penalty != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Penalty))
@@ -5323,8 +5323,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.Penalty != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Penalty))
 	}
-	if m.QueueDelay != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelay))
+	if m.Delay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Delay))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -8717,11 +8717,11 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 34:
+		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
 			}
-			m.QueueDelay = 0
+			m.Delay = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8731,7 +8731,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueDelay |= int64(b&0x7F) << shift
+				m.Delay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14694,11 +14694,11 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 34:
+		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
 			}
-			m.QueueDelay = 0
+			m.Delay = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14708,7 +14708,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueDelay |= int64(b&0x7F) << shift
+				m.Delay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

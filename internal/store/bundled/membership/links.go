@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -79,11 +80,10 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	defer t.config.OnChange()
 	defer p.links.Store(nil)
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
-	lossMeter := t.config.Endpoint.NewLossMeter(links[LinkControl].Peer.Name)
+	delayMeter, linkMeter := &health.Meter{}, t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
 	for silentTime := time.Duration(0); silentTime <= linkTimeout/4 && wakeup.Sleep(ctx, pingInterval); {
-		p.sendPing(links[LinkControl])
-		p.lossDelay.Store(int64(lossMeter.MeasureDelay(time.Now())))
+		p.sendPing(links[LinkControl], delayMeter, linkMeter.MeasureStats(time.Now()))
 		silentTime += pingInterval
 		if links[LinkControl].GetIdleTime() < linkTimeout*3/4 {
 			silentTime = 0

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
@@ -50,8 +51,7 @@ type Tracker struct {
 	lastReportTime time.Time
 	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
 	lastQueueLeaderTime time.Time
-	penalty             penalty
-	readDelays          readDelays
+	penalty             health.Penalty
 }
 
 // NewTracker returns a tracker without a topology or peers.

@@ -62,9 +62,6 @@ func (e *Enqueuer) releaseBulkEntries() {
 		minBytes := (e.pendingBytes + byteCount) * minBulkPercent / 100
 		fragment, isReserved := q.window.TryReserve(byteCount, minBytes, toleratedLogDelay)
 		if !isReserved {
-			if time.Since(q.waiting[0].arrival) > toleratedLogDelay {
-				e.endpoint.LaneActivity.MarkFull()
-			}
 			return
 		}
 		next := q.takeOldest()

@@ -78,7 +78,6 @@ func TestSmallEntryPassesFloodOfBulkEntries(t *testing.T) {
 		}
 		require.Positive(t, smallLatency)
 		require.Less(t, smallLatency, 10*time.Millisecond)
-		require.Positive(t, e.endpoint.LaneActivity.GetQueueDelay())
 	})
 }
 

@@ -42,10 +42,14 @@ func (r *Replica) manageGroup(ctx context.Context) {
 			r.Log.ObserveCommitted(records[r.partition].Index, records[r.partition].Term)
 		}
 		group := view.Topology.Partitions[r.partition]
-		firstMember, successor := group.Placement.Members[0], policy.selectSuccessor(view, time.Now())
+		firstMember, status := group.Placement.Members[0], r.Log.GetStatus()
+		decision := policy.selectSuccessor(view, isSettled(status, group.Placement), time.Now())
+		if decision.Successor == "" && decision.Reason != "" {
+			slog.Warn("keeping leadership", "partition", r.partition, "reason", decision.Reason)
+		}
 		attemptCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
 		var err error
-		switch status := r.Log.GetStatus(); {
+		switch {
 		case !group.IsCreated && firstMember == r.config.Endpoint.Name && status.Role == consensus.RoleUninitialized:
 			err = r.Log.Bootstrap(
 				attemptCtx,
@@ -55,10 +59,10 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		case status.Role != consensus.RoleLeader:
 		case !isSettled(status, group.Placement):
 			err = r.changeMembership(attemptCtx, view, status)
-		case successor != "":
-			slog.Info("transferring leadership", "partition", r.partition, "successor", successor,
-				"is_slow", membership.IsSlow(view.Local))
-			err = r.Log.TransferLeadership(attemptCtx, successor)
+		case decision.Successor != "":
+			slog.Info("transferring leadership", "partition", r.partition, "successor", decision.Successor,
+				"reason", decision.Reason)
+			err = r.Log.TransferLeadership(attemptCtx, decision.Successor)
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {

@@ -1,92 +1,85 @@
 package partition
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
-const (
-	// leaderReturnDelay is how long the first member of a partition must be ready, without a penalty, before
-	// it gets the leadership back.
-	leaderReturnDelay = 5 * time.Second
-	// A slow leader hands over to a member whose latency, times slowLatencyRatio plus slowLatencyMargin, is
-	// below its own.
-	slowLatencyRatio  = 2
-	slowLatencyMargin = 2 * time.Millisecond
-	// A process may be slow only because it leads. So after slowMoveBurst moves in a row, a group makes one
-	// per slowMoveInterval.
-	slowMoveBurst    = 3
-	slowMoveInterval = time.Minute
-)
+// leaderReturnDelay is how long the first member of a partition must be healthy before it gets the leadership back.
+const leaderReturnDelay = 5 * time.Second
 
-// leaderPolicy decides when the leader of one partition hands over. Every replica runs it on each view, so
-// a new leader knows of the earlier moves. See journal/slow-roles.md.
+// leaderPolicy decides when the leader of one partition hands over. Every replica runs it on each view. See
+// journal/health.md.
 type leaderPolicy struct {
 	partition uint32
-	// leaderName is the last leader seen.
-	leaderName string
-	slowMoves  *rate.Limiter
-	// firstMemberUnfitAt is the last time at which the first member could not have taken over from this process.
-	firstMemberUnfitAt time.Time
+	handover  health.Handover
+	// wasLeader and isHandoverDue describe the last view: this process led, and was to hand over because it is slow.
+	wasLeader, isHandoverDue bool
+	// returnTime is when the first member gets the leadership back, unless returnBackoff is active. That follows
+	// a slow leader, which may have been slow only because it led.
+	returnTime    time.Time
+	returnBackoff health.Backoff
 }
 
 func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
-	return &leaderPolicy{
-		partition: partition, firstMemberUnfitAt: now,
-		slowMoves: rate.NewLimiter(rate.Every(slowMoveInterval), slowMoveBurst),
-	}
+	return &leaderPolicy{partition: partition, returnTime: now.Add(leaderReturnDelay)}
 }
 
-func isFitToLead(report *clusterpb.Report) bool {
-	return membership.IsReady(report) && !report.IsStopRequested
-}
-
-// selectSuccessor returns the member to which this process should transfer its leadership now, or "".
-func (p *leaderPolicy) selectSuccessor(view *membership.View, now time.Time) string {
-	leader, members := view.GetLeader(p.partition), view.Topology.Partitions[p.partition].Placement.Members
-	if leader.Name != "" && leader.Name != p.leaderName {
-		if membership.IsSlow(view.Reports[p.leaderName]) {
-			p.slowMoves.AllowN(now, 1)
-		}
-		p.leaderName = leader.Name
-	}
-	if first := view.Reports[members[0]]; !leader.IsLocal || !isFitToLead(first) || first.Penalty > 0 {
-		p.firstMemberUnfitAt = now
-	}
+// describeCandidate accepts a nil report, which has no delay.
+func describeCandidate(report *clusterpb.Report) health.Candidate {
+	candidate := health.Candidate{Name: report.GetName(), Delay: membership.GetDelay(report)}
 	switch {
-	case !leader.IsLocal:
-		return ""
-	case membership.IsSlow(view.Local):
-		if p.slowMoves.TokensAt(now) < 1 {
-			return ""
-		}
-		return findFasterMember(view, members)
-	case p.partition != 0 && members[0] != view.Local.Name && now.Sub(p.firstMemberUnfitAt) > leaderReturnDelay:
-		// The first members are spread over the processes, and a leader carries the most bytes.
-		p.firstMemberUnfitAt = now
-		return members[0]
-	default:
-		return ""
+	case !membership.IsReady(report):
+		candidate.Obstacle = "that store is not ready"
+	case report.IsStopRequested:
+		candidate.Obstacle = "that store is about to stop"
 	}
+	return candidate
 }
 
-// findFasterMember returns the one of members with the lowest penalty that is clearly faster than this
-// process, or "". The first release reports no latency, and is never chosen.
-func findFasterMember(view *membership.View, members []string) string {
-	faster := slices.DeleteFunc(slices.Clone(members), func(name string) bool {
-		report := view.Reports[name]
-		return !isFitToLead(report) || membership.IsSlow(report) || report.Latency == 0 ||
-			slowLatencyRatio*report.Latency+slowLatencyMargin.Microseconds() > view.Local.Latency
-	})
-	if len(faster) == 0 {
-		return ""
+// selectSuccessor returns the member to which this process should transfer its leadership now, if any.
+// isSettled says that the group has the members of its placement.
+func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, now time.Time) health.Decision {
+	leader := view.GetLeader(p.partition)
+	local := health.Candidate{Name: view.Local.Name, Delay: membership.GetDelay(view.Local)}
+	if !leader.IsLocal {
+		if p.isHandoverDue {
+			p.handover.Backoff.Start(now)
+		}
+		p.handover.ObserveHolder(now, membership.GetDelay(view.Reports[leader.Name]), local.Delay)
+		p.wasLeader, p.isHandoverDue, p.returnTime = false, false, now.Add(leaderReturnDelay)
+		return health.Decision{}
 	}
-	return slices.MinFunc(faster, func(left, right string) int {
-		return int(view.Reports[left].Penalty) - int(view.Reports[right].Penalty)
-	})
+	if !p.wasLeader && p.handover.HasSlowPredecessor(now) {
+		p.returnBackoff.Start(now)
+	}
+	p.wasLeader = true
+	if !isSettled {
+		local.Obstacle = "the members of the group are changing"
+	}
+	var members []health.Candidate
+	for _, name := range view.Topology.Partitions[p.partition].Placement.Members {
+		members = append(members, describeCandidate(view.Reports[name]))
+	}
+	decision := p.handover.Decide(now, local, members)
+	if p.isHandoverDue = decision.Successor != ""; decision.Reason != "" {
+		return decision
+	}
+	return p.selectFirstMember(local, members[0], now)
+}
+
+// selectFirstMember spreads the leaders of the queue partitions, which carry the most bytes, over the processes.
+func (p *leaderPolicy) selectFirstMember(local, first health.Candidate, now time.Time) health.Decision {
+	if first.Obstacle != "" || local.Obstacle != "" || health.IsSlower(first.Delay, local.Delay) {
+		p.returnTime = now.Add(leaderReturnDelay)
+	}
+	if p.partition == 0 || first.Name == local.Name || now.Before(p.returnTime) || p.returnBackoff.IsActive(now) {
+		return health.Decision{}
+	}
+	p.returnTime = now.Add(leaderReturnDelay)
+	return health.Decision{Successor: first.Name, Reason: fmt.Sprintf("%s is the first member", first.Name)}
 }

@@ -1,47 +1,54 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
-// policyCluster runs the leaderPolicy of three processes for partition 1, whose first member is "a".
+// policyCluster runs the leaderPolicy of three processes for one partition, whose first member is "a".
 type policyCluster struct {
-	now      time.Time
-	leader   string
-	reports  map[string]*clusterpb.Report
-	policies map[string]*leaderPolicy
+	partition uint32
+	// obstacles has the reasons of the blocked moves.
+	obstacles []string
+	now       time.Time
+	leader    string
+	reports   map[string]*clusterpb.Report
+	policies  map[string]*leaderPolicy
 }
+
+const fastDelay, slowDelay = time.Millisecond, 50 * time.Millisecond
 
 var policyMembers = []string{"a", "b", "c"}
 
-func newPolicyCluster() *policyCluster {
+func newPolicyCluster(partition uint32) *policyCluster {
 	c := &policyCluster{
-		now: time.Now(), leader: "a", reports: map[string]*clusterpb.Report{}, policies: map[string]*leaderPolicy{},
+		partition: partition, now: time.Now(), leader: "a",
+		reports: map[string]*clusterpb.Report{}, policies: map[string]*leaderPolicy{},
 	}
 	for _, name := range policyMembers {
-		c.policies[name] = newLeaderPolicy(1, c.now)
-		c.setLatency(name, time.Millisecond, 0)
+		c.policies[name] = newLeaderPolicy(partition, c.now)
+		c.setDelay(name, fastDelay)
 	}
 	return c
 }
 
-func (c *policyCluster) setLatency(name string, latency time.Duration, penalty uint32) {
+func (c *policyCluster) setDelay(name string, delay time.Duration) {
 	c.reports[name] = &clusterpb.Report{
-		Name: name, Readiness: clusterpb.Readiness_READINESS_READY, Latency: latency.Microseconds(), Penalty: penalty,
+		Name: name, Readiness: clusterpb.Readiness_READINESS_READY, Delay: delay.Microseconds(),
 	}
 }
 
 // runFor calls beforeTick, which may be nil, before each tick, and returns the number of transfers.
 func (c *policyCluster) runFor(duration time.Duration, beforeTick func()) (transferCount int) {
-	layout := &clusterpb.Topology{
-		Partitions: []*clusterpb.Partition{{}, {Placement: &clusterpb.Placement{Members: policyMembers}}},
-	}
+	group := &clusterpb.Partition{Placement: &clusterpb.Placement{Members: policyMembers}}
+	layout := &clusterpb.Topology{Partitions: []*clusterpb.Partition{group, group}}
 	for end := c.now.Add(duration); c.now.Before(end); c.now = c.now.Add(membership.TickInterval) {
 		if beforeTick != nil {
 			beforeTick()
@@ -50,50 +57,86 @@ func (c *policyCluster) runFor(duration time.Duration, beforeTick func()) (trans
 		for name, policy := range c.policies {
 			view := &membership.View{
 				Topology: layout, Local: c.reports[name], Reports: c.reports,
-				Leaders: []membership.Leader{{}, {Name: leader, IsLocal: leader == name}},
+				Leaders: slices.Repeat([]membership.Leader{{Name: leader, IsLocal: leader == name}}, 2),
 			}
-			if successor := policy.selectSuccessor(view, c.now); successor != "" {
-				c.leader = successor
+			if decision := policy.selectSuccessor(view, true, c.now); decision.Successor != "" {
+				c.leader = decision.Successor
 				transferCount++
+			} else if decision.Reason != "" {
+				c.obstacles = append(c.obstacles, decision.Reason)
 			}
 		}
 	}
 	return transferCount
 }
 
-func TestLeadershipLeavesSlowProcessAndReturnsWithoutPenalty(t *testing.T) {
-	c := newPolicyCluster()
-	c.setLatency("a", 50*time.Millisecond, membership.MaxPenalty)
-	c.setLatency("b", time.Millisecond, 10)
+func TestLeadershipLeavesSlowProcessAndReturnsAfterItsFault(t *testing.T) {
+	c := newPolicyCluster(1)
+	c.setDelay("a", slowDelay)
+	c.setDelay("b", 2*fastDelay)
 	require.Equal(t, 1, c.runFor(time.Minute, nil))
 	require.Equal(t, "c", c.leader)
-	c.setLatency("a", time.Millisecond, 1)
-	require.Zero(t, c.runFor(time.Minute, nil))
-	c.setLatency("a", time.Millisecond, 0)
+	c.setDelay("a", fastDelay)
 	require.Equal(t, 1, c.runFor(time.Minute, nil))
 	require.Equal(t, "a", c.leader)
 }
 
 func TestLeadershipStaysWithoutClearlyFasterMember(t *testing.T) {
-	c := newPolicyCluster()
-	c.setLatency("a", 50*time.Millisecond, membership.MaxPenalty)
-	c.setLatency("b", 30*time.Millisecond, 0)
-	c.setLatency("c", 0, 0)
+	c := newPolicyCluster(1)
+	c.setDelay("a", slowDelay)
+	c.setDelay("b", 30*time.Millisecond)
+	c.setDelay("c", 0)
 	require.Zero(t, c.runFor(time.Minute, nil))
 }
 
-func TestMovesAreLimitedIfEveryLeaderBecomesSlow(t *testing.T) {
-	c := newPolicyCluster()
-	const intervalCount = 10
-	previous := c.leader
-	transferCount := c.runFor(intervalCount*slowMoveInterval, func() {
-		for _, name := range policyMembers {
-			c.setLatency(name, time.Millisecond, 1)
-			if name == previous {
-				c.setLatency(name, 50*time.Millisecond, membership.MaxPenalty)
-			}
+func TestPenaltyMovesNoLeadership(t *testing.T) {
+	c := newPolicyCluster(0)
+	c.reports["a"].Penalty = health.MaxPenalty
+	require.Zero(t, c.runFor(time.Minute, nil))
+}
+
+// Neither elections nor earlier moves may delay the move after a fault.
+func TestLeadershipLeavesEachSlowProcessInTurn(t *testing.T) {
+	c := newPolicyCluster(0)
+	for round := range 20 {
+		if round%4 == 0 {
+			c.leader = policyMembers[round%len(policyMembers)]
 		}
-		previous = c.leader
-	})
-	require.InDelta(t, slowMoveBurst+intervalCount, transferCount, 1)
+		slow := c.leader
+		c.setDelay(slow, slowDelay)
+		require.Equal(t, 1, c.runFor(5*time.Second, nil), "round %d", round)
+		c.setDelay(slow, fastDelay)
+	}
+}
+
+func TestMovesEndIfEveryLeaderBecomesSlow(t *testing.T) {
+	for partition := range uint32(2) {
+		c := newPolicyCluster(partition)
+		previous := c.leader
+		transferCount := c.runFor(10*time.Minute, func() {
+			for _, name := range policyMembers {
+				c.setDelay(name, fastDelay)
+			}
+			c.setDelay(previous, slowDelay)
+			previous = c.leader
+		})
+		require.LessOrEqual(t, transferCount, len(policyMembers))
+		require.Len(t, c.obstacles, 1)
+		require.Contains(t, c.obstacles[0], "a move would not help")
+
+		c.setDelay(c.leader, fastDelay)
+		c.runFor(time.Minute, nil)
+		c.setDelay(c.leader, slowDelay)
+		require.Equal(t, 1, c.runFor(5*time.Second, nil), "a fault after the end of the load")
+	}
+}
+
+func TestBlockedMoveIsReportedAndResumes(t *testing.T) {
+	c := newPolicyCluster(0)
+	c.setDelay("a", slowDelay)
+	c.reports["b"].Readiness, c.reports["c"].IsStopRequested = clusterpb.Readiness_READINESS_UNREADY, true
+	require.Zero(t, c.runFor(time.Minute, nil))
+	require.Equal(t, []string{"the delay of a is 50ms, and that of b is 1ms, but that store is not ready"}, c.obstacles)
+	c.setDelay("b", fastDelay)
+	require.Equal(t, 1, c.runFor(membership.TickInterval, nil))
 }

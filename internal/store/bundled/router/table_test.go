@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
@@ -40,13 +41,13 @@ func TestReadsPreferReadGroupUnlessItIsSlow(t *testing.T) {
 	require.Equal(t, "d", r.orderCopies(assignment)[0].Address)
 	r.Reports["d"].Import = &clusterpb.ImportReport{}
 	require.Equal(t, "d", r.orderCopies(assignment)[0].Address)
-	r.Reports["d"].Penalty = membership.MaxPenalty
+	r.Reports["d"].Penalty = health.MaxPenalty
 	require.Equal(t, "d", r.orderCopies(assignment)[2].Address)
 }
 
 func TestReadsLeaveSlowLocalStorageWhileItLags(t *testing.T) {
 	r, assignment := newTestTable()
-	assignment.Placement.Members[0], r.Local.Penalty = r.Local.Name, membership.MaxPenalty
+	assignment.Placement.Members[0], r.Local.Penalty = r.Local.Name, health.MaxPenalty
 	delete(r.Peers, r.Local.Name)
 	require.Nil(t, r.orderCopies(assignment)[0])
 	r.Local.Lag = membership.TickInterval.Microseconds()

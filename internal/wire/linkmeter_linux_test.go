@@ -33,7 +33,7 @@ func dropIncomingPackets(t *testing.T, conn *Conn, share float64) {
 	}
 }
 
-func TestLossMeterSeesTwoPercentFromBothEnds(t *testing.T) {
+func TestLinkMeterSeesTwoPercentFromBothEnds(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	sender, receiver, accepted := &Endpoint{Name: "sender"}, &Endpoint{Name: "receiver"}, make(chan *Conn, 1)
@@ -52,24 +52,24 @@ func TestLossMeterSeesTwoPercentFromBothEnds(t *testing.T) {
 
 	// The meters get one time, so that nothing decays.
 	now := time.Now()
-	meters := []*LossMeter{sender.NewLossMeter("receiver"), receiver.NewLossMeter(""), sender.NewLossMeter("other")}
-	sendAndMeasure := func() (delays []time.Duration) {
+	meters := []*LinkMeter{sender.NewLinkMeter("receiver"), receiver.NewLinkMeter(""), sender.NewLinkMeter("other")}
+	sendAndMeasure := func() (rates []float64) {
 		for range 1000 {
 			conn.Send(Frame{Type: FirstServiceType}, nil)
 			time.Sleep(100 * time.Microsecond)
 		}
 		for _, meter := range meters {
-			delays = append(delays, meter.MeasureDelay(now))
+			rates = append(rates, meter.MeasureStats(now).LossRate)
 		}
-		return delays
+		return rates
 	}
 	sendAndMeasure()
-	for _, delay := range sendAndMeasure() {
-		require.Less(t, delay, 5*time.Millisecond)
+	for _, rate := range sendAndMeasure() {
+		require.Less(t, rate, 0.005)
 	}
 	dropIncomingPackets(t, lossy, 0.02)
 	require.Eventually(t, func() bool {
-		delays := sendAndMeasure()
-		return min(delays[0], delays[1]) > 10*time.Millisecond && delays[2] == 0
+		rates := sendAndMeasure()
+		return min(rates[0], rates[1]) > 0.01 && rates[2] == 0
 	}, time.Minute, time.Millisecond)
 }

@@ -6,25 +6,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 func newSlot(priority uint32, latency time.Duration) *pb.Slot {
-	return &pb.Slot{Candidate: &pb.Candidate{Priority: priority}, Ready: true, Latency: latency.Microseconds()}
+	candidate := &pb.Candidate{Name: "node", Priority: priority}
+	return &pb.Slot{Candidate: candidate, Ready: true, Latency: latency.Microseconds()}
 }
+
+// phaseIgnorer is the Environment of a Machine that makes no request.
+type phaseIgnorer struct{ Environment }
+
+func (phaseIgnorer) ReportPhase(Phase, uint64, error) {}
 
 func newMachineWithSlots(holder, standby *pb.Slot) *Machine {
 	return &Machine{
-		config: Config{Candidate: holder.Candidate, Penalty: &Penalty{}}, phase: PhaseHolding,
-		lease: lease{state: &pb.State{Holder: holder, Standby: standby, ClusterVersion: wire.ClusterVersion4}},
+		config: Config{Candidate: holder.Candidate, Handover: &health.Handover{}}, phase: PhaseHolding,
+		environment: phaseIgnorer{},
+		lease:       lease{state: &pb.State{Holder: holder, Standby: standby, ClusterVersion: wire.ClusterVersion4}},
 	}
 }
 
 // isHandoffDueWithin advances the time of m until it would hand over.
 func isHandoffDueWithin(m *Machine, duration time.Duration) bool {
 	for end := m.now.Monotonic + duration; m.now.Monotonic < end; m.now.Monotonic += probeInterval {
-		if m.isHandoffDue() || m.isSlowHandoffDue() {
+		if m.handOffIfSlow(); m.isHandoffDue() || m.phase == PhaseFinishing {
 			return true
 		}
 	}
@@ -33,8 +41,12 @@ func isHandoffDueWithin(m *Machine, duration time.Duration) bool {
 
 func TestHandoffFollowsLatencyBeforePriority(t *testing.T) {
 	const fast, slow = 3 * time.Millisecond, 50 * time.Millisecond
-	embedded := newSlot(1, slow)
-	embedded.Candidate.Placement = pb.Candidate_PLACEMENT_LOG_LEADER
+	newStoreSlot := func(placement pb.Candidate_Placement, delay time.Duration) *pb.Slot {
+		slot := newSlot(1, delay)
+		slot.Candidate.Placement = placement
+		return slot
+	}
+	const leader, replica = pb.Candidate_PLACEMENT_LOG_LEADER, pb.Candidate_PLACEMENT_LOG_REPLICA
 	for name, test := range map[string]struct {
 		holder, standby *pb.Slot
 		isDue           bool
@@ -45,25 +57,15 @@ func TestHandoffFollowsLatencyBeforePriority(t *testing.T) {
 		"both slow":                 {newSlot(1, slow+fast), newSlot(1, slow), false},
 		"standby without a latency": {newSlot(1, slow), newSlot(1, 0), false},
 		"no standby":                {newSlot(1, slow), nil, false},
-		"holder in a store":         {embedded, newSlot(1, fast), false},
+		"holder in the leader":      {newStoreSlot(leader, slow), newSlot(1, fast), false},
+		"holder in a follower":      {newStoreSlot(replica, slow), newSlot(1, fast), true},
+		"standby in the leader":     {newSlot(1, fast), newStoreSlot(leader, slow), true},
+		"standby in a backoff":      {newSlot(1, 2*slow), newStoreSlot(leader, health.BackoffDelay), false},
 	} {
 		require.Equal(t, test.isDue,
 			isHandoffDueWithin(newMachineWithSlots(test.holder, test.standby), time.Minute), name)
 	}
-	require.False(t, isHandoffDueWithin(newMachineWithSlots(newSlot(1, slow), newSlot(1, fast)), slowHandoffDelay))
-}
-
-func TestPenaltyOfSlowHolderDoublesWithEachHandoff(t *testing.T) {
-	m := newMachineWithSlots(newSlot(2, 50*time.Millisecond), newSlot(1, time.Millisecond))
-	for _, expected := range []int{minPenaltyRenewals, 2 * minPenaltyRenewals} {
-		require.True(t, isHandoffDueWithin(m, time.Minute))
-		m.phase, m.renewalStart = PhaseStandby, m.now.Monotonic
-		actual := 0
-		for ; m.getReportedLatency() == maxLatencySample.Microseconds(); actual++ {
-			m.observeRenewalLatency(0)
-		}
-		require.Equal(t, expected, actual)
-	}
+	require.False(t, isHandoffDueWithin(newMachineWithSlots(newSlot(1, slow), newSlot(1, fast)), time.Second))
 }
 
 // The new leader's candidate can displace the standby before that has acted on the election.

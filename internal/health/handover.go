@@ -1,0 +1,130 @@
+package health
+
+import (
+	"fmt"
+	"time"
+)
+
+// handoverDelay is how long a holder must be slower than another candidate before it hands over.
+const handoverDelay = 2 * time.Second
+
+const obstacleRoleIsCause = "the role has returned from a holder that was slow too, so a move would not help"
+
+// Candidate is a process that has a role or could take it.
+type Candidate struct {
+	Name  string
+	Delay time.Duration
+	// Obstacle, if not empty, says why the role cannot move to this process, or for the holder why it cannot leave.
+	Obstacle string
+}
+
+// Decision is the result of Handover.Decide. The zero value keeps the role, and has nothing to report.
+type Decision struct {
+	// Successor is the name of the candidate that should get the role, or "".
+	Successor string
+	// Reason is set with Successor, and once for each obstacle that blocks a move. The caller logs it.
+	Reason string
+}
+
+// Handover decides when one process gives up one role. The caller calls Decide while the process has the role
+// and ObserveHolder while it has not, several times per second. The zero value is ready to use.
+type Handover struct {
+	// Backoff is started by the caller once the process has given up the role, or has failed in it.
+	Backoff Backoff
+
+	stopwatch
+	// slowDuration rises while the holder is slower than a candidate, and otherwise falls, so that one sample of
+	// a noisy delay neither starts nor prevents a move.
+	slowDuration time.Duration
+	// predecessorTime is when another holder was last slower than this process.
+	predecessorTime time.Time
+	// decisionTime is when Decide last named a successor. isFaultConfirmed says that this process was still slow
+	// more than a sampleWindow later, without the role.
+	decisionTime     time.Time
+	isFaultConfirmed bool
+	// holdEnd is the time until which this holder stays because the role itself causes its delay.
+	holdEnd          time.Time
+	reportedObstacle string
+}
+
+// ObserveHolder records the delay of the process that has the role, and that of this one.
+func (h *Handover) ObserveHolder(now time.Time, holderDelay, localDelay time.Duration) {
+	h.lastUpdate = now
+	h.resetSlowness()
+	if IsSlower(holderDelay, localDelay) {
+		h.predecessorTime = now
+	}
+	h.isFaultConfirmed = now.Sub(h.decisionTime) > sampleWindow &&
+		(h.isFaultConfirmed || IsSlower(localDelay, holderDelay))
+}
+
+func (h *Handover) resetSlowness() {
+	h.slowDuration, h.holdEnd, h.reportedObstacle = 0, time.Time{}, ""
+}
+
+// HasSlowPredecessor reports whether this process has recently got the role from a slower one.
+func (h *Handover) HasSlowPredecessor(now time.Time) bool {
+	return now.Sub(h.predecessorTime) < minBackoff
+}
+
+// isRoleTheCause reports whether this slow holder recovered as soon as it last handed over, and has the role back
+// from a holder that was slow too. Only a load does that, such as one that fills the holder's link.
+func (h *Handover) isRoleTheCause(now time.Time) bool {
+	return h.Backoff.IsActive(now) && !h.isFaultConfirmed && h.HasSlowPredecessor(now)
+}
+
+// Decide compares holder, which is this process, with the other candidates. It names a successor in each call
+// until the role has moved, so the caller may fail and try again.
+func (h *Handover) Decide(now time.Time, holder Candidate, candidates []Candidate) Decision {
+	elapsed := h.measureElapsed(now)
+	best, isSlow := selectFasterCandidate(holder.Delay, candidates)
+	if !isSlow {
+		if h.slowDuration -= elapsed; h.slowDuration <= 0 {
+			h.resetSlowness()
+		}
+		return Decision{}
+	}
+	if h.slowDuration = min(h.slowDuration+elapsed, handoverDelay); h.slowDuration < handoverDelay {
+		return Decision{}
+	}
+	if h.isRoleTheCause(now) {
+		h.holdEnd = now.Add(maxBackoff)
+	}
+	var obstacle string
+	switch {
+	case holder.Obstacle != "":
+		obstacle = holder.Obstacle
+	case now.Before(h.holdEnd):
+		obstacle = obstacleRoleIsCause
+	case best.Obstacle != "":
+		obstacle = best.Obstacle
+	default:
+		h.decisionTime = now
+		return Decision{Successor: best.Name, Reason: describeDelays(holder, best)}
+	}
+	if obstacle == h.reportedObstacle {
+		return Decision{}
+	}
+	h.reportedObstacle = obstacle
+	return Decision{Reason: describeDelays(holder, best) + ", but " + obstacle}
+}
+
+// selectFasterCandidate returns the fastest of the candidates than which holderDelay is slower. It prefers those
+// without an obstacle.
+func selectFasterCandidate(holderDelay time.Duration, candidates []Candidate) (best Candidate, isFound bool) {
+	for _, candidate := range candidates {
+		isBetter := candidate.Delay < best.Delay
+		if isEligible := candidate.Obstacle == ""; isEligible != (best.Obstacle == "") {
+			isBetter = isEligible
+		}
+		if IsSlower(holderDelay, candidate.Delay) && (!isFound || isBetter) {
+			best, isFound = candidate, true
+		}
+	}
+	return best, isFound
+}
+
+func describeDelays(holder, other Candidate) string {
+	return fmt.Sprintf("the delay of %s is %s, and that of %s is %s",
+		holder.Name, holder.Delay.Round(time.Microsecond), other.Name, other.Delay.Round(time.Microsecond))
+}

@@ -1,0 +1,70 @@
+# One health signal, and one handover
+
+## Problem
+
+The store leader or the sequencer with 50 ms of delay or 2% loss kept its role, and p99 was 0.2 to 1.4 s for as long as
+that lasted. The first remedy judged mean latencies in six packages, with one handover for the leadership and another
+for the lease. A mean includes queueing, so load looked like a fault, and each patch for that hid a real fault:
+
+| Patch | What it broke |
+|---|---|
+| A group made three moves, and then one per minute. | Load and ordinary elections spent them. A leader with 2% loss stayed for 53 s, and nothing was logged. |
+| 24 ms were subtracted while any lane was full. | 2% loss counted as 20 ms, and fills the lanes. |
+| None for unpaced commits. | A flood of 4 KiB commits at 300 Mbit/s changed the epoch 4 times in 15 s. |
+| Only a slow holder got a penalty. | A `--priority 5` node whose batches were dropped renewed quickly, and won the lease back six times in 14 s. |
+
+## The signal
+
+A process's delay is its shortest round trip in the last second, plus 20 ms per percent of packet loss. A fault adds to
+every round trip, and a queue that drains once per second does not.
+
+| Option | Result |
+|---|---|
+| Mean round trip | With each store pinned to one core at twice their capacity, one store's penalty reached 36%. |
+| Shortest round trip | In the same overload every delay was under 1.2 ms, with no penalty. Floods of 30 kB and 4 MiB changed no epoch. The flood of 4 KiB still did, 4 times: it keeps 12 to 15 ms queued at the leader's interface. |
+| **The same, less the wait at the process's own interface** | No epoch change in that flood, at 300 and at 100 Mbit/s. The wait is the bytes that the kernel has queued for the peer (`SO_MEMINFO`) over their rate. |
+| A margin of 25 ms instead | Not built. The queue grows as the link gets slower. |
+| Excuse a process whose own CPU is full | Not built, because the shortest round trip did not need it. |
+| Excuse a process whose bytes wait in TCP | Not built. Delay and loss also make them wait. |
+| The kernel's round trip | Not built. It would miss a process without CPU, and its minimum is over minutes. |
+
+These are single runs of 15 to 20 s on a busy machine. The floods had 1,000 clients with 3,800 bytes, or 100 with larger commits.
+
+Pings do not show loss: at 10 per second and 2%, a link has a late one every 2.5 s. The kernel counts retransmissions and
+segments after a gap on every connection, so `wire.LinkMeter` reads those. At 10 ms per percent, a lossy sequencer had
+21.6 ms against a threshold of 15 ms, which a slower log would have erased, so the charge was doubled.
+
+A sequencer has no peers to ping, so it and its standby time their lease updates. Both go through the same log, which makes
+its queue common to them. The time ends before the serial stage sees the answer, so a busy sequencer is not a slow one.
+Nothing is subtracted there, because the leader's queue delays a holder elsewhere twice and its own standby once.
+
+The old field of the report is left empty, because a store of the previous release would compare its mean with the
+others' minimum and shed all its nodes. Such a store therefore hands over to no upgraded one.
+
+## The handover
+
+`health.Handover` serves both roles. A holder hands over after 2 s at more than twice a candidate's delay plus 10 ms, and
+logs any obstacle once. There is no budget of moves.
+
+- A queue outside the machine, such as a provider's rate limit, can still make every leader slow. A process therefore
+  stays if it recovered as soon as it last handed over, and has the role back from a holder that was slow too. That costs
+  one move per member, and then none for 16 minutes. A time limit for "slow right after taking over" was written first. It
+  blocked real faults that followed each other within 5 s, and missed a load that built up slowly.
+- A node may look healthy without the lease, so it keeps away for 30 s, and twice as long after each repetition. So does
+  one that is stuck on a batch while later renewals commit. Any lost lease was rejected as a reason: one pause or a store's
+  outage would keep the operator's preferred node away.
+- A node in that backoff takes the standby slot only if no other candidate does. It used to take the slot by its rank,
+  and a slow holder then had no successor: three of nine moves off busy game servers took 11 to 22 s.
+
+## Figures
+
+| Fault | Load | Time until the role has moved |
+|---|---|---|
+| 2% loss on the store leader; on a sequencer node | 10,000 tx/s, 20 nodes, at 10 ms per percent | 3.3 s; 3.3 s |
+| A busy game server has the lease | 3,000 tx/s, 12 nodes | 3.2 to 4.6 s in 5 trials, against 2.3 to 2.5 s with the mean |
+
+The shortest round trip shows a fault a second later than the mean did.
+
+Three runs at 60,000 tx/s with 400 nodes were overloaded by their host, and were stopped before they reported times. In each,
+the lossy leader, the lossy sequencer and the busy game server handed over once, and no other handover was logged. The previous
+release also moved its leader in those conditions, twice within 2 s, so they did not reproduce its fault.
