@@ -117,10 +117,17 @@ func (w *warmer) closeReader() {
 // loadPage loads the ranges of a page of a cache list whose reference bit is isAccessed.
 func (w *warmer) loadPage(page []byte, isAccessed bool) error {
 	defer w.closeReader()
+	var start, end []byte
+	// Rows that are loaded between replayed ones split their leaves, which would leave no room for the last pages.
+	defer func() { w.engine.rows.NewSweeper().PackRange(w.ctx, start, end) }()
 	return visitCachePage(page, func(cached *rowcache.CachedRange) error {
 		if cached.IsAccessed != isAccessed {
 			return nil
 		}
+		if end == nil {
+			start = bytes.Clone(cached.Start)
+		}
+		end = append(end[:0], cached.End...)
 		// The range may have got a whole shard since it was listed.
 		return w.loadRange(cached.Start, cached.End, 2*cached.RowCount+maxSiblingRows, isAccessed)
 	})

@@ -58,9 +58,18 @@ func (w *Sweeper) Purge(ctx context.Context, policy EvictionPolicy, minDelete St
 
 // EvictRange evicts the rows without a reference bit that the base has, from the segments that overlap [start, end).
 func (w *Sweeper) EvictRange(ctx context.Context, start, end []byte) {
+	w.sweepRange(ctx, evictUnmarked, start, end)
+}
+
+// PackRange moves the rows of the sparse segments that overlap [start, end) into fewer leaves.
+func (w *Sweeper) PackRange(ctx context.Context, start, end []byte) {
+	w.sweepRange(ctx, EvictTombstones, start, end)
+}
+
+func (w *Sweeper) sweepRange(ctx context.Context, policy EvictionPolicy, start, end []byte) {
 	w.hand = start
 	for wrapCount := w.wrapCount; w.wrapCount == wrapCount && IsBelow(w.hand, end) && ctx.Err() == nil; {
-		w.SweepSegment(evictUnmarked, 0)
+		w.SweepSegment(policy, 0)
 	}
 }
 
