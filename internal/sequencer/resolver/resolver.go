@@ -272,13 +272,6 @@ func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 			sum += *heads.getSlot(hash)
 		}
 	}
-	// Another core has written the decoded entries.
-	for _, it := range items {
-		for index := range it.transaction.Mutations {
-			mutation := &it.transaction.Mutations[index]
-			sum += loadFirstByte(mutation.Key) + loadFirstByte(mutation.Value) + uint64(mutation.ExpireTime)
-		}
-	}
 	r.prefixHeads = r.prefixHeads[:0]
 	for _, it := range items {
 		r.prefixHeads = r.window.prefixes.appendHeads(r.prefixHeads, &it.transaction)
@@ -287,13 +280,6 @@ func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 		sum += *head
 	}
 	r.loadSink += sum
-}
-
-func loadFirstByte(data []byte) uint64 {
-	if len(data) == 0 {
-		return 0
-	}
-	return uint64(data[0])
 }
 
 // loadIDBuckets hashes the IDs of b and loads their buckets, as loadKeyBuckets does.
