@@ -70,6 +70,8 @@ type Reservation struct {
 	index       int
 	state       state
 	isExclusive bool
+	// slot is that in Table.activeWrites.
+	slot int32
 	// isDeferred says that verdict is a request to resend, first issued at deferTime.
 	isDeferred bool
 	// releaseVersion and releaseTime describe the batch with which the verdict was published.
@@ -115,7 +117,8 @@ type Table struct {
 	deadline                             time.Duration
 	attemptDurations                     durationEstimator
 	// released has verdicts for the current batch.
-	released []store.Verdict
+	released    []store.Verdict
+	loadedNodes []*hashNode
 	// Counts accumulates until the caller resets it.
 	Counts Counts
 }
@@ -148,6 +151,27 @@ func (t *Table) Find(attempt *Attempt, now time.Duration) *Reservation {
 		}
 	}
 	return found
+}
+
+// LoadSignatures brings what Find needs for attempts into the CPU cache. The loads are independent, so their cache
+// misses overlap. The result only keeps the compiler from removing them.
+func (t *Table) LoadSignatures(attempts []*Attempt) (sum uint64) {
+	if t.count == 0 {
+		return 0
+	}
+	t.loadedNodes = t.loadedNodes[:0]
+	for _, attempt := range attempts {
+		for _, signature := range attempt.Signatures {
+			t.loadedNodes = append(t.loadedNodes, t.activeSignatures.getChain(signature),
+				t.inactiveSignatures.getChain(signature))
+		}
+	}
+	for _, node := range t.loadedNodes {
+		if node != nil {
+			sum += node.owner.order
+		}
+	}
+	return sum
 }
 
 func (t *Table) findDeferred(attempt *Attempt) *Reservation {
@@ -370,7 +394,6 @@ func (t *Table) advance(r *Reservation, now time.Duration) bool {
 
 // removeEnded requires that no reservation waits for an ended one.
 func (t *Table) removeEnded() {
-	t.activeWrites.compact()
 	count := 0
 	for index, r := range t.all {
 		if t.timers[index].time != NoDeadline {

@@ -160,7 +160,9 @@ func BenchmarkLoss(b *testing.B) {
 
 // newRandomAttempt draws read keys, read ranges and writes over a few keys.
 func newRandomAttempt(random *rand.Rand) *Attempt {
-	drawKey := func() []byte { return fmt.Appendf(nil, "%02d", random.IntN(60)) }
+	// Half of the keys differ only after their keyPrefix.
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%0*d", 2+number/30*16, number) }
+	drawKey := func() []byte { return formatKey(random.IntN(60)) }
 	attempt := &Attempt{Origin: random.Uint64N(4), Transaction: &txn.Transaction{ID: txn.NewID(1e15)}}
 	t := attempt.Transaction
 	for range random.IntN(3) {
@@ -169,8 +171,8 @@ func newRandomAttempt(random *rand.Rand) *Attempt {
 	}
 	for range random.IntN(3) {
 		start := random.IntN(60)
-		keyRange := txn.Range{Start: fmt.Appendf(nil, "%02d", start), End: fmt.Appendf(nil, "%02d", start+random.IntN(6))}
-		if start > 55 {
+		keyRange := txn.Range{Start: formatKey(start), End: formatKey(start + random.IntN(6))}
+		if start == 27 {
 			keyRange.End = nil
 		}
 		t.ReadRanges = append(t.ReadRanges, keyRange)

@@ -116,6 +116,7 @@ type Resolver struct {
 	operandByHash map[uint64]int
 	// loadSink keeps the compiler from removing loads that only warm the CPU cache.
 	loadSink      uint64
+	attempts      []*reservation.Attempt
 	prefixHeads   []*uint64
 	operandHashes []uint64
 }
@@ -272,14 +273,15 @@ func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 			sum += *heads.getSlot(hash)
 		}
 	}
-	r.prefixHeads = r.prefixHeads[:0]
+	r.prefixHeads, r.attempts = r.prefixHeads[:0], r.attempts[:0]
 	for _, it := range items {
 		r.prefixHeads = r.window.prefixes.appendHeads(r.prefixHeads, &it.transaction)
+		r.attempts = append(r.attempts, &it.attempt)
 	}
 	for _, head := range r.prefixHeads {
 		sum += *head
 	}
-	r.loadSink += sum
+	r.loadSink += sum + r.reservations.LoadSignatures(r.attempts)
 }
 
 // loadIDBuckets hashes the IDs of b and loads their buckets, as loadKeyBuckets does.

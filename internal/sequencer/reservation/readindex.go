@@ -1,0 +1,85 @@
+package reservation
+
+import (
+	"slices"
+	"sort"
+)
+
+// readIndex finds the exclusive reservations that read a key.
+type readIndex struct {
+	byHash hashIndex
+	// ranges is in order of start.
+	ranges []readRange
+	// ownerCount is the number of reservations.
+	ownerCount int
+}
+
+type readRange struct {
+	start, end orderedKey
+	// highestEnd is the highest end of this range and the earlier ones.
+	highestEnd orderedKey
+	owner      *Reservation
+}
+
+func (x *readIndex) add(r *Reservation) {
+	x.ownerCount++
+	r.readNodes = make([]hashNode, len(r.readHashes))
+	for index, hash := range r.readHashes {
+		r.readNodes[index] = hashNode{hash: hash, owner: r}
+		x.byHash.add(&r.readNodes[index])
+	}
+	if len(r.readRanges) == 0 {
+		return
+	}
+	for _, keyRange := range r.readRanges {
+		element := readRange{start: newOrderedKey(keyRange.Start), end: getOrderedEnd(keyRange), owner: r}
+		x.ranges = slices.Insert(x.ranges, x.countStartsThrough(&element.start), element)
+	}
+	x.updateHighestEnds()
+}
+
+func (x *readIndex) remove(r *Reservation) {
+	x.ownerCount--
+	for index := range r.readNodes {
+		r.readNodes[index].unlink()
+	}
+	r.readNodes = nil
+	if len(r.readRanges) > 0 {
+		x.ranges = slices.DeleteFunc(x.ranges, func(element readRange) bool { return element.owner == r })
+		x.updateHighestEnds()
+	}
+}
+
+func (x *readIndex) updateHighestEnds() {
+	var highestEnd orderedKey
+	for index := range x.ranges {
+		element := &x.ranges[index]
+		if highestEnd.isBelow(&element.end) {
+			highestEnd = element.end
+		}
+		element.highestEnd = highestEnd
+	}
+}
+
+func (x *readIndex) countStartsThrough(key *orderedKey) int {
+	return sort.Search(len(x.ranges), func(index int) bool { return key.isBelow(&x.ranges[index].start) })
+}
+
+// findReader returns a match that reads a key that attempt writes, or nil.
+func (s *search) findReader(x *readIndex, attempt *Attempt) *Reservation {
+	if r := s.findHashes(&x.byHash, attempt.MutationHashes); r != nil || len(x.ranges) == 0 {
+		return r
+	}
+	for index := range attempt.Transaction.Mutations {
+		key := newOrderedKey(attempt.Transaction.Mutations[index].Key)
+		for count := x.countStartsThrough(&key); count > 0 && key.isBelow(&x.ranges[count-1].highestEnd); count-- {
+			if element := &x.ranges[count-1]; key.isBelow(&element.end) && s.isMatch(element.owner) {
+				return element.owner
+			}
+			if !s.takeStep() {
+				return nil
+			}
+		}
+	}
+	return nil
+}
