@@ -29,9 +29,9 @@ type prefixRule struct {
 	count, byteCount int
 }
 
-// cutPrefix returns nil if key is too short or has too few delimiters.
-func (r prefixRule) cutPrefix(key []byte) []byte {
-	length := 0
+// cutPrefix applies r to key after its first length bytes. It returns nil if key is too short or has too few
+// delimiters.
+func (r prefixRule) cutPrefix(key []byte, length int) []byte {
 	for range r.count {
 		index := bytes.IndexByte(key[length:], r.delimiter)
 		if index < 0 {
@@ -92,6 +92,8 @@ func selectRule(prefix []byte, isWhole bool) prefixRule {
 type prefixChains struct {
 	rule prefixRule
 	stem []byte
+	// remainder is the part of rule that follows stem.
+	remainder prefixRule
 	// heads has two slots per hash: the position and the number of the newest write.
 	heads table
 	// links has, for the most recent numbers, the distances to the previous write of the chain: of the position in
@@ -104,12 +106,25 @@ type prefixChains struct {
 	lastUse uint64
 }
 
+// setStem makes c index the keys with stem from the position windowEnd. The prefix of rule must include stem.
+func (c *prefixChains) setStem(stem []byte, windowEnd uint64) {
+	c.stem, c.coveredFrom, c.remainder = stem, windowEnd, c.rule
+	for _, character := range stem {
+		if c.remainder.count == 0 {
+			c.remainder.byteCount--
+		} else if character == c.rule.delimiter {
+			c.remainder.count--
+		}
+	}
+}
+
 // cutPrefix returns nil if c does not index key.
 func (c *prefixChains) cutPrefix(key []byte) []byte {
-	if !bytes.HasPrefix(key, c.stem) {
+	// Most keys of another family fail without a call.
+	if len(key) < len(c.stem) || (len(c.stem) > 0 && key[0] != c.stem[0]) || !bytes.HasPrefix(key, c.stem) {
 		return nil
 	}
-	return c.rule.cutPrefix(key)
+	return c.remainder.cutPrefix(key, len(c.stem))
 }
 
 func (c *prefixChains) getHead(prefix []byte) (position, number *uint64) {
@@ -236,6 +251,7 @@ func (x *prefixIndex) findWrite(q *query) uint64 {
 
 // addVote indexes rule once it has a lead. shared is the prefix of the range that needs it.
 func (x *prefixIndex) addVote(rule prefixRule, shared []byte, windowEnd uint64) {
+	shared = rule.cutPrefix(shared, 0)
 	switch {
 	case x.candidateCount == 0:
 		x.candidate, x.candidateStem, x.candidateCount = rule, getSharedStem(shared, shared), 1
@@ -250,13 +266,15 @@ func (x *prefixIndex) addVote(rule prefixRule, shared []byte, windowEnd uint64) 
 	x.candidateCount = 0
 	if index := slices.IndexFunc(x.chains, func(c *prefixChains) bool { return c.rule == rule }); index >= 0 {
 		if c := x.chains[index]; !bytes.HasPrefix(x.candidateStem, c.stem) {
-			c.stem, c.coveredFrom = getSharedStem(c.stem, x.candidateStem), windowEnd
+			c.setStem(getSharedStem(c.stem, x.candidateStem), windowEnd)
 		}
 	} else if len(x.chains) < maxPrefixRules {
-		x.chains = append(x.chains, &prefixChains{
-			rule: rule, stem: x.candidateStem, coveredFrom: windowEnd, lastUse: windowEnd,
+		c := &prefixChains{
+			rule: rule, lastUse: windowEnd,
 			heads: allocateTable(max(x.bucketBits-prefixBucketShift, 0) + 1), links: allocateTable(x.bucketBits + 1),
-		})
+		}
+		c.setStem(x.candidateStem, windowEnd)
+		x.chains = append(x.chains, c)
 	}
 }
 
