@@ -19,6 +19,7 @@ The figures are upper bounds from the limits of the API, for one batch.
 | Verdicts that repeat an outcome | 2,048 copies of 4 MiB | 8 MiB |
 | Range reads without a prefix index | A sort of the whole window, 13 million writes, and 10,000 searches in each of its 200 runs per entry | 4 million steps, and 2,048 per entry |
 | Keys against range deletes | Each of 60,000 keys in 200 runs | The window has at most 262,144 range deletes, which is 4 runs |
+| Reservations | Each loser against 256 footprints of 1,024 writes | Indexed, with 256 steps per search ([serial stage](serial-stage.md)) |
 | Entries that waited 4 s | Prefetched, then aborted | Aborted without a read |
 | Deadlines | 8,192 per page, and no batch waits for them | Unchanged |
 | Replay and rewind | Linear in the entries of 8 MiB per partition, and ended after 200 ms in a takeover | Unchanged |

@@ -1,0 +1,43 @@
+# The serial stage
+
+## Problem
+
+The target is 3 µs per entry with any mix of point reads, ranges and adds and up to 30% conflicts. A cluster needed 4.6 µs without contention, and 28 µs with range reads and conflicts. `BenchmarkResolve` showed 1 µs, because it has no retries, decodes on the same core, and leaves out the calls to the store.
+
+`BenchmarkSerialStage` times `Machine.Step` with clients that retry, 60 entries per batch, and decoding on another thread. Its first version let callers retry without end: the hottest player's retries then made 64 to 91% of all entries conflicts. They now stop after 8 attempts.
+
+## Roofline
+
+The stage is bound by cache misses, not by instructions. A `trade` entry touches about 48 lines that are not in its core's cache: 13 hash buckets, one bucket of IDs, about 28 lines that the decoder's core wrote, and 6 of the log. At an estimated 120 ns each that is 5.8 µs in sequence and 0.6 µs with ten in flight. Its instructions take about 0.9 µs (`BenchmarkResolve`). So the floor is 1 to 1.5 µs, and each miss that depends on the one before adds a tenth to it. The VM has no hardware counters, so these are counts from the code and not measurements.
+
+## Changes
+
+Nanoseconds per entry at 60,000 entries per second, as the median and range of three alternating runs on a 32-core AMD EPYC VM. Five cases ran side by side. The cases with conflicts have 28 to 29%. The same binary varied by up to 40% between series, so only rows of one series compare.
+
+| Series | Code | `points` | With conflicts | `game` | With conflicts | `mixed` with conflicts |
+|---|---|---|---|---|---|---|
+| 1 | Before | 1,708 (1,522-1,714) | 3,794 (3,232-4,061) | 3,197 (3,115-3,419) | 6,454 (6,151-6,732) | 11,018 (9,294-12,012) |
+| 1 | Indexed reservations | 1,476 (1,451-1,694) | 2,883 (2,306-3,009) | 3,631 (3,497-3,796) | 3,925 (3,625-4,266) | 6,883 (6,661-7,661) |
+| 2 | The same | 1,896 (1,786-2,055) | 3,639 (2,603-3,672) | 3,754 (3,609-4,225) | 4,078 (3,989-4,680) | 7,161 (6,255-8,606) |
+| 2 | Prefix chains | 1,552 (1,516-1,733) | 3,010 (2,527-3,324) | 2,977 (2,655-3,220) | 3,812 (3,388-4,399) | 5,254 (4,762-6,051) |
+| 2 | Operands in groups | 1,526 (1,458-1,872) | 2,721 (2,550-2,830) | 1,801 (1,712-2,051) | 3,540 (3,468-3,616) | 5,372 (4,853-5,656) |
+| 2 | A reservation in one page | 1,734 (1,628-1,883) | 2,522 (2,391-2,754) | 2,036 (2,002-2,161) | 3,290 (3,174-3,562) | 4,587 (4,068-5,125) |
+| 2 | Decoded mutations in groups, not kept | 1,672 (1,671-1,689) | 2,570 (2,037-3,067) | 1,955 (1,564-2,163) | 4,290 (3,013-4,434) | 4,935 (3,834-5,469) |
+
+The rows "Prefix chains" and "Operands in groups" are the code of the last row with the later changes switched off, so their reservations allocate their keys anew for each loss.
+
+| Change | What it does |
+|---|---|
+| Indexed reservations | Hash chains for signatures, writes and exclusive reads; sorted arrays for ranges; one array of timers in place of a visit to each reservation; signatures computed while decoding. Each search stops after 256 rejected elements, so no entry can make it long. |
+| Prefix chains | The prefix index stored each prefix as a record, and a lookup walked old records. It now links window positions, and stops at the read version. A range that is no whole prefix, such as neighbors in a ranking, walks its chain and votes for a longer prefix, where it used to make the window sort every write. |
+| Operands in groups | The chains of all adds of a batch are loaded level by level. A committed add is not cached, and an add that no earlier mutation of its transaction can affect copies nothing. |
+| A reservation in one page | Slabs with inline keys, in place of five allocations. |
+| Inline key prefixes | Searches by range compare 16 bytes in the array. The sorted writes have no pointers, and are merged once per batch. |
+| Cut after the stem | A prefix rule skips the bytes that all its keys share. |
+| Stages for commits and verdicts | In a profile of a store, `Log.Commit` took half of the holder's serial stage, because the leader checks each add and runs Raft in the caller's goroutine. Commits and the writes of verdicts now each have a goroutine. The benchmark has neither call. |
+
+## Not built
+
+- Resolving on several cores by key range. A transaction spans ranges, and each deferral depends on the losers before it.
+- Building the write filter on another core. It is 2 to 3% of the stage.
+- A B-tree for the writes of active reservations. It pays a search for each insertion and removal, also in workloads without ranges.
