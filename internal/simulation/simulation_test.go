@@ -180,6 +180,8 @@ var failedRuns = []run{
 	{seed: 1, layout: "automatic", faults: "split-after-merge,crash,disk-loss,replace-store"},
 	// 'upgrade finalize' failed while the sequencer ran on a store.
 	{seed: 12, layout: "upgraded", faults: "finalize-upgrade"},
+	// A corrupt engine repeated a compaction without delay, so simulated time stopped.
+	{seed: 114, layout: "large-sharded", faults: "file-damage,partition-from-stores"},
 }
 
 func TestSeedsThatHaveFailed(t *testing.T) {

@@ -80,6 +80,7 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	// block is large. Readers of one block take turns, and Close waits for all of them. So once the
 	// engine is known to be corrupt, it reads no table file.
 	if first := f.engine.corruption.Load(); first != nil {
+		time.Sleep(refusalDelay)
 		return 0, *first
 	}
 	if f.isRandom {

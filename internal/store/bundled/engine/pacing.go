@@ -38,6 +38,8 @@ const (
 	writeBufferBytes = 128 << 10
 	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
 	writeErrorDelay = 200 * time.Millisecond
+	// refusalDelay does the same for the compactions that the engine refuses. Open and Close wait for those.
+	refusalDelay = time.Millisecond
 )
 
 // errOpening ends a compaction that has started during pebble.Open, which would wait for it, for up to 20 s. Pebble
@@ -58,6 +60,7 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		return f.createMetadataFile(name, category)
 	}
 	if f.engine.isOpening.Load() {
+		time.Sleep(refusalDelay)
 		return nil, errOpening
 	}
 	file, err := f.FS.Create(name, category)
