@@ -19,7 +19,7 @@ func TestDataLargerThanMemory(t *testing.T) {
 		{binary: binary, seed: *firstSeed, layout: "large", faults: faults},
 		{binary: binary, seed: *firstSeed, layout: "large", faults: "foreign-cache-list,damaged-cache-list,delay-shared-rows"},
 		{binary: binary, seed: *firstSeed, layout: "large-sharded", faults: faults + ",split-and-move"},
-		{binary: binary, seed: *firstSeed, layout: "large-sharded", faults: "foreign-cache-list,split-and-move"},
+		{binary: binary, seed: *firstSeed, layout: "large-sharded", faults: "foreign-cache-list,split-and-move,replace-store"},
 	})
 	for name := range overlay.CachePaths {
 		require.Positive(t, total.PathCounts[name], "count of path %q", name)
