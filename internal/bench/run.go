@@ -135,13 +135,14 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	r.logf("starting %d %s processes, GOMAXPROCS %d, seed %d", end-first, role, procs, options.Workload.Seed)
 	workerCount := 0
 	r.workerPool, err = loadgen.StartWorkerPool(ctx, loadgen.WorkerPoolOptions{
-		Command:      []string{binary, WorkerCommand},
-		Role:         role,
-		Environment:  []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
-		WorkerCount:  end - first,
-		FirstNumber:  options.SequencerNodeCount + first + 1,
-		LogDirectory: r.getLogDirectory(),
-		Seed:         options.Workload.Seed,
+		Command:        []string{binary, WorkerCommand},
+		Role:           role,
+		Environment:    []string{"GOMAXPROCS=" + strconv.Itoa(procs)},
+		WorkerCount:    end - first,
+		NodesPerWorker: options.NodesPerProcess,
+		FirstNumber:    options.SequencerNodeCount + first + 1,
+		LogDirectory:   r.getLogDirectory(),
+		Seed:           options.Workload.Seed,
 		Configure: func(worker *loadgen.Worker) {
 			config := workerConfig{
 				Connection: options.Connection, Workload: options.Workload, WatchCount: options.WatchCount,

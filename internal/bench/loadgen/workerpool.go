@@ -35,6 +35,8 @@ type WorkerPoolOptions struct {
 	// Environment has NAME=VALUE entries that are added to each worker's environment.
 	Environment []string
 	WorkerCount int
+	// NodesPerWorker, if above 1, multiplies the limit of the transactions in flight in each worker.
+	NodesPerWorker int
 	// Workers are named Role-N, by default node-N, with N from FirstNumber. Pools with disjoint numbers
 	// and the same Seed draw independent transactions.
 	Role         devcluster.Role
@@ -66,8 +68,9 @@ type WorkerPool struct {
 func StartWorkerPool(ctx context.Context, options WorkerPoolOptions) (*WorkerPool, error) {
 	collectContext, stopCollecting := context.WithCancel(context.Background())
 	workerPool := &WorkerPool{
-		options:        options,
-		ledgerCapacity: min(max(workerPoolRecordCount/options.WorkerCount, minLedgerCapacity), maxLedgerCapacity),
+		options: options,
+		ledgerCapacity: min(max(workerPoolRecordCount/options.WorkerCount, minLedgerCapacity),
+			maxLedgerCapacity*max(options.NodesPerWorker, 1)),
 		stopCollecting: stopCollecting,
 		random:         rand.New(rand.NewPCG(options.Seed, uint64(options.FirstNumber))),
 	}
