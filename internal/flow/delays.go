@@ -55,8 +55,9 @@ var resources = [resourceCount]struct {
 	Tables:     {"tables", 40 * time.Millisecond},
 	ClusterCPU: {"cluster_cpu", 25 * time.Millisecond},
 	// The load of a single busy store is mostly not that of its own nodes, and they can leave it.
-	StoreCPU:   {"store_cpu", 100 * time.Millisecond},
-	NodeCPU:    {"node_cpu", 25 * time.Millisecond},
+	StoreCPU: {"store_cpu", 100 * time.Millisecond},
+	// A request waits for the CPU about three times.
+	NodeCPU:    {"node_cpu", 5 * time.Millisecond},
 	Unreported: {"unreported", 1500 * time.Millisecond},
 }
 

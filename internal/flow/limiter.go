@@ -178,8 +178,8 @@ func (l *Limiter) getDelays(class sizeClass) Delays {
 	if class == classSmall {
 		delays[BulkLog] = 0
 	}
-	// No queue is longer than the latency, so a fast node needs no probe.
-	if l.windows[class].getLatency() > resources[NodeCPU].target/2 {
+	// No queue is longer than the latency, and a request waits several times, so a fast node needs no probe.
+	if l.windows[class].getLatency() > 2*resources[NodeCPU].target {
 		delays[NodeCPU] = l.cpu.GetDelay()
 		l.cpu.StartProbe()
 	}

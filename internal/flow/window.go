@@ -14,6 +14,9 @@ const (
 	// fairShareBytes is the limit at which a window accepts twice the target delay. So the nodes with the largest
 	// windows yield first.
 	fairShareBytes = minWindowBytes / 2
+	// cpuShareBytes replaces it for NodeCPU. Fewer requests take too little CPU to cause a delay, which is then
+	// that of the program's other work.
+	cpuShareBytes = 128 * requestBytes
 	// feedbackDelay is twice the age of a report when it takes effect. A faster correction would oscillate.
 	feedbackDelay = 6 * Interval
 	// minLateCount is the number of consecutive late answers that shows an unreported queue. Fewer may all have
@@ -82,6 +85,18 @@ func (w *window) getLatency() time.Duration {
 	return time.Duration(w.squareSum / w.latencySum * float64(time.Second))
 }
 
+// getTarget returns the delay at resource that this window accepts.
+func (w *window) getTarget(resource Resource) time.Duration {
+	target, shareBytes := resources[resource].target, fairShareBytes
+	switch resource {
+	case NodeCPU:
+		shareBytes = cpuShareBytes
+	case Unreported:
+		shareBytes = 0
+	}
+	return target + target*time.Duration(shareBytes)/time.Duration(w.limitBytes)
+}
+
 func (w *window) isAdjustmentDue(now time.Duration) bool { return now-w.lastAdjustment >= Interval }
 
 // adjust moves the limit toward the one at which the most congested resource has its target delay. Only an answer
@@ -93,10 +108,8 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 	// windows. change is the relative change that reaches the target.
 	change, headroom, bottleneck := 1.0, 1.0, Unreported
 	for index, delay := range delays {
-		resource, target := Resource(index), resources[index].target
-		if resource != Unreported {
-			target += time.Duration(float64(target) * fairShareBytes / float64(w.limitBytes))
-		}
+		resource := Resource(index)
+		target := w.getTarget(resource)
 		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply.
 		if resource != Unreported && resource != Apply {
 			delay = min(delay, latency)
