@@ -69,6 +69,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Deletes: trims that leaked, and queues that scanned their tombstones](deletes.md)
 - [Outcomes that expire by dropping tables](outcome-tables.md)
 - [Pebble's settings at 500 GB](storage-at-scale.md)
+- [One disk read per cold player and cluster](cold-reads.md)
+- [Stores that start warm](warm-starts.md)
 - [Repair of damaged storage](storage-repair.md)
 
 ## History and backup
