@@ -1,12 +1,13 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// sampleWindow is the period of which a Meter keeps the shortest round trip.
+	// sampleWindow is the period of which a Meter keeps the round trips.
 	sampleWindow = time.Second
 	// maxRoundTrip caps a sample. Longer ones differ by the queues that they met, such as that of a slow disk.
 	maxRoundTrip = 100 * time.Millisecond
@@ -35,7 +36,7 @@ type sample struct {
 
 // Meter measures the delay of one path. The zero value has no samples.
 type Meter struct {
-	// samples is in ascending order of both time and round trip, so the first is the shortest.
+	// samples has those of the last sampleWindow, from the shortest round trip to the longest.
 	samples   []sample
 	lossDelay time.Duration
 }
@@ -43,19 +44,24 @@ type Meter struct {
 // AddSample records a round trip that ended at now, and the share of the path's recent packets that were lost.
 func (m *Meter) AddSample(now time.Time, roundTrip time.Duration, lossRate float64) {
 	roundTrip = min(max(roundTrip, time.Microsecond), maxRoundTrip)
-	m.samples = slices.DeleteFunc(m.samples, func(old sample) bool {
-		return old.roundTrip >= roundTrip || now.Sub(old.time) >= sampleWindow
-	})
+	m.samples = slices.DeleteFunc(m.samples, func(old sample) bool { return now.Sub(old.time) >= sampleWindow })
 	m.samples = append(m.samples, sample{time: now, roundTrip: roundTrip})
+	slices.SortFunc(m.samples, func(left, right sample) int { return cmp.Compare(left.roundTrip, right.roundTrip) })
 	m.lossDelay = time.Duration(min(lossRate, maxLossRate) * float64(totalLossDelay))
 }
 
 // GetDelay returns the delay as of the last sample, or zero before the first.
-func (m *Meter) GetDelay() time.Duration {
+func (m *Meter) GetDelay() time.Duration { return m.getDelayAt(0) }
+
+// GetMedianDelay is GetDelay for the median round trip, so it includes lasting queues. A candidate that is
+// compared by it does not look faster than the holder because one of its round trips passed between two stalls.
+func (m *Meter) GetMedianDelay() time.Duration { return m.getDelayAt((len(m.samples) - 1) / 2) }
+
+func (m *Meter) getDelayAt(index int) time.Duration {
 	if len(m.samples) == 0 {
 		return 0
 	}
-	return m.samples[0].roundTrip + m.lossDelay
+	return m.samples[index].roundTrip + m.lossDelay
 }
 
 // GetLowerMedian sorts delays, and returns the median of those that are not zero, or zero. Of two it returns the

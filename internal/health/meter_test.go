@@ -27,6 +27,7 @@ func TestMeterExcludesQueueing(t *testing.T) {
 	for range 5 {
 		addSamples(1, fastDelay, 0)
 		require.Equal(t, fastDelay, addSamples(9, 80*time.Millisecond, 0), "one round trip in ten meets no queue")
+		require.Equal(t, 80*time.Millisecond, meter.GetMedianDelay())
 	}
 	require.Equal(t, slowDelay, addSamples(10, slowDelay, 0))
 	require.Equal(t, maxRoundTrip, addSamples(10, time.Minute, 0))

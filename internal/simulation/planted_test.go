@@ -127,7 +127,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "queueing-counts-as-delay", directory: "internal/health",
-		original: "return old.roundTrip >= roundTrip ||", replacement: "return true ||",
+		original: "return m.getDelayAt(0)", replacement: "return m.getDelayAt(len(m.samples) - 1)",
 		layout: "three", faults: "queue-at-store-leader", expected: `progress: a role has moved`,
 	},
 	{

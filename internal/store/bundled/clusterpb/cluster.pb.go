@@ -1236,6 +1236,8 @@ type Report struct {
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Median of the delays to the peers, which exclude queueing, in microseconds. Set from protocol version 5.
 	Delay int64 `protobuf:"varint,35,opt,name=delay,proto3" json:"delay,omitempty"`
+	// The same for the median round trip of each peer, which includes queueing.
+	MedianDelay int64 `protobuf:"varint,36,opt,name=median_delay,json=medianDelay,proto3" json:"median_delay,omitempty"`
 	// From 0 to 100. It grows while delay exceeds that of the other processes.
 	Penalty uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
 	// Absent unless the copies in extents lack something.
@@ -1438,6 +1440,13 @@ func (x *Report) GetLatency() int64 {
 func (x *Report) GetDelay() int64 {
 	if x != nil {
 		return x.Delay
+	}
+	return 0
+}
+
+func (x *Report) GetMedianDelay() int64 {
+	if x != nil {
+		return x.MedianDelay
 	}
 	return 0
 }
@@ -2886,7 +2895,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xed\t\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\x90\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2912,7 +2922,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vmax_version\x18\x11 \x01(\rR\n" +
 	"maxVersion\x12\x18\n" +
 	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x14\n" +
-	"\x05delay\x18# \x01(\x03R\x05delay\x12\x18\n" +
+	"\x05delay\x18# \x01(\x03R\x05delay\x12!\n" +
+	"\fmedian_delay\x18$ \x01(\x03R\vmedianDelay\x12\x18\n" +
 	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +

@@ -403,6 +403,7 @@ func (m *Report) CloneVT() *Report {
 	r.MaxVersion = m.MaxVersion
 	r.Latency = m.Latency
 	r.Delay = m.Delay
+	r.MedianDelay = m.MedianDelay
 	r.Penalty = m.Penalty
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
@@ -1600,6 +1601,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Delay != that.Delay {
+		return false
+	}
+	if this.MedianDelay != that.MedianDelay {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
@@ -3486,6 +3490,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MedianDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MedianDelay))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Delay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Delay))
 		i--
@@ -5325,6 +5336,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Delay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Delay))
+	}
+	if m.MedianDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MedianDelay))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -8732,6 +8746,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianDelay", wireType)
+			}
+			m.MedianDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MedianDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14709,6 +14742,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Delay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianDelay", wireType)
+			}
+			m.MedianDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MedianDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -38,6 +38,11 @@ func GetDelay(report *clusterpb.Report) time.Duration {
 	return time.Duration(max(report.GetDelay(), report.GetLatency())) * time.Microsecond
 }
 
+// GetMedianDelay is GetDelay with queueing.
+func GetMedianDelay(report *clusterpb.Report) time.Duration {
+	return max(GetDelay(report), time.Duration(report.GetMedianDelay())*time.Microsecond)
+}
+
 // GetCoalescingInterval returns the time for which messages to p wait for others to share their packet.
 func (p *Peer) GetCoalescingInterval() time.Duration {
 	if roundTrip := p.GetRoundTrip(); roundTrip >= minCoalescingInterval {
@@ -54,6 +59,7 @@ func (p *Peer) sendPing(link *wire.Caller, meter *health.Meter, stats wire.LinkS
 		if now := time.Now(); err == nil {
 			meter.AddSample(now, now.Sub(start)-stats.SendQueueDelay, stats.LossRate)
 			p.delay.Store(int64(meter.GetDelay()))
+			p.medianDelay.Store(int64(meter.GetMedianDelay()))
 		}
 	})
 	link.Flush()
@@ -63,15 +69,17 @@ func (p *Peer) sendPing(link *wire.Caller, meter *health.Meter, stats wire.LinkS
 // goroutine of BuildView calls it.
 func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	view := t.GetView()
-	var linkDelays []time.Duration
+	var linkDelays, medianDelays []time.Duration
 	stores := []health.Store{{}}
 	for name, p := range view.Peers {
 		if view.IsLive(name) {
 			linkDelays = append(linkDelays, time.Duration(p.delay.Load()))
+			medianDelays = append(medianDelays, time.Duration(p.medianDelay.Load()))
 			stores = append(stores, describeStore(view.Topology, view.Reports[name]))
 		}
 	}
 	report.Delay = health.GetLowerMedian(linkDelays).Microseconds()
+	report.MedianDelay = health.GetLowerMedian(medianDelays).Microseconds()
 	stores[0] = describeStore(view.Topology, report)
 	report.Penalty = t.penalty.Update(now, stores)
 	delayGauge.Set(GetDelay(report).Seconds())

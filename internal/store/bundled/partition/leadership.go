@@ -29,9 +29,10 @@ func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
 	return &leaderPolicy{partition: partition, returnTime: now.Add(leaderReturnDelay)}
 }
 
-// describeCandidate accepts a nil report, which has no delay.
+// describeCandidate accepts a nil report, which has no delay. A successor must be faster in most of its round
+// trips than the leader is in its best.
 func describeCandidate(report *clusterpb.Report) health.Candidate {
-	candidate := health.Candidate{Name: report.GetName(), Delay: membership.GetDelay(report)}
+	candidate := health.Candidate{Name: report.GetName(), Delay: membership.GetMedianDelay(report)}
 	switch {
 	case !membership.IsReady(report):
 		candidate.Obstacle = "that store is not ready"
@@ -69,7 +70,9 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 	if p.isHandoverDue = decision.Successor != ""; decision.Reason != "" {
 		return decision
 	}
-	return p.selectFirstMember(local, members[0], now)
+	first := members[0]
+	first.Delay = membership.GetDelay(view.Reports[first.Name])
+	return p.selectFirstMember(local, first, now)
 }
 
 // selectFirstMember spreads the leaders of the queue partitions, which carry the most bytes, over the processes.

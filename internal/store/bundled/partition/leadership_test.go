@@ -89,6 +89,13 @@ func TestLeadershipStaysWithoutClearlyFasterMember(t *testing.T) {
 	require.Zero(t, c.runFor(time.Minute, nil))
 }
 
+func TestLeadershipStaysIfOnlySomeRoundTripsOfAMemberAreFaster(t *testing.T) {
+	c := newPolicyCluster(0)
+	c.setDelay("a", slowDelay)
+	c.reports["b"].MedianDelay, c.reports["c"].MedianDelay = slowDelay.Microseconds(), slowDelay.Microseconds()
+	require.Zero(t, c.runFor(time.Minute, nil))
+}
+
 func TestPenaltyMovesNoLeadership(t *testing.T) {
 	c := newPolicyCluster(0)
 	c.reports["a"].Penalty = health.MaxPenalty
