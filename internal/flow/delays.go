@@ -33,7 +33,7 @@ const (
 	// ClusterCPU is the scheduling delay of the median store, and StoreCPU that of the node's store.
 	ClusterCPU
 	StoreCPU
-	// NodeCPU is the scheduling delay of the node's process.
+	// NodeCPU is the sum of a request's scheduling delays in the node's process.
 	NodeCPU
 	// Unreported is any other queue, which shows only in answers that approach the timeout of a call.
 	Unreported
@@ -55,9 +55,8 @@ var resources = [resourceCount]struct {
 	Tables:     {"tables", 40 * time.Millisecond},
 	ClusterCPU: {"cluster_cpu", 25 * time.Millisecond},
 	// The load of a single busy store is mostly not that of its own nodes, and they can leave it.
-	StoreCPU: {"store_cpu", 100 * time.Millisecond},
-	// A request waits for the CPU about three times.
-	NodeCPU:    {"node_cpu", 5 * time.Millisecond},
+	StoreCPU:   {"store_cpu", 100 * time.Millisecond},
+	NodeCPU:    {"node_cpu", 15 * time.Millisecond},
 	Unreported: {"unreported", 1500 * time.Millisecond},
 }
 

@@ -13,6 +13,9 @@ import (
 // largeWindowBytes is the fixed limit for requests above lane.MaxSmallBytes, which wait for the slots of a store.
 const largeWindowBytes = 16 << 20
 
+// cpuWaitCount is how often a request waits for the node's CPU: to be sent, to be received and to be returned.
+const cpuWaitCount = 3
+
 // sizeClass selects the window of a request. A store may delay the larger classes while smaller requests pass.
 type sizeClass int
 
@@ -178,9 +181,9 @@ func (l *Limiter) getDelays(class sizeClass) Delays {
 	if class == classSmall {
 		delays[BulkLog] = 0
 	}
-	// No queue is longer than the latency, and a request waits several times, so a fast node needs no probe.
-	if l.windows[class].getLatency() > 2*resources[NodeCPU].target {
-		delays[NodeCPU] = l.cpu.GetDelay()
+	// No queue is longer than the latency, so a fast node needs no probe.
+	if l.windows[class].getLatency() > resources[NodeCPU].target {
+		delays[NodeCPU] = cpuWaitCount * l.cpu.GetDelay()
 		l.cpu.StartProbe()
 	}
 	return delays
