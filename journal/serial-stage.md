@@ -12,7 +12,7 @@ The stage is bound by cache misses, not by instructions. A `trade` entry touches
 
 ## Changes
 
-Nanoseconds per entry at 60,000 entries per second, as the median and range of three alternating runs on a 32-core AMD EPYC VM. Five cases ran side by side. The cases with conflicts have 28 to 29%. The same binary varied by up to 40% between series, so only rows of one series compare.
+Nanoseconds per entry at 60,000 entries per second, as the median and range of three alternating runs (five in series 3) on a 32-core AMD EPYC VM. Five cases ran side by side. The cases with conflicts have 28 to 29%. The same binary varied by up to 40% between series, so only rows of one series compare.
 
 | Series | Code | `points` | With conflicts | `game` | With conflicts | `mixed` with conflicts |
 |---|---|---|---|---|---|---|
@@ -23,8 +23,15 @@ Nanoseconds per entry at 60,000 entries per second, as the median and range of t
 | 2 | Operands in groups | 1,526 (1,458-1,872) | 2,721 (2,550-2,830) | 1,801 (1,712-2,051) | 3,540 (3,468-3,616) | 5,372 (4,853-5,656) |
 | 2 | A reservation in one page | 1,734 (1,628-1,883) | 2,522 (2,391-2,754) | 2,036 (2,002-2,161) | 3,290 (3,174-3,562) | 4,587 (4,068-5,125) |
 | 2 | Decoded mutations in groups, not kept | 1,672 (1,671-1,689) | 2,570 (2,037-3,067) | 1,955 (1,564-2,163) | 4,290 (3,013-4,434) | 4,935 (3,834-5,469) |
+| 3 | A reservation in one page | 1,510 (1,333-1,768) | 2,195 (1,972-3,210) | 1,737 (1,646-2,598) | 3,282 (2,775-4,247) | 4,361 (4,243-5,424) |
+| 3 | Inline key prefixes | 1,467 (1,315-1,746) | 2,410 (2,123-2,922) | 1,872 (1,688-2,165) | 3,216 (3,134-3,662) | 4,342 (3,890-4,953) |
+| 3 | Cut after the stem | 1,454 (1,427-1,662) | 2,253 (2,212-3,164) | 1,796 (1,700-2,128) | 3,196 (2,851-4,061) | 4,005 (3,798-4,290) |
 
-The rows "Prefix chains" and "Operands in groups" are the code of the last row with the later changes switched off, so their reservations allocate their keys anew for each loss.
+The rows "Prefix chains" and "Operands in groups" are the code at the end of series 2 with the later changes switched off, so their reservations allocate their keys anew for each loss.
+
+The guess was that the last two changes would gain a fifth, because their functions had that share of the profile. Each is within the noise, and together they gain 8% on `mixed`. Probably the cache misses of those functions moved to the next one that touches the same keys.
+
+At 300,000 entries per second a batch has 300, and the last row takes 2,652 (2,140-3,240) for `game` and 3,209 (3,023-4,339) for `mixed`, both with conflicts.
 
 | Change | What it does |
 |---|---|
@@ -35,6 +42,21 @@ The rows "Prefix chains" and "Operands in groups" are the code of the last row w
 | Inline key prefixes | Searches by range compare 16 bytes in the array. The sorted writes have no pointers, and are merged once per batch. |
 | Cut after the stem | A prefix rule skips the bytes that all its keys share. |
 | Stages for commits and verdicts | In a profile of a store, `Log.Commit` took half of the holder's serial stage, because the leader checks each add and runs Raft in the caller's goroutine. Commits and the writes of verdicts now each have a goroutine. The benchmark has neither call. |
+
+## In a cluster
+
+`seqkv bench --workload guild --players 300000 --nodes 16 --rate 60000 --duration 8s --profile-dir D` on the same kind of VM, four alternating runs. It has 1.4 to 2% conflicts and about 60 entries per batch.
+
+| Commits and verdicts | Holder's goroutine, CPU µs per entry | Busy seconds of holder and standby | p50 ms | Stores, CPU µs per transaction |
+|---|---|---|---|---|
+| In the serial stage | 7.2 (6.9-7.5) | 5.77 (5.32-5.81) | 7.0 (6.9-9.8) | 184 (171-185) |
+| In their own stages | 4.3 (4.2-4.4) | 2.45 (2.44-2.76) | 7.0 (6.9-8.6) | 184 (179-184) |
+
+The first figure is from the profile, and includes the goroutine's waits and wake-ups. `Resolve` is 2.4 to 3.0 µs of it. The two new stages together take 3.4 µs.
+
+## What is missed
+
+The target is met for point reads with conflicts, and for ranges and adds without them. With both it is missed by up to a third at 60 entries per batch, and in the cluster by 1.3 µs. The profile is now flat: the group loads are 18% and the reservations about a third, and no function has more than 7% by itself. The next step would be a decoded entry in one block of a few lines, since most of its 28 lines are the 120 bytes of each mutation and the headers of slices.
 
 ## Not built
 
