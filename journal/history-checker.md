@@ -292,3 +292,51 @@ lost power meanwhile; commits resumed when that one returned, without the first.
 
 The runs of 98013b1 had every layout, variant and transport. 8d2567f differs from it only in the PostgreSQL gateway.
 No history that was completed broke a rule.
+
+## Data larger than memory
+
+Stores now share the rows that they load, start from a saved cache list, skip tables by prefix filters, and answer a
+frame's misses in a second reply. The simulation never evicted a row, and the layout `large` forwarded no read.
+
+| Option | Result |
+|---|---|
+| Real processes with 450 MB of rows | Kept as `large-sharded`. A run takes 87 s on a loaded machine, and reaches about 5,000 misses after its last restart. |
+| The simulation with 256 to 512 KiB of storage memory and about 1 MB of rows | Chosen for the planted bugs. Four seeds load 72,000 ranges, share 93,000 and answer 1,500 misses in a second reply, in 40 s. |
+
+The overlay counts seven paths, and `TestDataLargerThanMemory` fails if its runs miss one. A simulated link that is slow
+enough for a shared row to outlast a checkpoint would time out first, so `delay-shared-rows` delays the frame inside the
+receiver.
+
+| Planted bug | Found |
+|---|---|
+| Shared rows are cached although their batch precedes the base. | Seed 1 |
+| A range that the cache list calls empty is cached without a read. | Seed 1 |
+| The prefix filter omits deletes; it omits keys that end in `5`. | Seed 1, both |
+| The second reply has its results in reverse order. | Seed 1 |
+| A load is cached although the base has advanced since. | Not in 92 seeds. A checkpoint and an eviction must fall between the read and the insertion. `TestSlowLoadDoesNotCacheOverwrittenRow` forces that. |
+| Shared rows are cached whether or not the copy is exact. | Not in 28 seeds. By reading, an import refuses them, and deletes those that came before it. |
+
+The last two are not in the list of planted bugs. Reading found no way to a stale or foreign row.
+
+| Symptom | Cause | State |
+|---|---|---|
+| Simulated time stopped in `large-sharded` with seed 114. | A corrupt engine refuses every read of a table, and Pebble repeats a failed compaction of level 0 at once. That was a busy loop until the engine had closed. Only this layout had a deep enough level 0. | Fixed by a delay of 1 ms. With it the same run passed. |
+| A killed store of `large-sharded` was not ready after 45 s, at a load average of up to 200. | Automatic placement had split the four shards into 27. The short log no longer had the store's checkpoint, so it was rebuilt, and most shards of 8 to 28 MB took about 5 s each. An import that writes tables ends only when the base has them. | The layout places manually, as was intended. The wait per shard remains. That history of 86,930 calls had no violation. |
+
+| Commit | Layouts | Calls | Result |
+|---|---|---|---|
+| ced5140 | Simulation, `large` and `large-sharded`, seeds 100 to 129 of each | 1,741,005 | The busy loop |
+| ced5140 | `sharded+demotion` and `sharded+blobs+demotion`, `-fault-seed` 2301, 146 faults | 387,816 | Passed |
+
+### Tests that changed after b5e2587
+
+| Change | As strict? |
+|---|---|
+| Under faults, a transaction that needs a prefetch may be aborted after 1 s instead of 3.5 s. | No. It follows the sequencer's new timeout. Without faults the old limit holds. |
+| Deadlines are compared with the commit time less the reported lag of the expiry clock. | Yes: that is the value that commit times had before. `commit-time` checks both clocks. A commit without an event gets the larger lag of its neighbours. |
+| The simulated layouts `three` and `five` and the variant `demotion` set `--rebuild-delay 3s`. | Yes. That is the former delay, and the other layouts have the default. |
+| `TestRollbackJustAfterDemotion` cuts the member off from both peers. | Yes. The new rule needs that, and the planted bugs must still fail it. |
+| `TestFreshReadOmitsExpiredKeys`, `TestRollbackJustAfterPromotion`, `TestGapStartsNewBase` | Stricter: no exemption for slow reads, eight seeds, and a truncation that lasts. |
+| The export across snapshots sets `AllowInconsistent`. | Yes. That is the former behaviour. |
+| `TestImportedCopyGetsReadsGradually`, `TestLeaderTimeoutFollowsTheRateOfAppends`, `TestStaleViewsDoNotRaiseTheTargetForGood` and the tests of protocol version 3 are deleted. | So are their mechanisms. |
+| The PostgreSQL upgrade at default retention runs without watches. | No: it checks no feed. `TestUpgradeInAnyOrderNeedsNoFallbackLookup` now watches a PostgreSQL upgrade. |

@@ -37,6 +37,7 @@ func PickSplitKey(random *rand.Rand, tenantCount int) string {
 	g := generator{Rand: random}
 	if tenantCount > 0 {
 		g.tenantPrefix = getTenantPrefix(g.IntN(tenantCount))
+		return fmt.Sprint(g.pickItemKey(), g.Uint32())
 	}
 	return fmt.Sprint(pickOne(g, g.pickKey(), g.pickKey(), "a/once/", "z/once/"), g.Uint32())
 }
