@@ -98,3 +98,21 @@ During a load of 300 GB, a shard grew to 5.8 GB because it could not be split wh
 - A rebuild postpones only the moves of shards that are not appended to, for at most 300 rounds.
 - Idle stores take the waiting shards of a store that has lost its storage. In the model, 6 GB of one of 12 stores are
   redundant again after 40 rounds, where one importer needs 260. Those bytes are copied twice, since the store is refilled.
+
+## Moves that spoiled the operator's split keys
+
+12 stores with 12 equal shards, and 18 sequential writers of 72 GB. Without a move the result is exactly even. But at any
+moment a store has three to six writers, so the planner moved their tails. Imports then waited for level 0, the
+assignment froze, and the writers ended at different times. Afterwards stores had 8.2 to 15.1 GB and 130,000 to 255,000
+keys per second, and the repair moved 100 to 200 MB/s for more than five minutes of `trade`.
+
+The first attempt to reproduce it in the model used 16 writers, which gives each store exactly four, and moved nothing.
+
+| Model, 24 GB, 18 writers | Moved before | After |
+|---|---|---|
+| The split keys are right | 5.7 GB | 0 |
+| All data is in the last shard | 5.5 GB | 5.6 GB |
+
+While most of the load is appends and the operator has made a shard per store, load now causes no move, and a tail
+moves only for a difference in bytes that would also move an old shard. Slower moves were rejected: in the runs with
+and without imports, the uneven stores cost about as much latency as the imports did.

@@ -76,8 +76,9 @@ func newZonedProcesses(first, count, zoneCount int) []*clusterpb.Process {
 	return processes
 }
 
-func newModel(t *testing.T, processCount, zoneCount int) *model {
-	layout, err := topology.PlanCluster("id", newZonedProcesses(0, processCount, zoneCount), &clusterpb.InitRequest{})
+func newModel(t *testing.T, processCount, zoneCount int, splitKeys ...[]byte) *model {
+	request := &clusterpb.InitRequest{SplitKeys: splitKeys}
+	layout, err := topology.PlanCluster("id", newZonedProcesses(0, processCount, zoneCount), request)
 	require.NoError(t, err)
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(1, uint64(processCount))), layout: layout,
@@ -406,6 +407,29 @@ func TestClusterBalancesItself(t *testing.T) {
 			m.runTrades(200, 0.3)
 			m.checkBalance()
 			m.checkStable(func() { m.runTrades(100, 0.3) })
+		})
+	}
+}
+
+func TestSplitKeysSaveTheMovesOfBulkLoadUnlessTheyAreWrong(t *testing.T) {
+	t.Parallel()
+	const processCount, totalBytes = 12, 24e9
+	for name, test := range map[string]struct {
+		shardPlayerCount int
+		maxMovedShare    float64
+	}{"right": {modelPlayerCount / processCount, 0.005}, "wrong": {1000, 0.75}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var splitKeys [][]byte
+			for index := 1; index < processCount; index++ {
+				splitKeys = append(splitKeys, fmt.Appendf(nil, "player/%08d", index*test.shardPlayerCount))
+			}
+			m := newModel(t, processCount, 0, splitKeys...)
+			m.loadSequentially(totalBytes, 18, 250)
+			t.Logf("%.1f GB moved during the load", m.movedBytes/1e9)
+			m.runTrades(200, 0)
+			m.checkBalance()
+			require.Less(t, m.movedBytes, totalBytes*3*test.maxMovedShare)
 		})
 	}
 }

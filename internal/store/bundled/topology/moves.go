@@ -67,6 +67,9 @@ type round struct {
 	growthBytes, growth float64
 	// garbageShare is the difference between two shares of the bytes that overwritten rows can explain.
 	garbageShare float64
+	// followsSplitKeys reports a bulk load into at least one of the operator's shards per process. Its writers are
+	// unevenly spread at any moment, and to move them would only make the result uneven.
+	followsSplitKeys bool
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
@@ -98,6 +101,13 @@ func (p *Planner) newRound(
 			r.processes, r.byName[process.Name] = append(r.processes, state), state
 		}
 	}
+	manualCount := 0
+	for _, shard := range shards {
+		if !shard.IsAutomatic {
+			manualCount++
+		}
+	}
+	r.followsSplitKeys = manualCount >= len(r.processes) && r.growthBytes > total[dimensionLoad]*BytesPerKey/4
 	groupSize := float64(len(r.processes)) / float64(topology.ReplicaCount)
 	minWeight := weight{dimensionBytes: p.minShardBytes, dimensionLoad: p.minShardBytes / bytesPerLoad}
 	for dimension, sum := range total {
@@ -257,7 +267,9 @@ func (r *round) isNeeded(shard *measuredShard, source, target *processState, bre
 		case shard.isAppending && !isCheapTail && len(shard.sizeSplitKey) > 0:
 			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
-		case dimension == dimensionBytes && !isCheapTail && high-low < min(r.growth, maxPostponedDifference):
+		case dimension == dimensionLoad && r.followsSplitKeys:
+		case dimension == dimensionBytes && (!isCheapTail || r.followsSplitKeys) &&
+			high-low < min(r.growth, maxPostponedDifference):
 		case dimension == dimensionBytes && high-low < min(r.garbageShare, maxGarbageShare):
 		case dimension == dimensionLoad && shard.weight[dimensionBytes] > float64(r.unevenLoadRounds)*r.minShardBytes:
 			// The load has not been uneven for as long as the move would take.
