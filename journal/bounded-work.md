@@ -32,11 +32,20 @@ The figures are upper bounds from the limits of the API, for one batch.
 | Scans without values | The store still reads the values from disk, and a store of the previous release would send them. |
 | The store refuses to summarize more than some bytes | A transaction with conditions on many large values commits today and would then never commit. A scan over millions of tombstones returns no byte and takes long too. |
 | Limit the bytes of each scan to an equal share | One row of 256 KiB always fits, which leaves 256 MiB per batch. |
-| **Byte limits where the result shows the size, and one timeout for the rest** | The holder decides every batch within its lease, whatever the cause. The price is that a stall of the stores' reads for 1 s now aborts entries that would have waited up to 4 s. |
+| **Byte limits where the result shows the size, and one timeout for the rest** | The holder decides every batch within its lease, whatever the cause. |
 
-An entry whose earlier outcome is unknown cannot be aborted, because its ID may have committed. It is deferred.
+At first the timeout aborted every entry with a missing key. A stall of all links for 1 s then aborted ordinary transactions, and the history checker's rule `justified` failed. Loosening that rule was wrong, and was reverted.
 
-With the timeout, a holder whose own reads are broken would keep its lease and abort everything that needs one. So it hands over once no prefetch has had a result for a lease duration.
+| At the timeout | Why not, or why |
+|---|---|
+| Keep the batch waiting for up to 4 s | That exceeds the lease, and entries that need no read wait too. |
+| Defer every entry | A resend has a new enqueue time, so an entry whose reads never finish would delay all others for as long as its caller resends. |
+| Defer until the ID is 4 s old | The caller dates the ID, and may send it much later. |
+| **Defer until 4 s after the first enqueue, and abort at once above 256 missing reads** | A stall only costs time. An entry of few but slow reads has at most five attempts with the default lease. The standby notes the enqueue times of skipped entries, so a handoff does not restart the 4 s. |
+
+An entry whose earlier outcome is unknown cannot be aborted, because its ID may have committed. It is always deferred.
+
+With the timeout, a holder whose own reads are broken would keep its lease and defer everything that needs one. So it hands over once no prefetch has had a result for a lease duration.
 
 A transaction with conditions on gigabytes of values can still delay the others by the timeout, each time it is sent.
 

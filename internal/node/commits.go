@@ -242,5 +242,5 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 
 var (
 	errNoVerdict = errors.New("the sequencer sent no verdict")
-	errDeferred  = errors.New("the sequencer deferred the entry for the retry of an older transaction")
+	errDeferred  = errors.New("the sequencer deferred the entry for an older retry or after a prefetch timeout")
 )

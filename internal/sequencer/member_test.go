@@ -87,10 +87,17 @@ func TestHolderWhoseBatchesDoNotCommitStopsRenewing(t *testing.T) {
 	})
 }
 
+// startDeferringCluster returns a cluster whose version has the verdict that asks for a resend.
+func startDeferringCluster(t *testing.T) *cluster {
+	c := startCluster(t, 1)
+	c.change(func() { c.store.State.ClusterVersion = wire.MaxVersion })
+	return c
+}
+
 func TestBatchWhosePrefetchOutlastsTheLeaseIsDecided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount = 100
-		c := startCluster(t, 1)
+		c := startDeferringCluster(t)
 		holder := c.startNode(1)
 		c.startNode(1)
 		c.change(func() { c.readLatencyPerKey, holder.isPaused = leaseDuration/20, true })
@@ -114,7 +121,7 @@ func newLargestConditions() (t txn.Transaction) {
 
 func TestEntryWhoseReadsTimeOutIsAbortedAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, 1)
+		c := startDeferringCluster(t)
 		holder := c.startNode(1)
 		c.startNode(1)
 		c.change(func() { c.readLatencyPerKey, holder.isPaused = 10*time.Millisecond, true })
@@ -129,6 +136,59 @@ func TestEntryWhoseReadsTimeOutIsAbortedAlone(t *testing.T) {
 		require.EqualValues(t, 1, c.getState().Epoch)
 		c.change(func() { require.Less(t, c.readKeyCount, txn.MaxOperations/2, "reads started after the timeout") })
 	})
+}
+
+// submit enqueues t, and again for each request to resend, as a node does. It returns the last status.
+func (c *cluster) submit(t txn.Transaction) txn.Status {
+	t.ID = txn.NewID(c.Now())
+	status := txn.StatusDeferred
+	for attemptCount := 0; status == txn.StatusDeferred && attemptCount < 20; attemptCount++ {
+		c.change(func() {
+			for _, n := range c.nodes {
+				n.verdicts = nil
+			}
+			c.store.Enqueue(0, txn.EncodeEntry(&t, 1), c.Now())
+		})
+		c.waitUntil(2*leaseDuration, func() bool {
+			for _, n := range c.nodes {
+				if last := len(n.verdicts) - 1; last >= 0 {
+					status = n.verdicts[last].Status()
+					return true
+				}
+			}
+			return false
+		})
+	}
+	return status
+}
+
+func TestStallOfReadsOnlyDelaysAnOrdinaryEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startDeferringCluster(t)
+		holder := c.startNode(1)
+		c.change(func() { holder.areReadsHeld = true })
+		time.AfterFunc(txn.MaxQueueWait-100*time.Millisecond, func() { c.change(func() { holder.areReadsHeld = false }) })
+		require.Equal(t, txn.StatusCommitted, c.submit(increment))
+		c.requireCounter(1)
+	})
+}
+
+// With a standby, the lease is handed over between the attempts.
+func TestOrdinaryEntryWhoseReadsNeverFinishIsAbortedAfterTheQueueWait(t *testing.T) {
+	for _, nodeCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startDeferringCluster(t)
+			for range nodeCount {
+				c.startNode(1)
+			}
+			c.change(func() { c.readLatencyPerKey = time.Minute })
+			start := time.Now()
+			require.Equal(t, txn.StatusAborted, c.submit(increment))
+			require.Greater(t, time.Since(start), txn.MaxQueueWait)
+			require.LessOrEqual(t, time.Since(start), txn.MaxQueueWait+leaseDuration*3/4)
+			require.EqualValues(t, nodeCount, c.getState().Epoch)
+		})
+	}
 }
 
 // This is the queue that a holder leaves behind if an entry stops it.

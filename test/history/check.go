@@ -58,8 +58,6 @@ const (
 	// minQueueWait is the documented 4 s after which a queued transaction is aborted, less the
 	// disagreement that the cluster clocks of two processes may have.
 	minQueueWait = 3500 * time.Millisecond
-	// prefetchTimeout is the documented time of the sequencer's reads for one batch, with the default lease.
-	prefetchTimeout = time.Second
 	// minSnapshotAge is the documented 5 s of snapshots and of the conflict window, less the same.
 	minSnapshotAge = 4500 * time.Millisecond
 )

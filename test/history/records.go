@@ -89,21 +89,11 @@ func (c *checker) checkRecord(r *record) {
 		r.firstSent = 0 // Reported once, not again as a breach of real-time order.
 	case r.outcome.Status == Aborted && c.hasDeadlines && len(r.transaction.ReadRanges) > 0:
 		// While expiry is behind, the sequencer may be unable to check a range.
-	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < c.getMinAbortDelay(r.transaction) &&
+	case r.outcome.Status == Aborted && r.firstReported-r.firstSent < minQueueWait &&
 		!c.hasClockStep(r.firstSent, r.firstReported):
 		c.reportViolation(RuleJustified, "%v was reported %v after it was sent, without a query", r.outcome,
 			r.firstReported-r.firstSent)
 	}
-}
-
-// getMinAbortDelay returns the time after which the sequencer may abort transaction without a query.
-func (c *checker) getMinAbortDelay(transaction *Transaction) time.Duration {
-	needsPrefetch := c.hasDeadlines || transaction.IdempotencyKey != "" || len(transaction.Conditions) > 0 ||
-		slices.ContainsFunc(transaction.Mutations, func(mutation Mutation) bool { return mutation.Kind == Add })
-	if needsPrefetch && !c.options.IsFaultFree {
-		return prefetchTimeout
-	}
-	return minQueueWait
 }
 
 func (c *checker) hasClockStep(start, end time.Duration) bool {

@@ -44,7 +44,7 @@ func (m *Machine) continuePrefetch(index int) {
 	}
 	m.resolver.AbandonPrefetch(b.Batch)
 	prefetchTimeouts.Inc()
-	slog.Warn("prefetch timed out; entries whose reads are missing are aborted or deferred",
+	slog.Warn("prefetch timed out; entries whose reads are missing are deferred or aborted",
 		"sequence", m.acknowledgedSequence+1+uint64(index), "duration", b.prefetchDuration)
 	if m.firstReadTimeout == 0 {
 		m.firstReadTimeout = m.now.Monotonic

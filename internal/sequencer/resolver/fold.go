@@ -13,7 +13,7 @@ import (
 // the result in r.outcome and changes the window only if the transaction commits.
 func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	outcome, t := &r.outcome, &it.transaction
-	if it.isAborted || it.isOverdue(clusterTime) {
+	if it.isAborted || isOverdue(it.enqueueTime, clusterTime) {
 		outcome.Status = txn.StatusAborted
 		return
 	}

@@ -16,6 +16,9 @@ const (
 	maxRequestKeys = 256
 	// largeEntryBytes is the size from which the keys of an entry are read after those of the others.
 	largeEntryBytes = 8 << 10
+	// maxDeferredReads is the number of missing keys and ranges up to which a timeout defers an entry. With more,
+	// the entry itself may be the cause, and each resend would delay all others again.
+	maxDeferredReads = 256
 )
 
 // operand is a key whose value a transaction needs.
@@ -47,7 +50,7 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 			b.earlierOutcomes[it.transaction.ID] = nil
 		}
 		// The entry may be the one that stopped the previous holder, so nothing is read for it.
-		it.isAborted = it.isAborted || it.isOverdue(r.clusterTime)
+		it.isAborted = it.isAborted || isOverdue(it.enqueueTime, r.clusterTime)
 	}
 	r.prepared = append(r.prepared, b)
 	r.listUnknownIDs(b)
@@ -86,16 +89,49 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	return b.requests
 }
 
-// AbandonPrefetch takes the place of PlanPrefetch when the reads of b have taken too long. It aborts the entries
-// whose keys or read ranges are missing. Those whose earlier outcome is unknown will be deferred.
+// AbandonPrefetch takes the place of PlanPrefetch when the reads of b have taken too long. The entries whose keys,
+// read ranges or earlier outcomes are missing will be deferred, or aborted if deferAfterTimeout refuses.
 func (r *Resolver) AbandonPrefetch(b *Batch) {
 	r.PlanPrefetch(b)
-	b.requests, b.isOutcomeReadFinished, b.rangeCheckBytes = nil, true, maxCheckedBytes
 	for index := range b.operands {
 		if o := &b.operands[index]; r.needsRead(b, o) {
-			o.owner.isAborted = true
+			o.owner.missingReadCount++
 		}
 	}
+	if b.needsRangeScans() {
+		for _, check := range b.rangeChecks {
+			if !check.isScanned && check.reader != nil {
+				check.reader.missingReadCount++
+			}
+		}
+	}
+	for _, it := range b.items {
+		it.isAborted = it.isAborted || it.missingReadCount > 0
+	}
+	b.requests, b.isOutcomeReadFinished, b.rangeCheckBytes = nil, true, maxCheckedBytes
+}
+
+// deferAfterTimeout reports whether it, whose ID has no outcome, is deferred because its reads timed out. A resend
+// does not restart txn.MaxQueueWait for this, which limits the attempts of an entry whose reads never finish.
+func (r *Resolver) deferAfterTimeout(it *item, clusterTime int64) bool {
+	if it.missingReadCount == 0 || it.missingReadCount > maxDeferredReads ||
+		isOverdue(r.rememberFirstEnqueue(it), clusterTime) {
+		return false
+	}
+	r.rememberDeferral(it.transaction.ID)
+	return true
+}
+
+// rememberFirstEnqueue returns the earliest known enqueue time of the ID of it.
+func (r *Resolver) rememberFirstEnqueue(it *item) int64 {
+	if first, ok := r.firstEnqueueTimes[it.transaction.ID]; ok && first <= it.enqueueTime {
+		return first
+	}
+	if len(r.firstEnqueueTimes) == maxDeferredIDs {
+		clear(r.firstEnqueueTimes)
+	}
+	r.firstEnqueueTimes[it.transaction.ID] = it.enqueueTime
+	return it.enqueueTime
 }
 
 // hasValue reports whether the window and o determine the current state of the key of o.

@@ -189,8 +189,8 @@ func (r *propertyRun) commit() error {
 		return fmt.Errorf("refusal: %w, violation: %w", refusal, violation)
 	}
 	replayed := r.standby.NewBatch()
-	for _, entry := range b.chunk.GetEntries()[:b.Len()] {
-		addEntry(replayed, entry, 0)
+	for index, entry := range b.chunk.GetEntries()[:b.Len()] {
+		addEntry(replayed, entry, b.chunk.Times[index])
 	}
 	return r.standby.Replay(replayed, b.write, r.resolveTimes[b.write.Sequence-1])
 }

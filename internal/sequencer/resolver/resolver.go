@@ -105,6 +105,8 @@ type Resolver struct {
 	replayedSkips []replayedSkip
 	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
 	deferredIDs map[txn.ID]struct{}
+	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
+	firstEnqueueTimes map[txn.ID]int64
 	// attempt and reservation belong to the entry that is being decided.
 	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
@@ -141,6 +143,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		deferredIDs:   map[txn.ID]struct{}{},
 		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
+	r.firstEnqueueTimes = map[txn.ID]int64{}
 	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
 	return r
 }
@@ -235,6 +238,9 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 	}
 	id := it.transaction.ID
 	record := r.findEarlierOutcome(b, it)
+	if record == nil && r.deferAfterTimeout(it, clusterTime) {
+		record = txn.NewDeferredRecord(id)
+	}
 	if record != nil {
 		if record.Status() != txn.StatusDeferred || r.canRequestResend() {
 			b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})

@@ -12,7 +12,7 @@ import (
 // maxReplayedSkips is the number of skipped entries that a standby remembers.
 const maxReplayedSkips = 1024
 
-// maxDeferredIDs limits Resolver.deferredIDs, in which an entry that is never resent would stay.
+// maxDeferredIDs limits Resolver.deferredIDs and firstEnqueueTimes, in which an entry that is never resent would stay.
 const maxDeferredIDs = 8192
 
 // replayedSkip is an entry that another sequencer skipped, possibly to defer it.
@@ -62,6 +62,7 @@ func (r *Resolver) GetRetryDeadline() time.Duration { return r.reservations.GetD
 func (r *Resolver) TakeWithheldVerdicts() []store.Verdict { return r.reservations.TakeWithheld() }
 
 func (r *Resolver) rememberSkip(it *item, now time.Duration) {
+	r.rememberFirstEnqueue(it)
 	if len(r.replayedSkips) == maxReplayedSkips {
 		r.replayedSkips = r.replayedSkips[1:]
 	}

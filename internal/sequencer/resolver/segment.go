@@ -32,6 +32,8 @@ type item struct {
 	// idHash, firstOperand and isNew are set by the Batch and its Resolver.
 	idHash       uint64
 	firstOperand int
+	// missingReadCount is the number of keys and ranges that were not read when the prefetch timed out.
+	missingReadCount int32
 	// isNew says that the ID has no outcome from any earlier entry.
 	isNew bool
 	// isAborted is set for an outcome query, for a malformed body, and if the prefetch omits the entry.
@@ -54,8 +56,8 @@ func (it *item) getHashes() (readHashes, mutationHashes []uint64) {
 	return it.hashes[:readCount], it.hashes[readCount:]
 }
 
-func (it *item) isOverdue(clusterTime int64) bool {
-	return clusterTime-it.enqueueTime > txn.MaxQueueWait.Microseconds()
+func isOverdue(enqueueTime, clusterTime int64) bool {
+	return clusterTime-enqueueTime > txn.MaxQueueWait.Microseconds()
 }
 
 // Segment is consecutive queue entries in decoded form. Decoding needs no Resolver, so it runs

@@ -2,6 +2,7 @@ package sequencertest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"time"
@@ -30,17 +31,20 @@ type Store struct {
 	Batches []*pb.Batch
 	// MaxFloor is the version below which a read may be refused as too old. The test raises it.
 	MaxFloor uint64
-	// PrefetchTimeout, unless it is zero, is the wait after which an entry may be aborted or deferred.
+	// PrefetchTimeout, unless it is zero, is the wait after which an entry may be deferred. It may then be
+	// aborted only if it is large, or if its ID was first enqueued txn.MaxQueueWait ago.
 	PrefetchTimeout time.Duration
 	// Coverage counts the kinds of outcome, so that a test can assert which ones it reached.
 	Coverage map[string]int
 
 	partitions [][]queuedEntry
 	// snapshots[i] has the rows after batch i.
-	snapshots   []map[string]row
-	outcomes    map[txn.ID]storedOutcome
-	model       model
-	expiryIndex []indexedDeadline
+	snapshots []map[string]row
+	outcomes  map[txn.ID]storedOutcome
+	// deferralTimes has the earliest enqueue time of each ID that was skipped without an outcome.
+	deferralTimes map[txn.ID]int64
+	model         model
+	expiryIndex   []indexedDeadline
 }
 
 // NewStore returns an empty Store.
@@ -48,6 +52,7 @@ func NewStore(partitionCount int) *Store {
 	return &Store{
 		State: &pb.State{}, Coverage: map[string]int{}, partitions: make([][]queuedEntry, partitionCount),
 		snapshots: []map[string]row{{}}, outcomes: map[txn.ID]storedOutcome{}, model: model{rows: map[string]row{}},
+		deferralTimes: map[txn.ID]int64{},
 	}
 }
 
@@ -216,7 +221,9 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && !element.entry.IsQuery()
 		queueWait := time.Duration(store.GetClusterTime(batch)-element.time) * time.Microsecond
 		mayTimeOut := s.PrefetchTimeout != 0 && queueWait >= s.PrefetchTimeout
+		firstEnqueueTime := min(element.time, cmp.Or(s.deferralTimes[id], element.time))
 		if status == store.StatusSkipped && !isResend && !isExpired && (mayDefer || mayTimeOut) {
+			s.deferralTimes[id] = firstEnqueueTime
 			s.Coverage["deferred"]++
 			continue
 		}
@@ -234,7 +241,8 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 			return fmt.Errorf("transaction %s is dated after max_id_time %d", id, s.State.MaxIdTime)
 		}
 		isAborted := queueWait > txn.MaxQueueWait
-		if !isAborted && mayTimeOut && status == txn.StatusAborted && !element.entry.IsQuery() {
+		if !isAborted && mayTimeOut && status == txn.StatusAborted && !element.entry.IsQuery() &&
+			(store.GetClusterTime(batch)-firstEnqueueTime > txn.MaxQueueWait.Microseconds() || isLarge(element.entry)) {
 			isAborted = true
 			s.Coverage["aborted after prefetch timeout"]++
 		}
@@ -245,6 +253,14 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		s.countOutcome(record)
 	}
 	return nil
+}
+
+// isLarge reports whether entry may need more than the documented 256 reads.
+func isLarge(entry txn.Entry) bool {
+	var decoder txn.Decoder
+	var t txn.Transaction
+	return decoder.Decode(entry, &t) == nil &&
+		len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations)+min(len(t.IdempotencyKey), 1) > 256
 }
 
 func (s *Store) countOutcome(record txn.Record) {
