@@ -104,8 +104,8 @@ var plantedBugs = []plantedBug{
 		rules:       lostCommitRules,
 	},
 	{
-		name: "skipped duplicate check", path: "internal/sequencer/resolver/resolver.go",
-		original: "if !it.isNew {", replacement: "if false {",
+		name: "skipped duplicate check", path: "internal/sequencer/resolver/duplicates.go",
+		original: "if it.isNew {", replacement: "if true {",
 		rules: []history.Rule{history.RuleFinalOutcome},
 	},
 	{
