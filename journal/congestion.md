@@ -1,5 +1,7 @@
 # Congestion collapse, and admission control
 
+[Flow control by queueing delays](flow-control.md) has replaced the windows on this page.
+
 ## What happened
 
 The first run at 60,000 offered tx/s committed 2,800 per second, and sent 87 kB per transaction. A run
