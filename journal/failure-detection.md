@@ -28,9 +28,6 @@ from campaigning. Silence ends that too, and unlike a resignation it can be take
 In the simulation, connections resume up to 400 ms apart after a stall, as TCP's backoff makes them. So a follower also
 deducts the time in which it heard no quorum.
 
-The test can still fail when its process gets so little CPU that the links stall for over 2 s, which is the lease. That
-happened once in 24 runs with the sequencer on a node. The first release failed 2 of 14 runs on the same busy machine.
-
 The wrong guess was that the streaming timeout of 130 ms was the cause. It was the first to fire, but the stalls also
 outlasted the timeouts of 400 and 800 ms.
 
@@ -39,3 +36,15 @@ outlasted the timeouts of 400 and 800 ms.
 A paused or cut-off leader is replaced after 400 ms instead of 130 or 260 ms, and one that cannot receive after 800 ms
 instead of 520 ms. A killed leader is still detected when its connections close, which takes 200 to 480 ms for a store
 with 4 GB. The stalls in [restarts.md](restarts.md) were measured with the shorter timeouts.
+
+## Open: stalls of over 2 s
+
+With the sequencer on a store the test still failed in 4 of 46 runs, on two cores of a machine whose other cores were
+oversubscribed. The first release failed 2 of 14 there. The links then stall for longer than the lease, or the log commits
+nothing for 3 s.
+
+The leader's store starves the test process. It has 256 MiB, of which the Go heap gets 80, and held 70 MB of live data,
+mostly the sequencer's decoded entries. Their limits count encoded bytes, and the test's keys share a prefix that makes
+them six times smaller encoded. The store ran 442 garbage collections in 5 s, which took half of all stores' CPU time. With
+128 MiB more heap, 0 of 28 runs failed, against 1 of 22 beside them, which is too few to prove it. Limiting batches by their
+decoded size is the likely remedy, and was not tried.

@@ -30,6 +30,10 @@ every round trip, and a queue that drains once per second does not.
 
 These are single runs of 15 to 20 s on a busy machine. The floods had 1,000 clients with 3,800 bytes, or 100 with larger commits.
 
+A successor is compared by its median round trip. With the shortest on both sides, `TestBacklogOutlastsLease` handed over
+in 2 of 16 runs: all links stalled again and again, and one follower's ping had passed between two stalls (7 ms against
+100 ms). With the median it handed over in none of 46.
+
 Pings do not show loss: at 10 per second and 2%, a link has a late one every 2.5 s. The kernel counts retransmissions and
 segments after a gap on every connection, so `wire.LinkMeter` reads those. At 10 ms per percent, a lossy sequencer had
 21.6 ms against a threshold of 15 ms, which a slower log would have erased, so the charge was doubled.
@@ -60,11 +64,12 @@ logs any obstacle once. There is no budget of moves.
 
 | Fault | Load | Time until the role has moved |
 |---|---|---|
-| 2% loss on the store leader; on a sequencer node | 10,000 tx/s, 20 nodes, at 10 ms per percent | 3.3 s; 3.3 s |
+| 2% loss on the store leader; on a sequencer node | 10,000 tx/s, 20 nodes | 2.8 s; 3.2 s |
 | A busy game server has the lease | 3,000 tx/s, 12 nodes | 3.2 to 4.6 s in 5 trials, against 2.3 to 2.5 s with the mean |
 
 The shortest round trip shows a fault a second later than the mean did.
 
-Three runs at 60,000 tx/s with 400 nodes were overloaded by their host, and were stopped before they reported times. In each,
+Three runs at 60,000 tx/s with 400 nodes, before the median was added, were overloaded by their host, and were stopped
+before they reported times. In each,
 the lossy leader, the lossy sequencer and the busy game server handed over once, and no other handover was logged. The previous
 release also moved its leader in those conditions, twice within 2 s, so they did not reproduce its fault.
