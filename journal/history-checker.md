@@ -327,12 +327,13 @@ The last two are not in the list of planted bugs. Reading found no way to a stal
 |---|---|---|---|
 | ced5140 | Simulation, `large` and `large-sharded`, seeds 100 to 129 of each | 1,741,005 | The busy loop |
 | ced5140 | `sharded+demotion` and `sharded+blobs+demotion`, `-fault-seed` 2301, 146 faults | 387,816 | Passed |
+| 094b1de | Simulation, `large-sharded`, seeds 200 to 223 | 440,067 | Passed |
+| 094b1de | `large-sharded`, `-fault-seed` 2401, 24 faults | 214,723 | Passed |
 
 ### Tests that changed after b5e2587
 
 | Change | As strict? |
 |---|---|
-| Under faults, a transaction that needs a prefetch may be aborted after 1 s instead of 3.5 s. | No. It follows the sequencer's new timeout. Without faults the old limit holds. |
 | Deadlines are compared with the commit time less the reported lag of the expiry clock. | Yes: that is the value that commit times had before. `commit-time` checks both clocks. A commit without an event gets the larger lag of its neighbours. |
 | The simulated layouts `three` and `five` and the variant `demotion` set `--rebuild-delay 3s`. | Yes. That is the former delay, and the other layouts have the default. |
 | `TestRollbackJustAfterDemotion` cuts the member off from both peers. | Yes. The new rule needs that, and the planted bugs must still fail it. |
