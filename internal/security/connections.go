@@ -17,15 +17,15 @@ var droppedConnections = metrics.Factory.NewCounter(prometheus.CounterOpts{
 })
 
 // connectionLimiter bounds the connections of an http.Server. At the limit it closes the oldest
-// connection that has sent no request, so a flood of silent connections displaces only itself. If
-// there is none, that is the new connection.
+// connection that has sent no authenticated request, so clients without a token displace only each other.
+// If there is none, that is the new connection.
 type connectionLimiter struct {
 	limit int
 	mutex sync.Mutex
-	// connections maps each open connection to its element in unused, or to nil.
-	connections map[net.Conn]*list.Element
-	unused      list.List
-	hijacked    map[net.Conn]bool
+	// connections maps each open connection to its element in unauthenticated, or to nil.
+	connections     map[net.Conn]*list.Element
+	unauthenticated list.List
+	hijacked        map[net.Conn]bool
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
@@ -36,16 +36,12 @@ func newConnectionLimiter(limit int) *connectionLimiter {
 func (l *connectionLimiter) trackState(conn net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if element := l.connections[conn]; element != nil {
-		l.unused.Remove(element)
-		l.connections[conn] = nil
-	}
 	switch state {
 	case http.StateNew:
-		l.connections[conn] = l.unused.PushBack(conn)
+		l.connections[conn] = l.unauthenticated.PushBack(conn)
 		if len(l.connections) > l.limit {
-			oldest := l.unused.Remove(l.unused.Front()).(net.Conn)
-			delete(l.connections, oldest)
+			oldest := l.unauthenticated.Front().Value.(net.Conn)
+			l.removeConnection(oldest)
 			droppedConnections.Inc()
 			// Closing a TLS connection writes an alert, which can block.
 			go oldest.Close()
@@ -53,8 +49,25 @@ func (l *connectionLimiter) trackState(conn net.Conn, state http.ConnState) {
 	case http.StateHijacked:
 		l.hijacked[conn] = true
 	case http.StateClosed:
-		delete(l.connections, conn)
+		l.removeConnection(conn)
 	}
+}
+
+// markAuthenticated keeps conn from being displaced.
+func (l *connectionLimiter) markAuthenticated(conn net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if element := l.connections[conn]; element != nil {
+		l.unauthenticated.Remove(element)
+		l.connections[conn] = nil
+	}
+}
+
+func (l *connectionLimiter) removeConnection(conn net.Conn) {
+	if element := l.connections[conn]; element != nil {
+		l.unauthenticated.Remove(element)
+	}
+	delete(l.connections, conn)
 }
 
 // releaseIfHijacked stops counting conn if net/http will not report that it has closed.
@@ -63,6 +76,6 @@ func (l *connectionLimiter) releaseIfHijacked(conn net.Conn) {
 	defer l.mutex.Unlock()
 	if l.hijacked[conn] {
 		delete(l.hijacked, conn)
-		delete(l.connections, conn)
+		l.removeConnection(conn)
 	}
 }

@@ -34,8 +34,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-// MarkUsed records that conn has sent an accepted request.
-func (l *Listener) MarkUsed(conn net.Conn) { l.limiter.trackState(conn, http.StateActive) }
+// MarkUsed records that conn has sent an authenticated request.
+func (l *Listener) MarkUsed(conn net.Conn) { l.limiter.markAuthenticated(conn) }
 
 // Release stops counting conn, which has closed.
 func (l *Listener) Release(conn net.Conn) { l.limiter.trackState(conn, http.StateClosed) }

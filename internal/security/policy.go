@@ -41,11 +41,15 @@ type Policy struct {
 
 // Authorize returns an error unless header has a bearer token with at least the required role.
 func (p Policy) Authorize(header http.Header, required Role) *txn.Error {
-	principal, err := p.NewCredential(ParseBearerToken(header.Get("Authorization"))).GetPrincipal()
+	principal, err := p.authenticate(header)
 	if err != nil {
 		return err
 	}
 	return principal.CheckRole(required)
+}
+
+func (p Policy) authenticate(header http.Header) (*Principal, *txn.Error) {
+	return p.NewCredential(ParseBearerToken(header.Get("Authorization"))).GetPrincipal()
 }
 
 // checkBrowserRequest refuses requests made by web pages. Browsers send Origin with every POST.

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -194,5 +195,56 @@ func TestSilentConnectionsDoNotDisplaceClients(t *testing.T) {
 		require.NoError(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
 		_, err := conn.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func TestConnectionsWithoutATokenDoNotDisplaceClients(t *testing.T) {
+	const limit = 4
+	token, line := GenerateToken(RoleReadOnly)
+	tokens, err := loadTokenText(t, line)
+	require.NoError(t, err)
+	identity, _ := newIdentity(t)
+	for name, enableProtocol := range map[string]func(*http.Protocols, bool){
+		"HTTP/1": (*http.Protocols).SetHTTP1, "HTTP/2": (*http.Protocols).SetUnencryptedHTTP2,
+		"HTTP/1 with TLS": (*http.Protocols).SetHTTP1, "HTTP/2 with TLS": (*http.Protocols).SetHTTP2,
+	} {
+		t.Run(name, func(t *testing.T) {
+			policy, scheme, protocols := Policy{Tokens: tokens}, "http", &http.Protocols{}
+			enableProtocol(protocols, true)
+			if strings.HasSuffix(name, "TLS") {
+				policy.Identity, scheme = identity, "https"
+			}
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer policy.startServer(listener, http.NotFoundHandler(), limit).Close()
+			address := listener.Addr().String()
+			transport := &http.Transport{Protocols: protocols, TLSClientConfig: identity.NewPeerClientConfig()}
+			sendRequest := func(conn *http.ClientConn, token string) {
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, scheme+"://"+address, nil)
+				require.NoError(t, err)
+				request.Header.Set("Authorization", "Bearer "+token)
+				response, err := conn.RoundTrip(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+			}
+			openConnection := func(token string) *http.ClientConn {
+				conn, err := transport.NewClientConn(t.Context(), scheme, address)
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = conn.Close() })
+				sendRequest(conn, token)
+				return conn
+			}
+			earlier, oldest := openConnection(token), openConnection("unknown")
+			for range limit - 2 {
+				openConnection("unknown")
+			}
+			later := openConnection(token)
+			require.Eventually(t, func() bool { return oldest.Err() != nil }, time.Minute, time.Millisecond)
+			for range 2 * limit {
+				openConnection("unknown")
+			}
+			sendRequest(earlier, token)
+			sendRequest(later, token)
+		})
 	}
 }

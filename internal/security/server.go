@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/h2"
@@ -50,16 +51,27 @@ type RefusalWriter interface {
 	WriteRefusal(http.ResponseWriter, *http.Request, *txn.Error)
 }
 
-// connKey is the context key of the net.Conn of an HTTP/1 request.
+// connHandler serves the requests of one connection of a Server.
+type connHandler struct {
+	server          *Server
+	conn            net.Conn
+	isAuthenticated atomic.Bool
+}
+
+// connKey is the context key of the connHandler of an HTTP/1 request.
 type connKey struct{}
 
 // StartServer serves handler on listener as HTTP/1.1 and HTTP/2, with TLS if p has an Identity. A
 // connection that handler hijacks counts toward the limit until handler returns.
 func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server {
+	return p.startServer(listener, handler, maxConnections)
+}
+
+func (p Policy) startServer(listener net.Listener, handler http.Handler, connectionLimit int) *Server {
 	started := &Server{
 		policy:  p,
 		handler: handler,
-		limiter: newConnectionLimiter(maxConnections),
+		limiter: newConnectionLimiter(connectionLimit),
 		done:    make(chan struct{}),
 	}
 	started.http2.Limits = h2.Limits{
@@ -71,8 +83,7 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 		Handler: http.HandlerFunc(started.serveHTTP1),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				started.limiter.trackState(conn, http.StateActive)
-				started.http2.ServeConn(conn, conn, http.HandlerFunc(started.serveRequest))
+				started.http2.ServeConn(conn, conn, &connHandler{server: started, conn: conn})
 			},
 		},
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -82,7 +93,7 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 		IdleTimeout:       idleTimeout,
 		ConnState:         started.limiter.trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
+			return context.WithValue(ctx, connKey{}, &connHandler{server: started, conn: conn})
 		},
 		// Any client can cause these messages, such as failed handshakes, at any rate.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -106,9 +117,10 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 
 // serveHTTP1 serves a request of net/http, which may be the preface of HTTP/2 without TLS.
 func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
-	defer s.limiter.releaseIfHijacked(request.Context().Value(connKey{}).(net.Conn))
+	handler := request.Context().Value(connKey{}).(*connHandler)
+	defer s.limiter.releaseIfHijacked(handler.conn)
 	if request.Method != "PRI" || request.ProtoMajor != 2 {
-		s.serveRequest(writer, request)
+		handler.ServeHTTP(writer, request)
 		return
 	}
 	conn, buffers, err := http.NewResponseController(writer).Hijack()
@@ -117,17 +129,30 @@ func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	}
 	buffered, _ := buffers.Peek(buffers.Reader.Buffered())
 	input := io.MultiReader(strings.NewReader(http2Preface+string(buffered)), conn)
-	s.http2.ServeConn(conn, input, http.HandlerFunc(s.serveRequest))
+	s.http2.ServeConn(conn, input, handler)
 }
 
-func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+func (h *connHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s := h.server
 	err := s.policy.checkBrowserRequest(request)
 	if err == nil {
+		h.observeToken(request.Header)
 		s.handler.ServeHTTP(writer, request)
 	} else if encoder, ok := s.handler.(RefusalWriter); ok {
 		encoder.WriteRefusal(writer, request, err)
 	} else {
 		WriteRefusal(writer, err)
+	}
+}
+
+// observeToken keeps the connection from being displaced once header has a valid token, or needs none.
+func (h *connHandler) observeToken(header http.Header) {
+	if h.isAuthenticated.Load() {
+		return
+	}
+	if _, err := h.server.policy.authenticate(header); err == nil {
+		h.isAuthenticated.Store(true)
+		h.server.limiter.markAuthenticated(h.conn)
 	}
 }
 
