@@ -86,6 +86,7 @@ type Engine struct {
 	pebbleOptions *pebble.Options
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
+	missCapacity  int64
 	missLimiter   *semaphore.Weighted
 	loads         loadSet
 	loadedRanges  chan txn.Range
@@ -154,9 +155,10 @@ func Open(options Options) (*Engine, error) {
 		options: options, poolBytes: max(options.MemoryBytes*poolPercent/100, minPoolBytes),
 		evictionSignal: make(chan struct{}, 1), checkpointSignal: make(chan struct{}, 1),
 		metricsSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
-		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints), missLimiter: newMissLimiter(),
+		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints), missCapacity: getMissCapacity(),
 		cacheListSignal: make(chan struct{}, 1), loadedRanges: make(chan txn.Range, maxLoadedRanges),
 	}
+	e.missLimiter = semaphore.NewWeighted(e.missCapacity)
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(); err != nil {
 		e.endLifetime()

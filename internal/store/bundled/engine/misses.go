@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/store"
@@ -24,20 +22,23 @@ const (
 	missesPerProc = 4
 	// urgentMissWeight halves that number while level 0 has urgentSublevels.
 	urgentMissWeight = 2
+	// warmingMissCount reads may be in the tables while the cache is being loaded. That loads a player in key order
+	// for a twentieth of a miss's CPU time.
+	warmingMissCount = 2
 )
 
 var expiredReads = metrics.NewCounter("seqkv_storage_expired_reads_total",
 	"Reads that were dropped because they waited for the disk until their timeout.")
 
-func newMissLimiter() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(missesPerProc * runtime.GOMAXPROCS(0)))
-}
+func getMissCapacity() int64 { return int64(missesPerProc * runtime.GOMAXPROCS(0)) }
 
 // admitMiss waits until a client's read may use the tables, or for timeout if that is not zero. Unless it fails, the
 // caller passes weight to finishMiss.
 func (e *Engine) admitMiss(timeout time.Duration) (weight int64, err error) {
 	weight = 1
-	if e.sublevelCount.Load() >= urgentSublevels {
+	if e.IsWarming() {
+		weight = max(e.missCapacity/warmingMissCount, 1)
+	} else if e.sublevelCount.Load() >= urgentSublevels {
 		weight = urgentMissWeight
 	}
 	arrival := time.Now()

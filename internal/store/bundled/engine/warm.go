@@ -27,8 +27,8 @@ var errCacheFull = errors.New("the cache is full")
 // IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
 func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 
-// warmCache loads the ranges of the saved cache list, those in use first. Without a list it loads all rows if they are
-// likely to fit.
+// warmCache loads the ranges of the saved cache list that were in use. If all rows are likely to fit, it then loads the
+// other ranges too, or without a list all rows. A part of a larger keyspace would be a poor guess of what will be read.
 func (e *Engine) warmCache() {
 	defer warmingGauge.Dec()
 	defer e.isWarming.Store(false)
@@ -39,11 +39,14 @@ func (e *Engine) warmCache() {
 	for _, page := range pages {
 		group.Go(func() error { return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, true) })
 	}
-	for _, page := range pages {
-		group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, false) })
-	}
-	if len(pages) == 0 {
-		e.warmAllRows(&group)
+	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
+	if err == nil && !e.isAbove(int64(storedBytes), 100) {
+		for _, page := range pages {
+			group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, false) })
+		}
+		if len(pages) == 0 {
+			e.warmAllRows(&group)
+		}
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil {
 		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
@@ -51,13 +54,7 @@ func (e *Engine) warmCache() {
 	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start))
 }
 
-// warmAllRows loads all rows, if they are likely to fit. A part of a larger keyspace would be a poor guess of what
-// will be read.
 func (e *Engine) warmAllRows(group *errgroup.Group) {
-	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
-	if err != nil || e.isAbove(int64(storedBytes), 100) {
-		return
-	}
 	bounds := e.listTableBounds()
 	for index := 1; index < len(bounds); index++ {
 		group.Go(func() error {
