@@ -22,6 +22,8 @@ const (
 	// maxImportPercent may be in it.
 	importCheckpointPercent = 10
 	maxImportPercent        = 15
+	// evictingImportPercent replaces both while the cache is so full that each imported row evicts another.
+	evictingImportPercent = 3
 	// maxImportRows limits the rows that are added to the cache between two batches.
 	maxImportRows = 1024
 	// From cachedImportTables times the size of a table, an import requests the checkpoint that lets it write tables.
@@ -202,11 +204,19 @@ func (i *Importer) WaitForRoom(ctx context.Context) error {
 	e := i.engine
 	return e.pollUntil(ctx, func() bool {
 		_, checkpointStamp := e.history.getStamps()
-		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*importCheckpointPercent {
+		var checkpointPercent, maxPercent int64 = importCheckpointPercent, maxImportPercent
+		if e.isUsageAbove(evictionStopPercent - evictingImportPercent) {
+			checkpointPercent, maxPercent = evictingImportPercent, evictingImportPercent
+		}
+		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*checkpointPercent {
 			e.requestEarlyCheckpoint()
 		}
-		return e.imports.getBytesAfter(0)*100 < e.options.MemoryBytes*maxImportPercent &&
-			e.sublevelCount.Load() < urgentSublevels
+		if e.imports.getBytesAfter(0)*100 >= e.options.MemoryBytes*maxPercent {
+			// The checkpoint that this waits for must not pause.
+			e.checkpointDeadline.Store(nil)
+			return false
+		}
+		return e.sublevelCount.Load() < urgentSublevels
 	})
 }
 
