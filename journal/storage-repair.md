@@ -47,3 +47,7 @@ holds no copy, instead of serving lost keys as absent.
 A damaged block of a recent, sparse file covers many keys, so two copies' lost ranges overlap more
 often than their blocks do; the third copy must then have the overlap. The time of a repair on a large
 store was not measured. The tests use stores of a few megabytes.
+
+## A lost range on a loaded machine
+
+`TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads` got "no intact copy of a shard answered" at a load average of 125. The first guess, a store that had not yet seen the restarted one, led to a wait that did not help. Even CPU starvation did not reproduce it in 39 runs, but random pauses of the process for up to 600 ms did, in 5 of 275. Each time a peer's last report was older than 500 ms, so its copy was not asked. The answer is right, because that copy may be intact. The error now names such stores, and the test repeats a read only for that cause or an unreachable quorum: 218 of 218 runs pass under the same pauses.

@@ -161,6 +161,20 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 	w.checkAll()
 }
 
+// readWithLivePeers repeats request only while process refuses it because peers are not live. They are not for a moment
+// after a restart, and whenever a loaded machine delays their reports by 500 ms.
+func (c *testCluster) readWithLivePeers(process *testProcess, request *pb.ReadRequest) (result *pb.ReadResult) {
+	c.waitUntil(func() error {
+		result = process.Read(c.newContext(), []*pb.ReadRequest{request})[0]
+		if message := result.Error.GetMessage(); strings.Contains(message, "unreachable stores") ||
+			strings.Contains(message, "reaches neither the leader nor a quorum") {
+			return errors.New(message)
+		}
+		return nil
+	})
+	return result
+}
+
 func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	t.Parallel()
 	const lostIndex = 700
@@ -192,27 +206,24 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 		require.NoError(t, checkQuarantineCount(t, process, 1))
 	}
 
-	// A store with an empty disk copies what there is, and knows what it lacks.
+	// The copy of a store that is down may be intact.
+	lostKey := []byte(getMarkedKey(lostIndex))
 	c.stop(c.processes[2])
-	c.processes[2].config.FS = vfs.NewMem()
-	c.start(c.processes[2])
-	waitForLoss(c.processes[2])
-	// A store that does not see every copy yet answers that it is unavailable.
 	c.waitUntil(func() error {
-		for _, process := range c.processes {
-			for _, other := range c.processes {
-				if process.cluster.GetView().Reports[other.name].GetLoss() == nil {
-					return fmt.Errorf("%s does not know the loss of %s", process.name, other.name)
-				}
-			}
+		err := wire.DecodeError(c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{Keys: [][]byte{lostKey}}})[0].Error)
+		require.ErrorIs(t, err, txn.ErrUnavailable)
+		if !strings.Contains(err.Error(), fmt.Sprintf("unreachable stores: [%q]", c.processes[2].name)) {
+			return err
 		}
 		return nil
 	})
-	lostKey := []byte(getMarkedKey(lostIndex))
+
+	// A store with an empty disk copies what there is, and knows what it lacks.
+	c.processes[2].config.FS = vfs.NewMem()
+	c.start(c.processes[2])
+	waitForLoss(c.processes[2])
 	for _, process := range c.processes {
-		read := func(request *pb.ReadRequest) *pb.ReadResult {
-			return process.Read(c.newContext(), []*pb.ReadRequest{request})[0]
-		}
+		read := func(request *pb.ReadRequest) *pb.ReadResult { return c.readWithLivePeers(process, request) }
 		for _, request := range []*pb.ReadRequest{
 			{Keys: [][]byte{lostKey}}, {Scan: &pb.ScanRange{Start: lostKey, Limit: 1}},
 			{Scan: &pb.ScanRange{End: append(lostKey, 0), Limit: 1, Reverse: true}},

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -125,13 +126,24 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 	for _, part := range parts {
 		if part.result == nil {
 			part.result = store.NewFailedResult(errNoCopyAnswered)
-		} else if isDamaged(part.result) &&
-			part.damagedCount < len(topology.GetHolders(table.Topology.Shards[part.shard].Placement)) {
-			// Nodes do not retry engine.ErrCorrupt, and a copy that gave no answer may be intact.
-			part.result = store.NewFailedResult(txn.ErrUnavailable.Withf(
-				"no intact copy of a shard answered: %s", part.result.Error.Message))
+		} else if isDamaged(part.result) {
+			part.checkAllCopiesDamaged(table)
 		}
 	}
+}
+
+// checkAllCopiesDamaged replaces engine.ErrCorrupt, which nodes do not retry, unless every holder has answered with
+// it. Any other copy may be intact.
+func (part *readPart) checkAllCopiesDamaged(table *routingTable) {
+	holders := topology.GetHolders(table.Topology.Shards[part.shard].Placement)
+	if part.damagedCount >= len(holders) {
+		return
+	}
+	message := "no intact copy of a shard answered: " + part.result.Error.Message
+	if unreachable := slices.DeleteFunc(holders, table.IsLive); len(unreachable) > 0 {
+		message += fmt.Sprintf("; unreachable stores: %q", unreachable)
+	}
+	part.result = store.NewFailedResult(txn.ErrUnavailable.Withf("%s", message))
 }
 
 func isDamaged(result *pb.ReadResult) bool {
