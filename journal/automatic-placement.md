@@ -114,5 +114,9 @@ The first attempt to reproduce it in the model used 16 writers, which gives each
 | All data is in the last shard | 5.5 GB | 5.6 GB |
 
 While most of the load is appends and the operator has made a shard per store, load now causes no move, and a tail
-moves only for a difference in bytes that would also move an old shard. Slower moves were rejected: in the runs with
+moves only for a difference in bytes that would also move an old shard. The first run on VMs with that
+rule still moved 45 copies instead of 190, and ended with 6.8 to 11.6 GB. Half of those moves came 15 s into the load, probably
+because only some stores had made their first checkpoint. So 60 s of appends now count as noise too.
+
+Slower moves were rejected: in the runs with
 and without imports, the uneven stores cost about as much latency as the imports did.

@@ -22,6 +22,8 @@ const (
 	minGain = 0.2
 	// Rows that are appended within growthRounds can even out a difference, by going to the emptier processes.
 	growthRounds, maxPostponedDifference = 300, 1.5
+	// Sizes lag the appends by up to unmeasuredRounds, until a checkpoint has them.
+	unmeasuredRounds = 60
 	// Sizes vary with compactions by about the bytes that are overwritten in garbageRounds.
 	garbageRounds, maxGarbageShare = 90, 0.6
 	// A shard is moved for a merge if it has at most 1/mergeMoveDivisor of the split size, or shards are scarce.
@@ -267,7 +269,7 @@ func (r *round) isNeeded(shard *measuredShard, source, target *processState, bre
 		case shard.isAppending && !isCheapTail && len(shard.sizeSplitKey) > 0:
 			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
-		case dimension == dimensionLoad && r.followsSplitKeys:
+		case r.followsSplitKeys && (dimension != dimensionBytes || high-low < r.growth*unmeasuredRounds/growthRounds):
 		case dimension == dimensionBytes && (!isCheapTail || r.followsSplitKeys) &&
 			high-low < min(r.growth, maxPostponedDifference):
 		case dimension == dimensionBytes && high-low < min(r.garbageShare, maxGarbageShare):
