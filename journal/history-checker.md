@@ -166,8 +166,16 @@ the 45 s for a move. The copy advanced at about 47 KB/s under load and completed
 to an eighth of its rate, and the variant got 4 MiB/s for a while. But so slow a copy is not what delays reads, so no import
 is now slowed below 1 MiB/s, and the variant has 256 KiB/s again. That history had no violation.
 
-Seed 304 now passes its first four minutes, with each copy at the full rate. By then the outcomes have grown the one shard
-to 12.6 MB, which takes 45.1 s at that rate, so a longer run of this layout still misses the timeout.
+Seed 304 then passed four minutes, with each copy at the full rate, and missed the timeout with 12.6 MB in 45.1 s. Nothing
+is copied twice. The data has no bound: the blobs are about 6 MB, and 104,857 outcomes and 22,698 idempotency keys had added
+about 75 bytes per transaction. So every layout with slow copies misses the timeout in a run that is long enough.
+
+| Option | Why not, or why |
+|---|---|
+| A longer timeout, or a rate that grows with the data | Both would hide a slow copy again. |
+| A short outcome retention, and idempotency keys with a TTL | The checker looks up every ID at the end, and a TTL needs the whole change feed. |
+| Exempt outcomes from `--copy-rate` | They are most of the bytes of a real store. |
+| **Check the cluster at an estimated 9 MiB, and give the remaining time to a new one** | The timeout, the rate and the load stay, and 9 MiB take 36 s. Only layouts without slow copies test an old cluster. |
 
 ### The excise of expired outcomes
 
