@@ -32,11 +32,6 @@ func startWithoutStandbys(t *testing.T, settings ...string) *pgcluster.Cluster {
 	return servers
 }
 
-func execute(t *testing.T, server *pgcluster.Server, format string, arguments ...any) {
-	t.Helper()
-	require.NoError(t, server.Query(t.Context(), fmt.Sprintf(format, arguments...)))
-}
-
 func setStandbyNames(t *testing.T, server *pgcluster.Server, names string) {
 	require.NoError(t, server.SetSetting(t.Context(), standbySetting, names))
 	waitForCondition(t, server, fmt.Sprintf("SELECT current_setting('%s') = '%s'", standbySetting, names))
@@ -55,11 +50,6 @@ func waitForNotReady(t *testing.T, backend store.Backend, expected string) {
 	t.Helper()
 	require.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(backend.CheckReady()), expected) },
 		storetest.Timeout, retryDelay, "CheckReady did not report %q", expected)
-}
-
-func waitForReady(t *testing.T, backend store.Backend) {
-	t.Helper()
-	require.Eventually(t, func() bool { return backend.CheckReady() == nil }, storetest.Timeout, retryDelay)
 }
 
 func enqueueQuery(backend store.Backend) error {

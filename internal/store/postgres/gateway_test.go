@@ -219,3 +219,13 @@ func TestOverloadIsRefusedBeforeTheEnqueue(t *testing.T) {
 	d.Apply(d.NewWinner(storetest.Put("after", "value")))
 	d.CheckContent()
 }
+
+func execute(t *testing.T, server *pgcluster.Server, format string, arguments ...any) {
+	t.Helper()
+	require.NoError(t, server.Query(t.Context(), fmt.Sprintf(format, arguments...)))
+}
+
+func waitForReady(t *testing.T, backend store.Backend) {
+	t.Helper()
+	require.Eventually(t, func() bool { return backend.CheckReady() == nil }, storetest.Timeout, retryDelay)
+}
