@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -40,6 +41,8 @@ func formatKey(version uint64) []byte { return fmt.Append(nil, "key/", version%1
 func (l *generatedLog) Now() int64 { return time.Now().UnixMicro() }
 
 func (l *generatedLog) CheckReady() error { return nil }
+
+func (l *generatedLog) MeasureQueues() flow.Delays { return flow.Delays{} }
 
 func (l *generatedLog) Watch(_ context.Context, emit func(*pb.View)) {
 	emit(&pb.View{State: &pb.State{ClusterVersion: wire.MaxVersion}})

@@ -234,6 +234,24 @@ BEGIN
     COMMIT;
 END $$;
 
+-- truncate_log empties the tables that the checkpoint has made obsolete. No gateway calls it, because
+-- gateways delete the records. It is part of schema version 1.
+CREATE FUNCTION truncate_log(checkpoint_sequence bigint, checkpoint_cursor bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    obsolete_index integer;
+BEGIN
+    FOR obsolete_index IN SELECT table_index FROM log_tables
+                          WHERE last_sequence <= checkpoint_sequence AND last_entry_count <= checkpoint_cursor
+                          ORDER BY last_position FOR UPDATE SKIP LOCKED LOOP
+        BEGIN
+            EXECUTE format('LOCK log_%1$s NOWAIT; TRUNCATE log_%1$s', obsolete_index);
+        EXCEPTION WHEN lock_not_available THEN
+            RETURN;
+        END;
+        DELETE FROM log_tables WHERE table_index = obsolete_index;
+    END LOOP;
+END $$;
+
 -- claim_checkpoint returns a new generation, or null if another gateway claimed first. It waits for
 -- the transactions of the old generation.
 CREATE FUNCTION claim_checkpoint(new_owner text, expected_generation bigint) RETURNS bigint LANGUAGE plpgsql AS $$
