@@ -74,3 +74,10 @@ A VM of 32 cores, alternated with `b5e2587`, one value per run. These runs had t
 | The same, best second | 65,000, 97,000, 134,000 | 109,000, 149,000, 171,000 |
 
 The hosts' noise favoured the second column, so these runs show no more than that it is not worse.
+
+**Open: latency in an overload of the nodes' CPU.** Side by side on a busy machine, with 40 nodes on 6 shared cores and
+90,000 tx/s offered, the final version committed 22,000 to 36,000 per second against 14,000 to 28,000. But a read and a
+commit together took 296 ms instead of 137, and 19% conflicted instead of 8%. Each node kept about 480 requests in flight.
+The probe cannot see the kernel's run queue, and Go takes a goroutine from its global queue after every 61 others, so it
+may also miss most of a local queue of 256. Passing the probe through the local queue as well made no measurable
+difference in two pairs of runs, while the host withheld 12 to 20% of the CPU.
