@@ -159,6 +159,9 @@ func evictTables(b *testing.B, directory string) {
 	require.NoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)
+		if os.IsNotExist(err) {
+			continue // A compaction has deleted it.
+		}
 		require.NoError(b, err)
 		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		require.NoError(b, file.Close())
