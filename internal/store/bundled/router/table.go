@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -77,15 +79,14 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 3
 		case membership.IsSlow(report) && report.Lag > 0:
 			return 2
-		case name == r.Local.Name:
-			return 0
 		case report.IsStopping || membership.IsSlow(report):
 			return 2
 		default:
 			return 1
 		}
 	}
-	names = membership.RotateToReadGroup(r.View, names, func(name string) string { return name })
+	getHash := func(name string) uint64 { return xxh3.HashString(name + string(assignment.Extent.Start)) }
+	slices.SortFunc(names, func(first, second string) int { return cmp.Compare(getHash(first), getHash(second)) })
 	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
 	copies := make([]*membership.Peer, len(names))
 	for index, name := range names {
