@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -79,14 +77,15 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 			return 3
 		case membership.IsSlow(report) && report.Lag > 0:
 			return 2
+		case name == r.Local.Name:
+			return 0
 		case report.IsStopping || membership.IsSlow(report):
 			return 2
 		default:
 			return 1
 		}
 	}
-	getHash := func(name string) uint64 { return xxh3.HashString(name + string(assignment.Extent.Start)) }
-	slices.SortFunc(names, func(first, second string) int { return cmp.Compare(getHash(first), getHash(second)) })
+	names = membership.RotateToReadGroup(r.View, names, func(name string) string { return name })
 	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
 	copies := make([]*membership.Peer, len(names))
 	for index, name := range names {

@@ -175,7 +175,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(d.runScrubs)
 	tasks.Go(d.runPinExpiry)
 	tasks.Go(d.runSampling)
-	_ = d.runSharing
+	tasks.Go(d.runSharing)
 	tasks.Go(d.runSharedRangeCaching)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
