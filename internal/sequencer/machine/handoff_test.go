@@ -65,7 +65,7 @@ func TestHandoffFollowsLatencyBeforePriority(t *testing.T) {
 		require.Equal(t, test.isDue,
 			isHandoffDueWithin(newMachineWithSlots(test.holder, test.standby), time.Minute), name)
 	}
-	require.False(t, isHandoffDueWithin(newMachineWithSlots(newSlot(1, slow), newSlot(1, fast)), time.Second))
+	require.False(t, isHandoffDueWithin(newMachineWithSlots(newSlot(1, slow), newSlot(1, fast)), 2*time.Second))
 }
 
 // The new leader's candidate can displace the standby before that has acted on the election.

@@ -32,17 +32,24 @@ func TestLeaderSurvivesShortSilence(t *testing.T) {
 
 // The links between the followers return first, so their pre-votes would precede the heartbeats.
 func TestLeaderSurvivesStallOfAllLinks(t *testing.T) {
-	requireLeaderSurvives(t, func(s *simulator, leader *simulatedNode, followers []*simulatedNode) {
-		for _, node := range s.nodes {
-			s.isolateNode(node)
-		}
-		s.runFor(1200 * time.Millisecond)
-		for _, follower := range followers {
-			s.releaseLinks(follower, s.nodes...)
-		}
-		s.runFor(600 * time.Millisecond)
-		s.releaseLinks(leader, s.nodes...)
-	})
+	for name, test := range map[string]struct{ stallDuration, leaderDelay time.Duration }{
+		"long stall":        {1500 * time.Millisecond, 100 * time.Millisecond},
+		"late leader links": {1200 * time.Millisecond, 600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireLeaderSurvives(t, func(s *simulator, leader *simulatedNode, followers []*simulatedNode) {
+				for _, node := range s.nodes {
+					s.isolateNode(node)
+				}
+				s.runFor(test.stallDuration)
+				for _, follower := range followers {
+					s.releaseLinks(follower, s.nodes...)
+				}
+				s.runFor(test.leaderDelay)
+				s.releaseLinks(leader, s.nodes...)
+			})
+		})
+	}
 }
 
 func TestSilentLeaderIsReplacedAfterLeaderTimeout(t *testing.T) {
