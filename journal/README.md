@@ -24,6 +24,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Compression of entries](compression.md)
 - [Large outcomes in one read](large-outcomes.md)
 - [Bounded work per batch](bounded-work.md)
+- [The memory of a backlog](backlog-memory.md)
 
 ## Sequencer
 

@@ -49,8 +49,9 @@ type storeSettings struct {
 	address                                        string
 	leaseDuration, outcomeRetention, feedRetention time.Duration
 	sequencerPriority                              uint32
-	// applyMemoryBudget takes sequencerBytes out of memoryBytes, which leaves the backend's budget.
-	memoryBytes, sequencerBytes int64
+	// applyMemoryBudget takes sequencerBudget out of memoryBytes, which leaves the backend's budget.
+	memoryBytes     int64
+	sequencerBudget node.EmbeddedBudget
 }
 
 // applyMemoryBudget gives memoryBytes its default and configures the garbage collector for it.
@@ -61,8 +62,8 @@ func (s *storeSettings) applyMemoryBudget() error {
 			new(byteSize(bundled.MinMemoryBytes)))
 	}
 	if s.sequencerPriority > 0 {
-		s.sequencerBytes = node.GetEmbeddedMemoryBytes(s.memoryBytes)
-		s.memoryBytes -= s.sequencerBytes
+		s.sequencerBudget = node.GetEmbeddedBudget(s.memoryBytes)
+		s.memoryBytes -= s.sequencerBudget.HeapBytes + s.sequencerBudget.OffHeapBytes
 	}
 	s.limitHeap(0)
 	if os.Getenv("GOGC") == "" {
@@ -71,10 +72,10 @@ func (s *storeSettings) applyMemoryBudget() error {
 	return nil
 }
 
-// limitHeap gives the Go runtime the budget, less offHeapBytes and room for the program text. The
-// conflict window, which is most of the sequencer's share, is off the heap too.
+// limitHeap gives the Go runtime the budget, less the sequencer's conflict window, offHeapBytes and room for the
+// program text.
 func (s *storeSettings) limitHeap(offHeapBytes int64) {
-	debug.SetMemoryLimit(s.memoryBytes + s.sequencerBytes/4 - offHeapBytes - max(s.memoryBytes/16, programTextBytes))
+	debug.SetMemoryLimit(s.memoryBytes + s.sequencerBudget.HeapBytes - offHeapBytes - max(s.memoryBytes/16, programTextBytes))
 }
 
 // openBackendFunc opens a backend. If that has a method Context() context.Context, the process
@@ -168,7 +169,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		if err == nil {
 			err = storeprocess.Serve(command.Context(), storeprocess.Config{
 				Endpoint: settings.endpoint, Listener: listener, Address: settings.address, Backend: backend,
-				SequencerPriority: settings.sequencerPriority, SequencerMemoryBytes: settings.sequencerBytes,
+				SequencerPriority: settings.sequencerPriority, SequencerMemoryBytes: settings.sequencerBudget.MemoryBytes,
 			})
 			stopAdmin()
 		}

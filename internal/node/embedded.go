@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -15,9 +16,23 @@ import (
 // embeddedMemoryDivisor gives the share of a store process's memory that its sequencer may take.
 const embeddedMemoryDivisor = 8
 
-// GetEmbeddedMemoryBytes returns the part of a store process's budget that an Embedded takes.
-func GetEmbeddedMemoryBytes(processBytes int64) int64 {
-	return min(processBytes/embeddedMemoryDivisor, resolver.FullMemoryBytes)
+// EmbeddedBudget is the part of a store process's memory that an Embedded takes.
+type EmbeddedBudget struct {
+	// MemoryBytes is that of EmbeddedConfig, which the conflict window follows.
+	MemoryBytes int64
+	// HeapBytes and OffHeapBytes add up to more than a small MemoryBytes, because the buffers of entries do not shrink
+	// with it: a standby must fit the batches of any holder. See journal/backlog-memory.md.
+	HeapBytes, OffHeapBytes int64
+}
+
+// GetEmbeddedBudget returns the budget of an Embedded in a process with processBytes.
+func GetEmbeddedBudget(processBytes int64) EmbeddedBudget {
+	memoryBytes := min(processBytes/embeddedMemoryDivisor, resolver.FullMemoryBytes)
+	return EmbeddedBudget{
+		MemoryBytes:  memoryBytes,
+		HeapBytes:    max(memoryBytes/4, machine.GetBufferBytes(resolver.GetLimits(memoryBytes))),
+		OffHeapBytes: memoryBytes * 3 / 4,
+	}
 }
 
 // EmbeddedConfig configures an Embedded.

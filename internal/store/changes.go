@@ -2,6 +2,7 @@ package store
 
 import (
 	"strconv"
+	"unsafe"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -111,6 +112,20 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	return nil
 }
 
+// GetMemoryBytes returns the memory that c.Writes take in addition to their entries. Keys are prefix-compressed in an
+// entry, so this can be hundreds of times the size of the entries.
+func (c *Changes) GetMemoryBytes() int {
+	byteCount := len(c.Writes) * int(unsafe.Sizeof(Write{})+unsafe.Sizeof(txn.Mutation{}))
+	for index := range c.Writes {
+		write := &c.Writes[index]
+		byteCount += len(write.Key)
+		if write.Kind == txn.MutationDeleteRange {
+			byteCount += len(write.Value)
+		}
+	}
+	return byteCount
+}
+
 // extendBuffer adopts extended, the result of an append to c.buffer, and returns the new bytes.
 func (c *Changes) extendBuffer(extended []byte) []byte {
 	start := len(c.buffer)
@@ -120,7 +135,7 @@ func (c *Changes) extendBuffer(extended []byte) []byte {
 
 func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) error {
 	t := &c.transaction
-	if err := c.decoder.Decode(entry, t); err != nil {
+	if err := c.decoder.DecodeWrites(entry, t); err != nil {
 		return err
 	}
 	addResults := txn.NewReader(detail)

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,7 +102,34 @@ func TestTruncatedEntryIsRefused(t *testing.T) {
 	entry := EncodeEntry(newSampleTransaction(), 42)
 	for length := range entry {
 		require.ErrorIs(t, new(Decoder).Decode(entry[:length], &Transaction{}), ErrMalformed, "length %d", length)
+		require.ErrorIs(t, new(Decoder).DecodeWrites(entry[:length], &Transaction{}), ErrMalformed, "length %d", length)
 	}
+}
+
+// The keys share prefixes of all lengths, on both sides of shortKeyBytes, and one Decoder holds all transactions.
+func TestDecodeWritesEqualsDecodeWithoutReads(t *testing.T) {
+	random, key := rand.New(rand.NewPCG(1, 2)), []byte{}
+	newKey := func() []byte {
+		key = bytes.Clone(key[:random.IntN(len(key)+1)])
+		for range random.IntN(shortKeyBytes) {
+			key = append(key, byte(random.Uint32()))
+		}
+		return key
+	}
+	var full, writesOnly Decoder
+	expected, actual := make([]Transaction, 2000), make([]Transaction, 2000)
+	for index := range expected {
+		transaction := &Transaction{ID: sampleID, IdempotencyKey: newKey()}
+		transaction.ReadKeys = [][]byte{newKey(), newKey()}[random.IntN(3):]
+		transaction.ReadRanges = []Range{{Start: newKey(), End: newKey()}}[random.IntN(2):]
+		transaction.Conditions = []Condition{{Kind: ConditionValue, Key: newKey(), Value: key}}[random.IntN(2):]
+		transaction.Mutations = []Mutation{{Kind: MutationDeleteRange, Key: newKey(), End: newKey()}}[random.IntN(2):]
+		entry := EncodeEntry(transaction, 42)
+		require.NoError(t, full.Decode(entry, &expected[index]))
+		require.NoError(t, writesOnly.DecodeWrites(entry, &actual[index]))
+		expected[index].ReadKeys, expected[index].ReadRanges, expected[index].Conditions = nil, nil, nil
+	}
+	require.Equal(t, expected, actual)
 }
 
 func TestValidateNamesFieldAndLimit(t *testing.T) {
@@ -180,9 +208,12 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Add([]byte(EncodeQuery(sampleID, 42)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Transaction
-		if new(Decoder).Decode(data, &first) != nil {
+		err := new(Decoder).Decode(data, &first)
+		require.Equal(t, err, new(Decoder).DecodeWrites(data, &second))
+		if err != nil {
 			return
 		}
+		require.Equal(t, first.Mutations, second.Mutations)
 		require.NoError(t, new(Decoder).Decode(Entry(data).AppendWithBody(nil, &first), &second))
 		require.Equal(t, first.Validate() == nil, second.Validate() == nil)
 		require.Len(t, second.Mutations, len(first.Mutations))

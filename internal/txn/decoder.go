@@ -38,14 +38,19 @@ func allocate[T any](slab *[]T, count int) []T {
 
 // Decode overwrites t with the content of entry. A query decodes to its ID alone. Decode checks
 // the encoding; Transaction.Validate checks the limits.
-func (d *Decoder) Decode(entry Entry, t *Transaction) error {
+func (d *Decoder) Decode(entry Entry, t *Transaction) error { return d.decode(entry, t, false) }
+
+// DecodeWrites is Decode without ReadKeys, ReadRanges and Conditions, for which it retains no memory.
+func (d *Decoder) DecodeWrites(entry Entry, t *Transaction) error { return d.decode(entry, t, true) }
+
+func (d *Decoder) decode(entry Entry, t *Transaction, isWritesOnly bool) error {
 	if err := entry.CheckHeader(); err != nil {
 		return err
 	}
 	*t = Transaction{ID: entry.ID()}
 	d.reader, d.previousKey = NewReader(entry[entryHeaderBytes:]), d.keyBytes[:0]
 	if !entry.IsQuery() {
-		d.readBody(t)
+		d.readBody(t, isWritesOnly)
 	}
 	if d.reader.Failed() || d.reader.Len() > 0 {
 		return ErrMalformed.Withf("queue entry %s of %d bytes has a malformed body", t.ID, len(entry))
@@ -53,7 +58,7 @@ func (d *Decoder) Decode(entry Entry, t *Transaction) error {
 	return nil
 }
 
-func (d *Decoder) readBody(t *Transaction) {
+func (d *Decoder) readBody(t *Transaction, isWritesOnly bool) {
 	flags := d.reader.ReadUint8()
 	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL) != 0 {
 		d.reader.fail()
@@ -68,6 +73,18 @@ func (d *Decoder) readBody(t *Transaction) {
 	if flags&flagIdempotencyTTL != 0 {
 		t.IdempotencyTTL = time.Duration(d.reader.ReadVarint())
 	}
+	if isWritesOnly {
+		d.skipReadsAndConditions()
+	} else {
+		d.readReadsAndConditions(t)
+	}
+	t.Mutations = allocate(&d.mutations, d.reader.readCount())
+	for index := range t.Mutations {
+		d.readMutation(&t.Mutations[index])
+	}
+}
+
+func (d *Decoder) readReadsAndConditions(t *Transaction) {
 	t.ReadKeys = allocate(&d.keys, d.reader.readCount())
 	for index := range t.ReadKeys {
 		t.ReadKeys[index] = d.readKey()
@@ -80,11 +97,25 @@ func (d *Decoder) readBody(t *Transaction) {
 	for index := range t.Conditions {
 		d.readCondition(&t.Conditions[index])
 	}
-	t.Mutations = allocate(&d.mutations, d.reader.readCount())
-	for index := range t.Mutations {
-		d.readMutation(&t.Mutations[index])
+}
+
+func (d *Decoder) skipReadsAndConditions() {
+	for range d.reader.readCount() {
+		d.releaseKey(d.readKey())
+	}
+	for range 2 * d.reader.readCount() {
+		d.releaseKey(d.readKey())
+	}
+	var condition Condition
+	for range d.reader.readCount() {
+		d.readCondition(&condition)
+		d.releaseKey(condition.Key)
 	}
 }
+
+// releaseKey returns key, the last result of readKey, to the slab. It stays d.previousKey: the next key overwrites it in
+// place, which preserves their shared prefix.
+func (d *Decoder) releaseKey(key []byte) { d.keyBytes = d.keyBytes[:len(d.keyBytes)-len(key)] }
 
 // shortKeyBytes is the longest key that readKey builds with copies of a constant size, which
 // compile to a few instructions instead of calls.

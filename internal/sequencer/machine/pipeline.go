@@ -21,6 +21,12 @@ const (
 	idleBatchInterval = time.Second
 )
 
+// GetBufferBytes returns the heap that a backlog in one partition takes as drained entries and as batches in flight.
+// With the spare capacity of their slabs, decoded entries take up to 5/3 of the bytes that they count for.
+func GetBufferBytes(limits resolver.Limits) int64 {
+	return int64(MaxStreamBytes+maxDepth*limits.BatchBytes) * 5 / 3
+}
+
 // pendingBatch is a batch that is cut and not acknowledged.
 type pendingBatch struct {
 	*resolver.Batch

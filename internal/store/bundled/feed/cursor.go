@@ -53,6 +53,11 @@ func (c *entryCursor) readEntry() (entry txn.Entry, err error) {
 	return entry, nil
 }
 
+func (c *entryCursor) skipEntry() error {
+	_, err := c.readEntry()
+	return err
+}
+
 func (c *entryCursor) readChunk() (*pb.Chunk, error) {
 	if c.readAhead != nil {
 		if result, isOpen := <-c.readAhead; isOpen {

@@ -54,12 +54,12 @@ func (j *Joiner) CompleteHandover(h *Handover) {
 }
 
 // seekCursor returns the cursor of partition, at start. Later spans of a partition continue the earlier ones, which
-// the fence has checked, so only the cursor of a Handover can be behind.
+// the fence has checked, so only the cursor of a Handover can be elsewhere. It is ahead if j had unexpandedEntries.
 func (j *Joiner) seekCursor(ctx context.Context, partition uint32, start uint64) *entryCursor {
 	cursor := j.cursors[partition]
-	for cursor != nil && cursor.position < start {
+	for cursor != nil && cursor.position != start {
 		// The entries before start may have been truncated.
-		if _, err := cursor.readEntry(); err != nil {
+		if cursor.position > start || cursor.skipEntry() != nil {
 			cursor.close()
 			cursor = nil
 		}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	// A group takes no further batch once it has maxGroupBatches, maxGroupEntries or maxGroupBytes.
+	// A group takes no further batch once it has maxGroupBatches, maxGroupEntries, or maxGroupBytes of entries or
+	// of changes.
 	maxGroupBatches = 256
 	maxGroupEntries = 2048
 	maxGroupBytes   = 4 << 20
@@ -46,11 +48,16 @@ type Joiner struct {
 	// group is never empty. changes points into it.
 	group   []*joinedBatch
 	changes []*store.Changes
+	// unexpandedEntries has, by sequence, the entries of the batches that were read for a group that ended before them.
+	unexpandedEntries map[uint64][]txn.Entry
 }
 
 // NewJoiner returns a joiner that starts at the first batch that it is given. The caller closes it.
 func (f *Feed) NewJoiner() *Joiner {
-	return &Joiner{feed: f, cursors: make(map[uint32]*entryCursor), group: []*joinedBatch{{}}}
+	return &Joiner{
+		feed: f, cursors: make(map[uint32]*entryCursor), group: []*joinedBatch{{}},
+		unexpandedEntries: make(map[uint64][]txn.Entry),
+	}
 }
 
 // JoinBatches returns the changes within extents of a group of one or more leading elements of batches. They are
@@ -85,9 +92,9 @@ func (j *Joiner) JoinBatches(
 			entryCount, byteCount = entryCount+1, byteCount+len(entry)
 		}
 		byteCount += batches[index].Restore.SizeVT()
-		j.changes = append(j.changes, &joined.changes)
 	}
-	return j.changes, j.expandGroup(batches, entryCount)
+	err := j.expandGroup(batches, entryCount)
+	return j.changes, err
 }
 
 // Close ends the streams from peers.
@@ -96,10 +103,16 @@ func (j *Joiner) Close() {
 		cursor.close()
 	}
 	clear(j.cursors)
+	clear(j.unexpandedEntries)
 }
 
 // readEntries sets the entries of joined to those of batch.
 func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joinedBatch) error {
+	if entries, isRead := j.unexpandedEntries[batch.Sequence]; isRead {
+		delete(j.unexpandedEntries, batch.Sequence)
+		joined.entries = entries
+		return nil
+	}
 	clear(joined.entries)
 	joined.entries = joined.entries[:0]
 	start := time.Now()
@@ -121,27 +134,44 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 	return nil
 }
 
-// expandGroup sets the changes of the group, which has entryCount entries and starts at the first of batches.
-func (j *Joiner) expandGroup(batches []pb.Batch, entryCount int) error {
-	expanderCount := min(entryCount/minEntriesPerExpander, len(j.group), maxExpanders)
-	if expanderCount <= 1 {
-		return j.expandBatches(batches, 0, 1)
+// expandGroup sets the changes of the group, which has entryCount entries and starts at the first of batches. It ends
+// the group early once the changes take maxGroupBytes, which the size of the entries does not predict.
+func (j *Joiner) expandGroup(batches []pb.Batch, entryCount int) (err error) {
+	var progress expansionProgress
+	if expanderCount := min(entryCount/minEntriesPerExpander, len(j.group), maxExpanders); expanderCount <= 1 {
+		err = j.expandBatches(batches, &progress)
+	} else {
+		var expanders errgroup.Group
+		for range min(expanderCount, runtime.GOMAXPROCS(0)) {
+			expanders.Go(func() error { return j.expandBatches(batches, &progress) })
+		}
+		err = expanders.Wait()
 	}
-	expanderCount = min(expanderCount, runtime.GOMAXPROCS(0))
-	var expanders errgroup.Group
-	for first := range expanderCount {
-		expanders.Go(func() error { return j.expandBatches(batches, first, expanderCount) })
+	for index, joined := range j.group {
+		if index < int(progress.startedCount.Load()) {
+			j.changes = append(j.changes, &joined.changes)
+		} else {
+			j.unexpandedEntries[batches[index].Sequence], joined.entries = joined.entries, nil
+		}
 	}
-	return expanders.Wait()
+	return err
 }
 
-// expandBatches expands the batches of the group from first on, in steps of stride.
-func (j *Joiner) expandBatches(batches []pb.Batch, first, stride int) error {
-	for index := first; index < len(j.group); index += stride {
+// expansionProgress is shared by the expanders of a group.
+type expansionProgress struct{ startedCount, byteCount atomic.Int64 }
+
+// expandBatches expands the next batch of the group until none is left or the changes take maxGroupBytes.
+func (j *Joiner) expandBatches(batches []pb.Batch, progress *expansionProgress) error {
+	for progress.byteCount.Load() < maxGroupBytes {
+		index := int(progress.startedCount.Add(1)) - 1
+		if index >= len(j.group) {
+			break
+		}
 		joined := j.group[index]
 		if err := joined.changes.Expand(&batches[index], joined.entries); err != nil {
 			return err
 		}
+		progress.byteCount.Add(int64(joined.changes.GetMemoryBytes()))
 		if !j.hasAllExtents {
 			joined.spareWrites = filterChanges(&joined.changes, j.extents, joined.spareWrites)
 		}

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"bytes"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -34,22 +36,27 @@ func newTransform(request *clusterpb.StreamRequest) transformFunc {
 	}
 }
 
-// transformChunk replaces the entries of chunk, which may be nil, with slices of one new buffer.
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// transformChunk replaces the entries of chunk, which may be nil, with slices of one new buffer. That has no spare
+// capacity, because a receiver that retains the entries counts only their lengths.
 func transformChunk(chunk *pb.Chunk, transform transformFunc) (err error) {
 	if chunk == nil || transform == nil {
 		return nil
 	}
-	byteCount := 0
-	for _, entry := range chunk.Entries {
-		byteCount += len(entry)
-	}
-	buffer := make([]byte, 0, min(byteCount, byteCount/2+512))
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
+	buffer := (*scratch)[:0]
 	for index, entry := range chunk.Entries {
 		start := len(buffer)
 		if buffer, err = transform(buffer, entry); err != nil {
 			return err
 		}
-		chunk.Entries[index] = buffer[start:len(buffer):len(buffer)]
+		chunk.Entries[index] = buffer[start:]
+	}
+	*scratch, buffer = buffer, bytes.Clone(buffer)
+	for index, entry := range chunk.Entries {
+		chunk.Entries[index], buffer = buffer[:len(entry):len(entry)], buffer[len(entry):]
 	}
 	return nil
 }
