@@ -43,3 +43,20 @@ Otherwise the shard stays unavailable and its rows stay.
 
 The first version asked only for a majority in the second case. Reading showed that to be wrong: one member rebuilds its
 disk, the other two are down for `--rebuild-delay` and are replaced, and all three new members agree on an empty shard.
+
+## A replay's own rows
+
+`TestIncompleteRowsAreNotRecovered` failed once because a store had stopped comparing. Pauses of 600 ms reproduce that:
+a member misses its liveness timeout of 500 ms, and the others begin again. None of those comparisons ended in agreement.
+
+But a replay that begins again can find a later start of the log, if the member with the longest log has lost it. The rows
+of the first replay then looked like rows from before the log, and stores that had all lost their storage served an
+incomplete shard (`TestReplayedRowsAreNoEvidenceOfCompleteCopy`).
+
+| Option | Verdict |
+|---|---|
+| Remember the first start in memory | Not built. The rows outlast a restart. |
+| Refuse a replay from a later start | Not built. Complete copies would stay unavailable for good. |
+| **A file beside the rows with the lowest version above which a replay wrote** | Chosen. Only rows up to that version count as old. The previous release ignores the file. |
+
+One case is left to the digests: a replay that is interrupted, and then repeated from a later start, can leave a row at an older value.

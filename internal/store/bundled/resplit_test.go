@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -202,49 +203,76 @@ func TestUnservedShardIsRecovered(t *testing.T) {
 	}
 }
 
-// TestIncompleteRowsAreNotRecovered waits until every member has compared the replays of all.
 func TestIncompleteRowsAreNotRecovered(t *testing.T) {
 	t.Parallel()
 	for name, modify := range map[string]func(*testCluster, *testProcess){
 		"two have dropped the rows": func(c *testCluster, process *testProcess) {
 			c.stopServingFirstShard(process, process.name != "store-1")
 		},
-		"all have lost their storage": func(c *testCluster, process *testProcess) {
-			path := filepath.Join(process.config.Dir, datadir.StorageDirectoryName)
-			require.NoError(c.t, process.config.FS.(*vfs.MemFS).RemoveAll(path))
-		},
+		"all have lost their storage": (*testCluster).removeStorage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, w := startWithTruncatedLog(t)
 			w.applyBatches(3)
 			c.restartAll(func(process *testProcess) { modify(c, process) })
-			first := c.getTopology().Shards[0].Extent
-			// The third report of a process after this wait is from a comparison of all replays.
-			c.waitForEach(func(process *testProcess) error {
-				for name, report := range process.cluster.GetView().Reports {
-					require.Nil(t, topology.FindExtent(report.Extents, first), name)
-					if len(report.Replays) == 0 {
-						return fmt.Errorf("%s has not replayed the log", name)
-					}
-				}
-				return nil
-			})
-			c.waitForEach(func(process *testProcess) error {
-				seen := map[*clusterpb.ReplayReport]bool{}
-				c.waitUntil(func() error {
-					require.Nil(t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
-					// The replay starts again if a member misses its liveness timeout.
-					if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 {
-						seen[replays[0]] = true
-					}
-					if len(seen) < 3 {
-						return errors.New("the comparison has not been repeated")
-					}
-					return nil
-				})
-				return nil
-			})
+			c.requireFirstShardUnserved()
 		})
 	}
+}
+
+// Only store-3 has the start of the log, and it loses its disk after the replay. The rows that the others have replayed
+// then precede the log, as those of a complete copy do.
+func TestReplayedRowsAreNoEvidenceOfCompleteCopy(t *testing.T) {
+	t.Parallel()
+	c, w := startWithTruncatedLog(t)
+	retaining := c.processes[2]
+	c.stop(retaining)
+	retaining.config.minLogAge = time.Hour
+	c.start(retaining)
+	w.applyUntil(retaining.CheckReady)
+	sequence := w.Apply(w.NewWinner(storetest.Put("only-in-the-longest-log", "1"))).Sequence
+	w.applyUntil(func() error {
+		return errors.Join(checkTruncated(c.processes[0], sequence), checkTruncated(c.processes[1], sequence))
+	})
+	c.restartAll(c.removeStorage)
+	c.requireFirstShardUnserved()
+	c.waitForEach(func(process *testProcess) error { return process.Checkpoint(c.newContext()) })
+	retaining.config.FS = vfs.NewMem()
+	c.restartAll(func(*testProcess) {})
+	c.requireFirstShardUnserved()
+}
+
+func (c *testCluster) removeStorage(process *testProcess) {
+	require.NoError(c.t, process.config.FS.RemoveAll(filepath.Join(process.config.Dir, datadir.StorageDirectoryName)))
+}
+
+// requireFirstShardUnserved waits until every member has compared the replays of all.
+func (c *testCluster) requireFirstShardUnserved() {
+	first := c.getTopology().Shards[0].Extent
+	// The third report of a process after this wait is from a comparison of all replays.
+	c.waitForEach(func(process *testProcess) error {
+		for name, report := range process.cluster.GetView().Reports {
+			require.Nil(c.t, topology.FindExtent(report.Extents, first), name)
+			if len(report.Replays) == 0 {
+				return fmt.Errorf("%s has not replayed the log", name)
+			}
+		}
+		return nil
+	})
+	c.waitForEach(func(process *testProcess) error {
+		seen := map[*clusterpb.ReplayReport]bool{}
+		c.waitUntil(func() error {
+			require.Nil(c.t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
+			// The replay starts again if a member misses its liveness timeout.
+			if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 {
+				seen[replays[0]] = true
+			}
+			if len(seen) < 3 {
+				return errors.New("the comparison has not been repeated")
+			}
+			return nil
+		})
+		return nil
+	})
 }

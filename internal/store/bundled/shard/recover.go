@@ -66,10 +66,9 @@ func (d *Store) recoverShards(shards []*clusterpb.Shard) error {
 	slog.Warn("no store has a copy of some shards; replaying the log into their remaining rows",
 		"shard_count", len(shards), "first_start", string(extents[0].Start))
 	served := d.GetExtents()
-	d.setCopySet(newCopySet(served, extents...))
 	defer d.replays.Store(nil)
 	recovered, err := d.replayAndCompare(shards, extents)
-	if errors.Is(err, txn.ErrTruncated) {
+	if errors.Is(err, txn.ErrTruncated) || isDiskFull(err) {
 		slog.Warn("the replay of the log was interrupted and will be repeated", "error", err)
 	} else if err != nil {
 		return err
@@ -93,6 +92,11 @@ func (d *Store) replayAndCompare(
 ) (agreed topology.ExtentSet, err error) {
 	cluster := d.config.Cluster
 	layout := cluster.GetTopology()
+	// The consumer writes rows to extents before replayLog does.
+	if _, err := d.config.Directory.LowerReplayVersion(d.engine.GetApplied().Version); err != nil {
+		return nil, err
+	}
+	d.setCopySet(newCopySet(d.GetExtents(), extents...))
 	start, err := d.findLogStart(extents)
 	if err != nil {
 		return nil, err

@@ -64,17 +64,22 @@ func (d *Store) findLogStart(extents topology.ExtentSet) (uint64, error) {
 }
 
 // replayLog applies the batches after start again to extents, which the consumer must be applying too. Writes are
-// blind, so the result is exact if extents were exact at some batch from start on. It writes no row with a version up
-// to startVersion.
+// blind, so the result is exact if extents were exact at some batch from start on. Neither this replay nor an earlier one
+// has written a row with a version up to startVersion.
 func (d *Store) replayLog(extents topology.ExtentSet, start uint64) (startVersion uint64, err error) {
-	startVersion = d.engine.GetApplied().Version
-	rewrite := func(changes *store.Changes) error {
-		if changes.Batch.Sequence == start+1 {
-			startVersion = changes.Batch.FirstVersion - 1
-		}
+	if startVersion, err = d.config.Directory.LowerReplayVersion(d.engine.GetApplied().Version); err != nil {
+		return 0, err
+	}
+	rewrite := func(changes *store.Changes) (err error) {
+		previousVersion := changes.Batch.FirstVersion - 1
 		if changes.Batch.Restore != nil {
 			// Restored rows keep their versions.
-			startVersion = 0
+			previousVersion = 0
+		}
+		if previousVersion < startVersion {
+			if startVersion, err = d.config.Directory.LowerReplayVersion(previousVersion); err != nil {
+				return err
+			}
 		}
 		return d.engine.Rewrite(d.ctx, changes)
 	}
