@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -137,14 +138,16 @@ func (e *Engine) writeCacheList(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	writer := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(writeBufferBytes))
+	// A vfs.File may modify what it writes, and s2 starts with a global slice, so the buffer copies that.
+	buffer := bufio.NewWriter(file)
+	writer := s2.NewWriter(buffer, s2.WriterConcurrency(1), s2.WriterBlockSize(writeBufferBytes))
 	for start := []byte{}; start != nil && err == nil; {
 		var page []byte
 		if page, start, err = e.ReadCachePage(txn.Range{Start: start}); err == nil {
 			_, err = writer.Write(txn.AppendBytes(nil, page))
 		}
 	}
-	return errors.Join(err, writer.Close(), file.SyncData(), file.Close())
+	return errors.Join(err, writer.Close(), buffer.Flush(), file.SyncData(), file.Close())
 }
 
 // readCacheList returns the pages of the saved list that precede any damage.
