@@ -1,0 +1,44 @@
+# Stores that start warm
+
+## Problem
+
+A restarted or rebuilt store was cold and said that it was ready. On the
+[large cluster](../docs/scaling.md#data-larger-than-memory), a rolling restart of `b5e2587` failed 567,000 transactions,
+a restart of all stores 531,000, and the loss of one 187,000.
+
+## What to save
+
+| Option | Result |
+|---|---|
+| **The cached key ranges, loaded from the tables in key order** | 25 µs per player, against 500 µs for a miss under load. It survives SIGKILL. It has no values, so an old, damaged or foreign list cannot give a wrong answer. |
+| The rows themselves, at a planned stop | Not built. It would not help after SIGKILL, which is the row that still misses, and it needs a proof that the image matches the checkpoint. |
+| The rows themselves, with each checkpoint | Not built. 1.3 GB every 30 s would add 43 MB/s of writes per store. |
+| The rows of a peer | Not built. After a kill of all stores no peer has any. |
+
+An idle store loaded 1.3 GB in 6.5 to 15 s. It read 5.7 GB for that through the kernel's readahead; one block per player
+would be 2.2 GB. Under the full load it took 9 to 47 s.
+
+## Changes, in the order in which runs asked for them
+
+| Seen | Change |
+|---|---|
+| `Open` took up to 20 s after a kill | It no longer waits for a compaction. |
+| The load filled 88% of the pool with rows of the bulk load that nobody had read | It loads the ranges with a reference bit, and the others only if all data fits. |
+| Loaded leaves were half full | They are packed afterwards. |
+| After a kill of all stores, misses took 15 s of CPU while the load took 8.7 s, for the same players | Only two misses run at once while the list is loaded. |
+| A new copy took over its reads during 25,000 batches, cold | It loads the list of its source before it serves. The ramp is deleted. |
+| The removal of an import's rows from memory also removed the rows that had just been loaded | It keeps those with a reference bit. |
+| In a rebuild, loads rose from 2,000 to 11,000 per second and p99 to 600 to 800 ms | An import gets 3% of a pool that is over 85% full. |
+| Moves went on while every store was cold | Moves and planned stops wait for up to 2 minutes while a store loads its list or has a queue of misses. |
+
+## Runs during the work
+
+One run each on the large cluster. The first lost a store to a race in the script, which started the new process before the
+old one had exited.
+
+| Code | Cold start: last failure | Kill of one store, rolling restart | Kill of all: last refusal |
+|---|---|---|---|
+| `b5e2587` | 220 s; 1,631,782 refused | 37,600 failed after the kill | Not run |
+| List and sharing, admission by latency | 40 s | | 20 s |
+| With [flow control](flow-control.md) | 22 s | None refused | 21 s |
+| A later run, with all rows of the table | | None refused | 45 s |
