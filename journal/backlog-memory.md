@@ -32,7 +32,7 @@ The figures are the leader's minimum, median and maximum over whole runs on two 
 |---|---|---|---|---|---|---|
 | Before | 25 | 0 | 79 MiB | 82, 92, 108 | 253, 429, 812 | 2.8, 4.4, 7.6 |
 | The first two changes | 6 | 0 | 79 MiB | 61, 62, 72 | 23, 27, 136 | 0.3, 0.4, 1.7 |
-| All three | 50 | 0 | 96 MiB | 63, 68, 77 | 8, 13, 31 | 0.1, 0.2, 0.4 |
+| All three | 170 | 1 | 96 MiB | 62, 68, 77 | 7, 13, 31 | 0.1, 0.2, 0.5 |
 
 The epoch change itself did not recur in those 25 runs, so the cycles are the measure. The first two changes were not
 measured apart; `TestChangesRetainNoReadKeys` and `TestSummariesRetainOnlyTheirBytes` show each by itself.
@@ -44,6 +44,10 @@ measured apart; `TestChangesRetainNoReadKeys` and `TestSummariesRetainOnlyTheirB
 | Raising the memory limit with the live heap | `--memory` would no longer be a bound. |
 
 ## Not covered
+
+The run that failed had 17 cycles. All links stalled for over 2 s as the commits began, and the followers elected another
+leader. The likely cause is the test process, which runs the proxies of all links beside its 20,000 goroutines: in 70
+later runs a runnable goroutine there waited for up to 0.4 to 1.9 s. Another program may also have used its cores in that run.
 
 The budget has the drain buffer of one partition, and each replica keeps up to 16 MiB of decompressed records whatever
 `--memory` is. The sequencer counts 32 bytes plus the keys for an operation, and a decoded mutation takes about 130.
