@@ -96,7 +96,8 @@ func (c *Cluster) holdLinks(matches func(network.Link) bool) (heal func()) {
 }
 
 // deposeUnnoticed delivers the batches of the sequencer after its successor has taken over, and before
-// it can learn of that. Only the fence stops it from reporting them.
+// it can learn of that. They arrive after the successor's first batches or before them. Only the fence stops one of
+// the two from reporting batches that did not land.
 func deposeUnnoticed(c *Cluster, sequencer *Machine) func() {
 	selectLinks := func(hasBatches bool) func(network.Link) bool {
 		return func(link network.Link) bool {
@@ -106,8 +107,14 @@ func deposeUnnoticed(c *Cluster, sequencer *Machine) func() {
 	releaseBatches := c.network.AddRule(network.Rule{Matches: selectLinks(true)})
 	sleepUpTo(maxBatchHold)
 	heal := c.holdLinks(selectLinks(false))
+	isSuccessorHeld := rand.N(2) == 0
+	releaseSuccessor := c.network.AddRule(network.Rule{Matches: func(link network.Link) bool {
+		return isSuccessorHeld && link.GetPeer(sequencer.name) == "" && link.HasCarried(store.TypeCommit)
+	}})
 	time.Sleep(takeoverDelay)
 	releaseBatches()
+	sleepUpTo(maxBatchHold)
+	releaseSuccessor()
 	sleepUpTo(mediumGap)
 	return heal
 }
