@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -52,15 +53,16 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 	}
 }
 
-// awaitNewReports returns once each live peer has reported again or has timed out. The last report of a machine
-// that has just lost power would allow a stop from which this process cannot recover.
+// awaitNewReports returns once each live peer has sent another report or has timed out. The last report of a machine
+// that has just lost power would allow a stop from which this process cannot recover. That report may arrive late, so
+// its cluster time counts. Only the local report and those of peers that are not current have none.
 func (b *Backend) awaitNewReports(ctx context.Context) {
-	for name, earlier := range b.cluster.GetView().Reports {
-		for name != b.name && b.cluster.GetView().Reports[name] == earlier {
-			if !wakeup.Sleep(ctx, shutdownPollInterval) {
-				return
-			}
-		}
+	start := b.clock.Now()
+	hasOldReport := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(b.cluster.GetView().Reports)),
+			func(report *clusterpb.Report) bool { return report.Time != 0 && report.Time < start })
+	}
+	for hasOldReport() && wakeup.Sleep(ctx, shutdownPollInterval) {
 	}
 }
 
