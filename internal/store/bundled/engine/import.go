@@ -205,7 +205,8 @@ func (i *Importer) WaitForRoom(ctx context.Context) error {
 	return e.pollUntil(ctx, func() bool {
 		_, checkpointStamp := e.history.getStamps()
 		var checkpointPercent, maxPercent int64 = importCheckpointPercent, maxImportPercent
-		if e.isUsageAbove(evictionStopPercent - evictingImportPercent) {
+		// A repair never switches to tables, so the lower limit would make it slower than a copy of the whole shard.
+		if i == e.importer.Load() && e.isUsageAbove(evictionStopPercent-evictingImportPercent) {
 			checkpointPercent, maxPercent = evictingImportPercent, evictingImportPercent
 		}
 		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*checkpointPercent {
