@@ -58,8 +58,23 @@ A hedge is not cancelled when its twin answers. With the budget, that would save
 
 ## Gains
 
-On the large cluster, a login costs 500 µs over all stores, against 2,340 µs for `b5e2587` on VMs of the same kind. That is
-430 µs in the load and 75 µs in sending and caching the range, from profiles of 15 s. Of the load, a quarter is the system
+`BenchmarkLogin` has one engine, so it shows the filter and the warm start without sharing. It was timed in turn with
+`089216d`. Two of its three runs of the new code failed, because the benchmark opened a table that a compaction had deleted.
+
+| | `089216d` | `67355b1`, one run |
+|---|---|---|
+| File reads per login | 3.9, 4.6, 4.6 | 1.3 |
+| CPU per login, µs | 329, 438, 401 | 184 |
+| p50 of a login, µs | 719, 928, 862 | 289 |
+| CPU from a restart until all online players are read, s | 90, 93, 94 | 29 |
+
+With six stores on one machine, the report has 5.1, 9.5 and 7.0 file reads per login. It counts every miss, also the first
+reads of online players after only 60 s of warm-up; we did not check their share. Write amplification there was 3.2, 3.8 and
+3.3, against 3.0, 4.1 and 3.9 for `b5e2587`, over only 30 s.
+
+On the large cluster, a login cost 504, 486 and 407 µs over all stores, from profiles of 15 s. `b5e2587` took 2,340 µs on
+the VMs of the second run, so that is 21% where the goal is 20%. In the first run, 430 µs were in the load and 75 µs in
+sending and caching the range. Of the load, a quarter is the system
 call, a fifth opens the iterators of tables that the filter then excludes or reads, and a ninth creates Pebble's iterator.
 
 ## Wrong guesses

@@ -123,3 +123,10 @@ The simulated SIGTERM right after a power loss failed 14 of 24 seeds: the lost s
 
 SIGTERM waits only 10 s for an unreachable store. That covers its restart, or the demotion that the stop causes. A longer wait
 would hold up an operator who stops a cluster one store at a time, and would not bring a lost store back.
+
+## A late report of a store without power
+
+Seed 770101 at `fc0659d` stopped all commits. A partition healed, one of its two stores lost power 45 ms later, and the other
+got SIGTERM. It waited for one more report of each peer, got one that the partition had delayed, and stopped without
+demoting that peer. It now waits for a report whose cluster time is after the start of the wait. The seed then takes the same
+path up to the signal, demotes the peer and passes.

@@ -39,6 +39,12 @@ closed accepted Raft links and ended them at once, and each accepted link reset 
 random, and the lost shard also has a share of the outcomes. With IDs in that share it failed in 4 of 4 runs, and with the
 others it passed in 4 of 4. It now uses only the others.
 
+## The planted missing fence
+
+After a change of timing, 120 seeds of the simulation no longer found `no-fence`. The late batches of `depose-unnoticed`
+always arrived after the successor's. Like the fault for real processes, it now holds the successor's batches too in half
+of its injections, and 7 of 12 seeds fail.
+
 ## Limits
 
 - Tests in real time have a load at which they fail. With 12 in-process clusters at once in one process under the race

@@ -42,3 +42,22 @@ old one had exited.
 | List and sharing, admission by latency | 40 s | | 20 s |
 | With [flow control](flow-control.md) | 22 s | None refused | 21 s |
 | A later run, with all rows of the table | | None refused | 45 s |
+
+## The published runs
+
+The first ran `c6b5d75` without its later change to the planner, and the other two `e2ba80b`. The last refusal of the cold start was in
+second 18, 10 and 14, and after the kill of all stores in second 19, 18 and 22.
+
+| Missed | What the runs show | Not tried |
+|---|---|---|
+| The full load 20 s after a kill of all stores | In the first 10 s the stores replay and load their lists, at 120,000 disk reads per second. In the next 10 s they use 47 cores, with 22,000 loads and 12,000 hedges per second. One store took 26 s for its list. | Saving the rows; no readahead |
+| p99 in a rebuild | The median second's p99 rises from 90 to 150 to 190 ms for as long as copies run, with 50,000 table reads per second on the sources. The worst 10 s of the first run were about 20 s after the loss, before any copy; the cause is unknown. | Sending table files instead of rows |
+| 3 to 15 errors in the row of the login storm | The row's last second has its most failures, and the kill of all stores follows it. So they are probably transactions that the kill interrupted. | A gap between the two rows |
+| Warm p99 within 1.2 times that in memory | The worst 10 s of 600 are compared with those of 120, and the host withheld up to half of a store's CPU in the first run. p50 is 44 against 37 ms, and 38 against 40. | A reference of 600 s |
+
+## Found by the independent check
+
+- The import's 3% also applied to a repair, which never switches to tables. The repair of one truncated table was
+  unfinished after 100 s, where a full copy took 16 to 31 s (layout `large`, seed 177000). A repair has its 15% again.
+- In `large-sharded` with seed 171000, a replacement missed its 45 s at a load average of 100 to 200, and the final scan timed
+  out. Its copies were advancing. It is not fixed.
