@@ -45,7 +45,7 @@ old one had exited.
 
 ## The published runs
 
-The first ran `c6b5d75` without its later change to the planner, and the other two `e2ba80b`. The last refusal of the cold start was in
+The first ran the code of `c6b5d75`, and the other two `e2ba80b`. The second has no valid reference in memory. The last refusal of the cold start was in
 second 18, 10 and 14, and after the kill of all stores in second 19, 18 and 22.
 
 | Missed | What the runs show | Not tried |
@@ -54,6 +54,14 @@ second 18, 10 and 14, and after the kill of all stores in second 19, 18 and 22.
 | p99 in a rebuild | The median second's p99 rises from 90 to 150 to 190 ms for as long as copies run, with 50,000 table reads per second on the sources. The worst 10 s of the first run were about 20 s after the loss, before any copy; the cause is unknown. | Sending table files instead of rows |
 | 3 to 15 errors in the row of the login storm | The row's last second has its most failures, and the kill of all stores follows it. So they are probably transactions that the kill interrupted. | A gap between the two rows |
 | Warm p99 within 1.2 times that in memory | The worst 10 s of 600 are compared with those of 120, and the host withheld up to half of a store's CPU in the first run. p50 is 44 against 37 ms, and 38 against 40. | A reference of 600 s |
+
+Data in memory is no slower. These runs of 85 s alternated on the VMs of the first run, with 4,000,000 players and
+`--memory 8GiB`. A timeout ended each before its answer check. p50 and p99 are the medians of the 18 load machines.
+
+| | p50, ms | p99, ms | Failed | Cores of all stores |
+|---|---|---|---|---|
+| `b5e2587` | 58, 43, 38 | 209, 104, 91 | 1,399, 126, 33 | 33.3, 32.4, 31.8 |
+| `fc0659d` | 43, 38, 38 | 113, 84, 90 | 156, 11, 18 | 29.7, 29.7, 29.5 |
 
 ## Found by the independent check
 
