@@ -66,6 +66,9 @@ Data in memory is no slower. These runs of 85 s alternated on the VMs of the fir
 ## Found by the independent check
 
 - The import's 3% also applied to a repair, which never switches to tables. The repair of one truncated table was
-  unfinished after 100 s, where a full copy took 16 to 31 s (layout `large`, seed 177000). A repair has its 15% again.
+  unfinished after 100 s, where a full copy took 16 to 31 s (layout `large`, seed 177000). A repair has its 15% again, but
+  that is not enough: the seed failed again, at a load average of up to 125 and without a violation. The lost level-0 table spanned all
+  400 MB of rows, which a repair imports through the cache; the copy before it took 23 s. Importing so wide a loss as a new copy
+  is not tried.
 - In `large-sharded` with seed 171000, a replacement missed its 45 s at a load average of 100 to 200, and the final scan timed
   out. Its copies were advancing. It is not fixed.
