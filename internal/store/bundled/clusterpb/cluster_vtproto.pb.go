@@ -351,6 +351,11 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LogBytes = m.LogBytes
 	r.LacksQuorum = m.LacksQuorum
 	r.HasEmptyQuorum = m.HasEmptyQuorum
+	if rhs := m.DemotedMembers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DemotedMembers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1472,6 +1477,15 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	}
 	if this.HasEmptyQuorum != that.HasEmptyQuorum {
 		return false
+	}
+	if len(this.DemotedMembers) != len(that.DemotedMembers) {
+		return false
+	}
+	for i, vx := range this.DemotedMembers {
+		vy := that.DemotedMembers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3195,6 +3209,17 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DemotedMembers) > 0 {
+		for iNdEx := len(m.DemotedMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DemotedMembers[iNdEx])
+			copy(dAtA[i:], m.DemotedMembers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DemotedMembers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.HasEmptyQuorum {
 		i--
@@ -5230,6 +5255,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.HasEmptyQuorum {
 		n += 3
+	}
+	if len(m.DemotedMembers) > 0 {
+		for _, s := range m.DemotedMembers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8070,6 +8101,38 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEmptyQuorum = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotedMembers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotedMembers = append(m.DemotedMembers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14050,6 +14113,42 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasEmptyQuorum = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotedMembers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DemotedMembers = append(m.DemotedMembers, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,9 +53,14 @@ func (a Availability) CheckAnyStop() error {
 // checkStops checks the stop of each process that satisfies isCandidate, one at a time.
 func (a Availability) checkStops(isCandidate func(name string) bool) error {
 	for index, partition := range a.Topology.Partitions {
+		var demoted []string
+		for _, name := range topology.GetHolders(partition.Placement) {
+			demoted = append(demoted, topology.FindReplicaReport(a.Reports[name], uint32(index)).GetDemotedMembers()...)
+		}
 		voters := slices.DeleteFunc(topology.GetHolders(partition.Placement), func(name string) bool {
 			role := a.getRole(name, index)
-			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized
+			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized ||
+				(role != "" && slices.Contains(demoted, name))
 		})
 		quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
 		name, obstacles := a.findNeededHolder(partition.Placement, quorum, isCandidate, func(name string) bool {

@@ -46,6 +46,11 @@ func (s *Set) reportReplica(
 		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
 		LogBytes: uint64(status.DiskBytes),
 	}
+	for _, member := range status.Members {
+		if member.IsDemoted && status.Role == consensus.RoleLeader {
+			replicaReport.DemotedMembers = append(replicaReport.DemotedMembers, member.Name)
+		}
+	}
 	if state := s.config.Cluster.GetState(); state != nil {
 		replicaReport.QueueDepth, replicaReport.QueueBytes = local.MeasureQueue(store.GetCursor(state, local.partition))
 	}
