@@ -130,3 +130,12 @@ Seed 770101 at `fc0659d` stopped all commits. A partition healed, one of its two
 got SIGTERM. It waited for one more report of each peer, got one that the partition had delayed, and stopped without
 demoting that peer. It now waits for a report whose cluster time is after the start of the wait. The seed then takes the same
 path up to the signal, demotes the peer and passes.
+
+## A demoted store that reports itself as a voter
+
+In seed 232, a store returned from a partition 7,600 entries behind, without its own demotion. It reported itself as a current
+voter, so all stores were ready, and the loss of the leader then left no quorum. The leader's report now names the demoted
+members. The seed takes the same path, and its next round begins only after the promotion.
+
+A replica that has once caught up still counts as current as soon as it has a leader again. Resetting that at each loss of the
+leader was not tried; it would affect every election.

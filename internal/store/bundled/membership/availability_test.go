@@ -45,6 +45,10 @@ func TestCheckStop(t *testing.T) {
 			func(r map[string]*clusterpb.Report) { r["a"].Replicas[0].Role = string(consensus.RoleLearner) },
 			[]string{"b", "c"},
 		},
+		"voter unaware of its demotion": {
+			func(r map[string]*clusterpb.Report) { r["b"].Replicas[0].DemotedMembers = []string{"a"} },
+			[]string{"b", "c"},
+		},
 		"one copy lost": {func(r map[string]*clusterpb.Report) { delete(r, "d") }, nil},
 		"last warm copy": {
 			func(r map[string]*clusterpb.Report) {
