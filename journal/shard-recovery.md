@@ -60,3 +60,16 @@ incomplete shard (`TestReplayedRowsAreNoEvidenceOfCompleteCopy`).
 | **A file beside the rows with the lowest version above which a replay wrote** | Chosen. Only rows up to that version count as old. The previous release ignores the file. |
 
 One case is left to the digests: a replay that is interrupted, and then repeated from a later start, can leave a row at an older value.
+
+## Slow comparisons under the race detector
+
+`TestUnservedShardIsRecovered` takes under 10 s, but 62 to 77 s under the race detector, where it has exceeded its wait of 60 s.
+A dump of the goroutines after 14 s had two members in `digestRows` and one in the pause between two digests. Each digest scans
+all rows while the workload writes. By reading, two digests agree only if no row that they cover is overwritten between them.
+
+| Tried and reverted | Result |
+|---|---|
+| End the unlocked passes of the replay once they gain little | Both cases timed out. The replay was not the slow part. |
+| No pause as long as the digest during the first `--rebuild-delay` | None of three concurrent runs ended within 62 s. |
+
+Not tried: digests of one snapshot at an agreed version, which writes cannot change.
