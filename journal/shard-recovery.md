@@ -61,15 +61,23 @@ incomplete shard (`TestReplayedRowsAreNoEvidenceOfCompleteCopy`).
 
 One case is left to the digests: a replay that is interrupted, and then repeated from a later start, can leave a row at an older value.
 
-## Slow comparisons under the race detector
+## Comparisons under load
 
-`TestUnservedShardIsRecovered` takes under 10 s, but 62 to 77 s under the race detector, where it has exceeded its wait of 60 s.
-A dump of the goroutines after 14 s had two members in `digestRows` and one in the pause between two digests. Each digest scans
-all rows while the workload writes. By reading, two digests agree only if no row that they cover is overwritten between them.
+The first version scanned the latest snapshot, page by page, and covered the rows up to an agreed version. Two such digests
+agree only if no covered row is overwritten between them, so under a real load they might never agree. `TestUnservedShardIsRecovered`
+ended only once its workload had overwritten all of its keys. Under the race detector that took 31 s, and the test 62 to 78 s.
 
-| Tried and reverted | Result |
+The first guess, from a dump of the goroutines, was that the scans were slow. A profile gave them 0.4 of 294 CPU seconds.
+
+| Option | Result |
 |---|---|
-| End the unlocked passes of the replay once they gain little | Both cases timed out. The replay was not the slow part. |
-| No pause as long as the digest during the first `--rebuild-delay` | None of three concurrent runs ended within 62 s. |
+| End the unlocked passes of the replay once they gain little | Reverted. Both cases timed out. |
+| No pause as long as the digest during the first `--rebuild-delay` | Reverted. None of three concurrent runs ended within 62 s. |
+| A digest that each write updates | Not built. Writes are blind, so each would have to read the row that it replaces. |
+| **Digests of one snapshot, which the last member to end its replay chooses** | Chosen. Agreement took 2 to 12 s under the race detector, at load averages of 120 to 160. |
 
-Not tried: digests of one snapshot at an agreed version, which writes cannot change.
+The snapshot is that of an export, so it holds no memory during a long scan. A member that no longer has the chosen
+snapshot reports a later one, and the others follow. Nobody scans before all have the same.
+
+The first member to serve the shard at first withdrew its digest. A slower member with the same rows then missed the agreement and imported
+the shard. Now the digest stays until no other member compares.

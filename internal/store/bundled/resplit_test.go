@@ -250,25 +250,25 @@ func (c *testCluster) removeStorage(process *testProcess) {
 // requireFirstShardUnserved waits until every member has compared the replays of all.
 func (c *testCluster) requireFirstShardUnserved() {
 	first := c.getTopology().Shards[0].Extent
-	// The third report of a process after this wait is from a comparison of all replays.
+	// A pass publishes two slices. So the fifth of a process after this wait follows a comparison of all digests.
 	c.waitForEach(func(process *testProcess) error {
 		for name, report := range process.cluster.GetView().Reports {
 			require.Nil(c.t, topology.FindExtent(report.Extents, first), name)
-			if len(report.Replays) == 0 {
-				return fmt.Errorf("%s has not replayed the log", name)
+			if len(report.Replays) == 0 || report.Replays[0].Digest == nil {
+				return fmt.Errorf("%s has no digest", name)
 			}
 		}
 		return nil
 	})
 	c.waitForEach(func(process *testProcess) error {
-		seen := map[*clusterpb.ReplayReport]bool{}
+		seen := map[**clusterpb.ReplayReport]bool{}
 		c.waitUntil(func() error {
 			require.Nil(c.t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
 			// The replay starts again if a member misses its liveness timeout.
-			if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 {
-				seen[replays[0]] = true
+			if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 && replays[0].Digest != nil {
+				seen[&replays[0]] = true
 			}
-			if len(seen) < 3 {
+			if len(seen) < 5 {
 				return errors.New("the comparison has not been repeated")
 			}
 			return nil

@@ -1555,10 +1555,11 @@ func (x *Report) GetReplays() []*ReplayReport {
 type ReplayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Extent *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
-	// row_count and digest cover the rows with a version up to this one.
-	MaxVersion uint64 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	RowCount   uint64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Digest     uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The batch after which the sender has pinned a snapshot. The other fields describe that snapshot.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RowCount uint64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// Absent until all members have pinned the same snapshot, and the sender has read it.
+	Digest *uint64 `protobuf:"fixed64,4,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	// The sender's storage is older than the retained log, or the log is complete.
 	PredatesLog   bool `protobuf:"varint,5,opt,name=predates_log,json=predatesLog,proto3" json:"predates_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1602,9 +1603,9 @@ func (x *ReplayReport) GetExtent() *Extent {
 	return nil
 }
 
-func (x *ReplayReport) GetMaxVersion() uint64 {
+func (x *ReplayReport) GetSequence() uint64 {
 	if x != nil {
-		return x.MaxVersion
+		return x.Sequence
 	}
 	return 0
 }
@@ -1617,8 +1618,8 @@ func (x *ReplayReport) GetRowCount() uint64 {
 }
 
 func (x *ReplayReport) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
+	if x != nil && x.Digest != nil {
+		return *x.Digest
 	}
 	return 0
 }
@@ -2947,14 +2948,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tcpu_delay\x18F \x01(\x03R\bcpuDelay\x12\x1d\n" +
 	"\n" +
 	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
-	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplaysJ\x04\b\"\x10#R\vqueue_delay\"\xb9\x01\n" +
+	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplaysJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
 	"\fReplayReport\x120\n" +
-	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1f\n" +
-	"\vmax_version\x18\x02 \x01(\x04R\n" +
-	"maxVersion\x12\x1b\n" +
-	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12!\n" +
-	"\fpredates_log\x18\x05 \x01(\bR\vpredatesLog\"/\n" +
+	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x1b\n" +
+	"\x06digest\x18\x04 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12!\n" +
+	"\fpredates_log\x18\x05 \x01(\bR\vpredatesLogB\t\n" +
+	"\a_digest\"/\n" +
 	"\fUsageRequest\x12\x1f\n" +
 	"\vsplit_bytes\x18\x01 \x01(\x04R\n" +
 	"splitBytes\"\x86\x02\n" +
@@ -3178,6 +3179,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 		return
 	}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}

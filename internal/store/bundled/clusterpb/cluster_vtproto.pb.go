@@ -466,10 +466,13 @@ func (m *ReplayReport) CloneVT() *ReplayReport {
 	}
 	r := new(ReplayReport)
 	r.Extent = m.Extent.CloneVT()
-	r.MaxVersion = m.MaxVersion
+	r.Sequence = m.Sequence
 	r.RowCount = m.RowCount
-	r.Digest = m.Digest
 	r.PredatesLog = m.PredatesLog
+	if rhs := m.Digest; rhs != nil {
+		tmpVal := *rhs
+		r.Digest = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1695,13 +1698,13 @@ func (this *ReplayReport) EqualVT(that *ReplayReport) bool {
 	if !this.Extent.EqualVT(that.Extent) {
 		return false
 	}
-	if this.MaxVersion != that.MaxVersion {
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	if this.RowCount != that.RowCount {
 		return false
 	}
-	if this.Digest != that.Digest {
+	if p, q := this.Digest, that.Digest; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.PredatesLog != that.PredatesLog {
@@ -3734,9 +3737,9 @@ func (m *ReplayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Digest != 0 {
+	if m.Digest != nil {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Digest))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -3745,8 +3748,8 @@ func (m *ReplayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.MaxVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxVersion))
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -5432,13 +5435,13 @@ func (m *ReplayReport) SizeVT() (n int) {
 		l = m.Extent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MaxVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxVersion))
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	if m.RowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCount))
 	}
-	if m.Digest != 0 {
+	if m.Digest != nil {
 		n += 9
 	}
 	if m.PredatesLog {
@@ -9237,9 +9240,9 @@ func (m *ReplayReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
 			}
-			m.MaxVersion = 0
+			m.Sequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9249,7 +9252,7 @@ func (m *ReplayReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxVersion |= uint64(b&0x7F) << shift
+				m.Sequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9277,12 +9280,13 @@ func (m *ReplayReport) UnmarshalVT(dAtA []byte) error {
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
 			}
-			m.Digest = 0
+			var v uint64
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+			m.Digest = &v
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredatesLog", wireType)
@@ -15273,9 +15277,9 @@ func (m *ReplayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
 			}
-			m.MaxVersion = 0
+			m.Sequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15285,7 +15289,7 @@ func (m *ReplayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxVersion |= uint64(b&0x7F) << shift
+				m.Sequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15313,12 +15317,13 @@ func (m *ReplayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
 			}
-			m.Digest = 0
+			var v uint64
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+			m.Digest = &v
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredatesLog", wireType)

@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
@@ -83,6 +80,10 @@ func (d *Store) recoverShards(shards []*clusterpb.Shard) error {
 		}
 	}
 	d.publishCopies(served, nil)
+	// The other members need the digests of this one.
+	for endTime := time.Now().Add(d.config.SourceTimeout); d.isComparedElsewhere(recovered) &&
+		time.Now().Before(endTime) && wakeup.Sleep(d.ctx, membership.TickInterval); {
+	}
 	return nil
 }
 
@@ -108,97 +109,35 @@ func (d *Store) replayAndCompare(
 	isOld := slices.ContainsFunc(d.GetExtents(), func(extent *clusterpb.Extent) bool {
 		return extent.FromSequence <= start
 	})
-	ownVersion, endTime := d.engine.GetApplied().Version, time.Now().Add(d.config.SourceTimeout)
-	for len(agreed) == 0 && slices.EqualFunc(shards, d.findUnservedShards(), (*clusterpb.Shard).EqualVT) {
-		passStart, reports := time.Now(), cluster.GetView().Reports
-		if passStart.After(endTime) && (cluster.GetTopology() != layout || d.isCopyBlocking(nil)) {
-			break
+	comparisons := make([]comparison, len(shards))
+	for index, shard := range shards {
+		comparisons[index] = comparison{
+			Store: d, shard: shard, minSequence: d.applied.GetValue(), startVersion: startVersion,
+			isLogComplete: start == 0, isStorageOld: isOld,
 		}
-		var replays []*clusterpb.ReplayReport
-		for _, shard := range shards {
-			others := findReplays(reports, d.config.Name, shard)
-			own := &clusterpb.ReplayReport{Extent: shard.Extent, MaxVersion: ownVersion}
-			for _, other := range others {
-				own.MaxVersion = min(own.MaxVersion, other.MaxVersion)
-			}
-			hasOldRows, err := d.digestRows(own, startVersion)
-			if err != nil {
-				return nil, err
-			}
-			hasHistory := hasOldRows || start == 0
-			own.PredatesLog, replays = hasHistory || isOld, append(replays, own)
-			if isAgreed(own, others, shard.Placement, hasHistory) {
-				agreed = append(agreed, shard.Extent)
-			}
-		}
-		d.replays.Store(&replays)
-		if len(agreed) == 0 && !wakeup.Sleep(d.ctx, importRetryDelay+time.Since(passStart)) {
-			break
+		defer comparisons[index].closeSnapshot()
+	}
+	endTime := time.Now().Add(d.config.SourceTimeout)
+	for isLast := false; !isLast && wakeup.Sleep(d.ctx, membership.TickInterval); {
+		// A member that has begun to serve a shard still reports its digest, so one more pass can save an import.
+		isLast = !slices.EqualFunc(shards, d.findUnservedShards(), (*clusterpb.Shard).EqualVT) ||
+			(time.Now().After(endTime) && (cluster.GetTopology() != layout || d.isCopyBlocking(nil)))
+		if agreed, err = d.compareRows(comparisons); len(agreed) > 0 || err != nil {
+			return agreed, err
 		}
 	}
-	return agreed, nil
+	return nil, nil
 }
 
-// findReplays returns what the members of shard, other than the one with name, report of it.
-func findReplays(
-	reports map[string]*clusterpb.Report, name string, shard *clusterpb.Shard,
-) (replays []*clusterpb.ReplayReport) {
-	for _, member := range shard.Placement.Members {
-		for _, replay := range reports[member].GetReplays() {
-			if member != name && replay.Extent.EqualVT(shard.Extent) {
-				replays = append(replays, replay)
-			}
+// isComparedElsewhere reports whether another process compares one of extents and does not serve it.
+func (d *Store) isComparedElsewhere(extents topology.ExtentSet) bool {
+	for name, report := range d.config.Cluster.GetView().Reports {
+		if name != d.config.Name && slices.ContainsFunc(report.Replays, func(replay *clusterpb.ReplayReport) bool {
+			return slices.ContainsFunc(extents, replay.Extent.EqualVT) &&
+				topology.FindExtent(report.Extents, replay.Extent) == nil
+		}) {
+			return true
 		}
 	}
-	return replays
-}
-
-// isAgreed reports whether own, compared with the replays of the other members of placement, has all rows of its shard.
-// hasHistory says that it has rows from before the log, or that the log is complete.
-func isAgreed(
-	own *clusterpb.ReplayReport, others []*clusterpb.ReplayReport, placement *clusterpb.Placement, hasHistory bool,
-) bool {
-	equalCount := 1
-	for _, other := range others {
-		// An abandoned import leaves fewer rows.
-		if other.MaxVersion != own.MaxVersion || other.RowCount > own.RowCount {
-			return false
-		}
-		if other.EqualVT(own) {
-			equalCount++
-		}
-	}
-	memberCount := len(placement.Members)
-	if hasHistory {
-		return len(others)+1 == memberCount && equalCount > memberCount/2
-	}
-	// Stores that never had the rows agree too. So the last one that had them must be among those that agree.
-	return own.PredatesLog && equalCount == memberCount && len(placement.Leaving) == 0
-}
-
-// digestRows sets the row count and the digest of replay. It reports whether a row has at most startVersion.
-func (d *Store) digestRows(replay *clusterpb.ReplayReport, startVersion uint64) (hasOldRows bool, err error) {
-	hash, remaining := xxh3.New(), topology.GetRange(replay.Extent)
-	var encoded []byte
-	for isLast := false; !isLast; {
-		page, err := d.engine.ReadRowPage(remaining, pageBytes)
-		if err != nil {
-			return false, err
-		}
-		for _, row := range page.Rows {
-			if row.Version <= replay.MaxVersion {
-				encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], row.Version), uint64(len(row.Key)))
-				encoded = append(encoded, row.Key...)
-				_, _ = hash.Write(encoded)
-				replay.RowCount++
-			}
-			hasOldRows = hasOldRows || row.Version <= startVersion
-		}
-		if count := len(page.Rows); count > 0 {
-			remaining.Start = getSuccessor(page.Rows[count-1].Key)
-		}
-		isLast = page.Last || !remaining.Contains(remaining.Start)
-	}
-	replay.Digest = hash.Sum64()
-	return hasOldRows, nil
+	return false
 }

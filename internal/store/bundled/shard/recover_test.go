@@ -10,9 +10,12 @@ import (
 
 func TestReplayNeedsEvidenceThatItIsComplete(t *testing.T) {
 	type replays = []*clusterpb.ReplayReport
-	full := &clusterpb.ReplayReport{MaxVersion: 9, RowCount: 5, Digest: 1, PredatesLog: true}
-	different := &clusterpb.ReplayReport{MaxVersion: 9, RowCount: 5, Digest: 2, PredatesLog: true}
-	empty, wiped := &clusterpb.ReplayReport{MaxVersion: 9, PredatesLog: true}, &clusterpb.ReplayReport{MaxVersion: 9}
+	full := &clusterpb.ReplayReport{Sequence: 9, RowCount: 5, Digest: new(uint64(1)), PredatesLog: true}
+	different := &clusterpb.ReplayReport{Sequence: 9, RowCount: 5, Digest: new(uint64(2)), PredatesLog: true}
+	empty := &clusterpb.ReplayReport{Sequence: 9, Digest: new(uint64(0)), PredatesLog: true}
+	wiped := &clusterpb.ReplayReport{Sequence: 9, Digest: new(uint64(0))}
+	pinned := &clusterpb.ReplayReport{Sequence: 9}
+	later := &clusterpb.ReplayReport{Sequence: 10, RowCount: 5, Digest: new(uint64(1)), PredatesLog: true}
 	for name, test := range map[string]struct {
 		own      *clusterpb.ReplayReport
 		others   replays
@@ -22,6 +25,8 @@ func TestReplayNeedsEvidenceThatItIsComplete(t *testing.T) {
 		"all have the rows":                {full, replays{full, full}, nil, true},
 		"one member was replaced":          {full, replays{full, empty}, []string{"d"}, true},
 		"one member has not replayed":      {full, replays{full}, nil, false},
+		"one member has no digest yet":     {full, replays{full, pinned}, nil, false},
+		"one member has another snapshot":  {full, replays{full, later}, nil, false},
 		"no two agree":                     {full, replays{different, empty}, nil, false},
 		"two have dropped the rows":        {empty, replays{empty, full}, nil, false},
 		"the shard was empty":              {empty, replays{empty, empty}, nil, true},
