@@ -132,6 +132,11 @@ func (r *runner) createNetwork(options *devcluster.Options) (err error) {
 			return err
 		}
 	}
+	for _, name := range names {
+		if err := r.network.SetDelay(name, r.options.getDelay(name)); err != nil {
+			return err
+		}
+	}
 	options.GetHost = func(name string) (string, []string) { return r.network[name].Address, r.network[name].Launcher }
 	options.Environment = slices.Concat(options.Environment, []string{"SEQKV_INSECURE=true"})
 	r.options.Connection.Insecure = true

@@ -20,13 +20,14 @@ const (
 	eventRollingRestart = "rolling-restart"
 	eventRollingUpgrade = "rolling-upgrade"
 	eventOverload       = "overload"
+	eventCPUHog         = "cpu-hog"
 	eventLoginStorm     = "login-storm"
 	eventRestartAll     = "restart-all"
 )
 
 // EventSyntax describes the names of events.
-const EventSyntax = "rolling-restart, rolling-upgrade, restart-all, overload, login-storm, or " +
-	"ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop or busy and " +
+const EventSyntax = "rolling-restart, rolling-upgrade, restart-all, overload, cpu-hog, login-storm, or " +
+	"ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop, delay, busy, starve or evict and " +
 	"TARGET sequencer, standby, store-leader, store-follower or both"
 
 const (
@@ -47,6 +48,7 @@ type PhaseResult struct {
 	Seconds             float64 `json:"duration_s"`
 	CommittedPerSecond  float64 `json:"committed_per_second"`
 	P99                 float64 `json:"p99_ms"`
+	SuccessP99          float64 `json:"success_p99_ms"`
 	Longest             float64 `json:"longest_stall_ms"`
 	LongestWithoutRetry float64 `json:"longest_without_retry_ms"`
 	FailedCount         int64   `json:"failed"`
@@ -66,8 +68,10 @@ type TrialResult struct {
 	// not happen. ReadySeconds is the time that the stopped victims took from their start to readiness.
 	RoleMoveSeconds float64 `json:"role_move_s,omitempty"`
 	ReadySeconds    float64 `json:"ready_s,omitempty"`
-	// RecoverySeconds is how long after an overload p99 stayed at or above 50 ms.
+	// RecoverySeconds is how long after an overload or a CPU hog p99 stayed at or above 50 ms.
 	RecoverySeconds *int `json:"recovery_s,omitempty"`
+	// HogPercent is the share of the machine's CPU that a CPU hog got.
+	HogPercent float64 `json:"hog_percent,omitempty"`
 }
 
 // EventResult is the trials of one event.
@@ -101,6 +105,8 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 		return (*trial).runRollingUpgrade, nil
 	case eventOverload:
 		return (*trial).runOverload, nil
+	case eventCPUHog:
+		return (*trial).runCPUHog, nil
 	case eventLoginStorm:
 		return (*trial).runLoginStorm, nil
 	case eventRestartAll:
@@ -113,18 +119,20 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 	return func(t *trial, ctx context.Context) error { return t.runFaults(ctx, faults) }, nil
 }
 
-// NeedsNamespaces reports whether the links are limited or an event loses packets. Run must then follow
+// NeedsNamespaces reports whether the links are limited, or packets are delayed or lost. Run must then follow
 // vnet.EnterPrivateNamespace.
 func (o *Options) NeedsNamespaces() bool {
-	return o.LinkMegabits > 0 || slices.ContainsFunc(o.Events, func(name string) bool {
-		return strings.Contains(name, actionPartition) || strings.Contains(name, actionDrop)
+	return o.LinkMegabits > 0 || o.hasDelay() || slices.ContainsFunc(o.Events, func(name string) bool {
+		return strings.Contains(name, actionPartition) || strings.Contains(name, actionDrop) ||
+			strings.Contains(name, actionDelay)
 	})
 }
 
 func (o *Options) validateEvents() error {
 	if o.NeedsNamespaces() &&
 		(o.UseTLS || o.Connection.TLSDirectory != "" || o.Cluster.Backend != devcluster.BackendBundled) {
-		return errors.New("a partition or drop event and --link-mbit exclude TLS and --backend postgres")
+		return errors.New("a partition, drop or delay event, --link-mbit, --node-delay and --store-delay exclude " +
+			"TLS and --backend postgres")
 	}
 	for _, name := range o.Events {
 		_, err := parseEvent(name)
@@ -137,9 +145,9 @@ func (o *Options) validateEvents() error {
 			return fmt.Errorf("--trials is %d, expected 1 to %d", o.TrialCount, maxTrialCount)
 		case o.EventDuration < time.Second:
 			return fmt.Errorf("--event-duration is %s, expected at least 1s", o.EventDuration)
-		case name == eventOverload && o.Workload.Name == workload.Mixed:
-			return errors.New("--event overload excludes --workload mixed, which has bursts of its own")
-		case name == eventOverload, name == eventLoginStorm:
+		case name == eventOverload && (o.Workload.Name == workload.Mixed || o.Workload.Name == workload.Bursts):
+			return fmt.Errorf("--event overload excludes --workload %s, which has bursts of its own", o.Workload.Name)
+		case name == eventOverload, name == eventCPUHog, name == eventLoginStorm:
 		case o.isExternal():
 			return fmt.Errorf("--event %s needs a cluster that the benchmark starts, not store addresses", name)
 		case o.NodeCount < 3:
@@ -196,6 +204,7 @@ func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseRe
 		Name: name, Seconds: roundToTenths(seconds),
 		CommittedPerSecond:  roundToTenths(float64(phase.Latencies.GetSuccessCount()) / seconds),
 		P99:                 loadgen.ToMilliseconds(phase.Latencies.GetQuantile(0.99)),
+		SuccessP99:          loadgen.ToMilliseconds(phase.Latencies.GetSuccessQuantile(0.99)),
 		Longest:             loadgen.ToMilliseconds(phase.Latencies.Longest),
 		LongestWithoutRetry: loadgen.ToMilliseconds(phase.LongestWithoutRetry),
 		FailedCount:         phase.Latencies.FailedCount,
@@ -303,6 +312,9 @@ func (t *TrialResult) getSummary() string {
 	}
 	if t.ReadySeconds > 0 {
 		parts = append(parts, fmt.Sprintf("ready after %.2f s", t.ReadySeconds))
+	}
+	if t.HogPercent > 0 {
+		parts = append(parts, fmt.Sprintf("the hog got %.1f%% of the CPU", t.HogPercent))
 	}
 	if t.RecoverySeconds != nil {
 		parts = append(parts, fmt.Sprintf("p99 recovered within %d s", *t.RecoverySeconds))

@@ -25,6 +25,13 @@ const (
 	dropShare  = 0.02
 	// actionBusy gives a worker other work that takes all its CPU.
 	actionBusy = "busy"
+	// actionDelay adds faultDelay to each packet that its target sends.
+	actionDelay = "delay"
+	faultDelay  = 50 * time.Millisecond
+	// actionStarve confines its target to one core.
+	actionStarve = "starve"
+	// actionEvict restarts a store with cold caches.
+	actionEvict = "evict"
 
 	targetSequencer     = "sequencer"
 	targetStandby       = "standby"
@@ -34,11 +41,13 @@ const (
 	targetBoth = "both"
 )
 
-var actions = []string{actionKill, actionRestart, actionPause, actionPartition, actionDrop, actionBusy}
+var slowingActions = []string{actionDrop, actionDelay, actionBusy, actionStarve, actionEvict}
+
+var actions = slices.Concat([]string{actionKill, actionRestart, actionPause, actionPartition}, slowingActions)
 
 type fault struct{ action, target string }
 
-func (f fault) isSlowing() bool  { return f.action == actionDrop || f.action == actionBusy }
+func (f fault) isSlowing() bool  { return slices.Contains(slowingActions, f.action) }
 func (f fault) isStopping() bool { return f.action == actionKill || f.action == actionRestart }
 
 // parseFaults parses ACTION-TARGET[+ACTION-TARGET...], in which no target repeats.
@@ -114,6 +123,10 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 			return fmt.Errorf("action %s needs a node that embeds the library, but the %s is %q; "+
 				"add --store-flag=--sequencer-priority=0", actionBusy, fault.target, name)
 		}
+		if server, _ := victim.(serverVictim); fault.action == actionEvict &&
+			(server.Process == nil || server.DataDirectory == "") {
+			return fmt.Errorf("action %s needs a bundled store, but the %s is %q", actionEvict, fault.target, name)
+		}
 		if slices.Contains(t.result.Victims, name) {
 			// The sequencer is in the store leader's process.
 			continue
@@ -179,6 +192,17 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 	case actionDrop:
 		inject = func() error { return t.network.SetLoss(name, dropShare) }
 		repair = func() error { return t.network.SetLoss(name, 0) }
+	case actionDelay:
+		inject = func() error { return t.network.SetDelay(name, faultDelay) }
+		repair = func() error { return t.network.SetDelay(name, t.options.getDelay(name)) }
+	case actionStarve:
+		child := victim.GetChild()
+		cpus := child.ListCPUs()
+		inject = func() error { return child.SetAffinity(cpus[max(len(cpus)-1, 0):]) }
+		repair = func() error { return child.SetAffinity(cpus) }
+	case actionEvict:
+		inject = func() error { return t.restartCold(ctx, t.cluster.FindProcess(name)) }
+		repair = func() error { return nil }
 	case actionBusy:
 		setBusy := func(isBusy bool) error {
 			return t.workerPool.FindWorker(name).Call(ctx, loadgen.Request{IsBusy: &isBusy})
@@ -195,6 +219,21 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 		return repair()
 	}
 	return excludeAndInject, repairAndInclude
+}
+
+// restartCold restarts store without its caches, and begins the phase "cold" once it is ready.
+func (t *trial) restartCold(ctx context.Context, store *devcluster.Process) error {
+	if err := store.Stop(); err != nil {
+		return err
+	}
+	if err := evictCaches(store.DataDirectory); err != nil {
+		return err
+	}
+	if err := store.Restart(ctx); err != nil {
+		return err
+	}
+	t.beginPhase("cold")
+	return nil
 }
 
 func runConcurrently(functions []func() error) error {

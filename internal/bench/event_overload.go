@@ -15,28 +15,36 @@ const (
 	recoveryIntervalCount = 6
 )
 
-// runOverload multiplies the rate for whole intervals, and then finds the last slow interval.
-func (t *trial) runOverload(ctx context.Context) error {
+// beginAtNextInterval returns the bounds of the next whole intervals that fit Options.EventDuration, and makes the
+// first of them the trial's second.
+func (t *trial) beginAtNextInterval() (start, end loadgen.Time) {
 	origin := t.schedule.Start.Add(t.options.Warmup)
 	elapsed := loadgen.Now().Sub(origin) + t.workerPool.GetLeadTime()
-	burst := loadgen.Burst{
-		Start:  origin.Add(elapsed.Truncate(loadgen.IntervalLength) + loadgen.IntervalLength),
-		Length: t.options.EventDuration.Truncate(loadgen.IntervalLength),
-		Factor: t.options.OverloadFactor,
-	}
+	start = origin.Add(elapsed.Truncate(loadgen.IntervalLength) + loadgen.IntervalLength)
+	t.result.Second = int(start.Sub(origin) / loadgen.IntervalLength)
+	return start, start.Add(t.options.EventDuration.Truncate(loadgen.IntervalLength))
+}
+
+// runOverload multiplies the rate for whole intervals.
+func (t *trial) runOverload(ctx context.Context) error {
+	start, end := t.beginAtNextInterval()
 	schedule := t.schedule
-	schedule.Burst = burst
+	schedule.Burst = loadgen.Burst{Start: start, Length: end.Sub(start), Factor: t.options.OverloadFactor}
 	if err := t.workerPool.SetSchedule(ctx, schedule); err != nil {
 		return err
 	}
-	if err := loadgen.SleepUntil(ctx, burst.Start); err != nil {
+	if err := loadgen.SleepUntil(ctx, start); err != nil {
 		return err
 	}
 	t.beginPhase("overload")
-	end := burst.Start.Add(burst.Length)
 	if err := loadgen.SleepUntil(ctx, end); err != nil {
 		return err
 	}
+	return t.measureRecovery(ctx, end)
+}
+
+// measureRecovery finds the last slow interval after end.
+func (t *trial) measureRecovery(ctx context.Context, end loadgen.Time) error {
 	t.beginPhase("recovery")
 	if err := t.waitUntilRecovered(ctx, recoveryIntervalCount*loadgen.IntervalLength+recoveredAge); err != nil {
 		return err

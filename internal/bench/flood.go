@@ -47,7 +47,7 @@ type FloodResult struct {
 	GoodputMegabytes float64           `json:"goodput_mb_per_second"`
 	StateCounts      map[string]int    `json:"results"`
 	Errors           map[string]string `json:"errors,omitempty"`
-	// EpochChangeCount includes the warm-up.
+	// EpochChangeCount is that of the Step.
 	EpochChangeCount uint64 `json:"epoch_changes"`
 }
 
@@ -94,10 +94,6 @@ func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodR
 		start:   start, end: end, result: FloodResult{StateCounts: map[string]int{}, Errors: map[string]string{}},
 	}
 	_, _ = rand.Read(f.content)
-	before, err := r.getStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
 	request := f.commit
 	if f.Kind == FloodScans {
 		request = f.scan
@@ -109,6 +105,7 @@ func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodR
 	connection.ExcludeFromLease = true
 	nodes := make([]*seqkv.DB, min(f.ClientCount, floodNodeCount))
 	for index := range nodes {
+		var err error
 		if nodes[index], err = connection.open(ctx, fmt.Sprint("flood-", index+1), nil); err != nil {
 			return nil, err
 		}
@@ -123,9 +120,7 @@ func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodR
 		})
 	}
 	clients.Wait()
-	after, err := r.getStatus(ctx)
-	f.result.EpochChangeCount = after.GetEpoch() - before.GetEpoch()
-	return &f.result, err
+	return &f.result, nil
 }
 
 func getFloodPrefix(clientIndex int) []byte {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bench/workload"
@@ -64,7 +65,9 @@ type Options struct {
 
 	// LinkMegabits, if not zero, limits each direction of the network link of each store and node.
 	LinkMegabits int
-	Flood        Flood
+	// NodeDelay and StoreDelay are added to each packet that a node or a store sends.
+	NodeDelay, StoreDelay time.Duration
+	Flood                 Flood
 	// WatchCount, if not zero, adds that many watches of players, and one of all keys.
 	WatchCount int
 
@@ -95,6 +98,16 @@ type Options struct {
 }
 
 func (o *Options) isExternal() bool { return len(o.Connection.StoreAddresses) > 0 }
+
+func (o *Options) hasDelay() bool { return o.NodeDelay > 0 || o.StoreDelay > 0 }
+
+// getDelay returns the delay of the packets of the named process.
+func (o *Options) getDelay(name string) time.Duration {
+	if strings.HasPrefix(name, string(devcluster.RoleStore)) {
+		return o.StoreDelay
+	}
+	return o.NodeDelay
+}
 
 // Normalize fills in defaults and validates o. Errors name flags.
 func (o *Options) Normalize() error {
@@ -139,6 +152,8 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--warmup is %s, expected at least 0s", o.Warmup)
 	case o.LinkMegabits < 0 || (o.LinkMegabits > 0 && o.isExternal()):
 		return fmt.Errorf("--link-mbit is %d, expected at least 0, and 0 with store addresses", o.LinkMegabits)
+	case o.hasDelay() && o.isExternal():
+		return errors.New("--node-delay and --store-delay need a cluster that the benchmark starts, not store addresses")
 	case !(o.OverloadFactor >= 1 && o.OverloadFactor <= maxOverloadFactor):
 		return fmt.Errorf("--overload-factor is %g, expected 1 to %d", o.OverloadFactor, maxOverloadFactor)
 	case o.RefusalRetryTimeout < 0:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -43,6 +45,18 @@ func (r *runner) startPageCacheLimit(ctx context.Context) error {
 	}
 	r.cleanups = append(r.cleanups, group.Wait, cancel)
 	return nil
+}
+
+// evictCaches deletes the list from which a stopped store would warm its cache, and evicts its table files.
+func evictCaches(dataDirectory string) error {
+	for _, path := range listOldTables(dataDirectory, 0) {
+		evictFile(path)
+	}
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, datadir.StorageDirectoryName, "cache-list-*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
 }
 
 // listOldTables returns the paths of the table files under directory, except for the newest that fit keptBytes. Those

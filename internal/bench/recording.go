@@ -37,6 +37,8 @@ type Step struct {
 	Measurement *loadgen.Measurement `json:"measurement"`
 	Usage       *Usage               `json:"usage"`
 	Flood       *FloodResult         `json:"flood,omitempty"`
+	// EpochChangeCount includes the warm-up.
+	EpochChangeCount uint64 `json:"epoch_changes"`
 	// Steady and Events are set if events were injected.
 	Steady *PhaseResult   `json:"steady,omitempty"`
 	Events []*EventResult `json:"events,omitempty"`

@@ -21,12 +21,13 @@ const (
 // StepReport is the result of one offered rate.
 type StepReport struct {
 	loadgen.Result
-	FallbackLookups float64        `json:"fallback_lookups"`
-	Usage           *Usage         `json:"usage,omitempty"`
-	Steady          *PhaseResult   `json:"steady,omitempty"`
-	Events          []*EventResult `json:"events,omitempty"`
-	Flood           *FloodResult   `json:"flood,omitempty"`
-	Trend           []TrendPoint   `json:"trend,omitempty"`
+	FallbackLookups  float64        `json:"fallback_lookups"`
+	EpochChangeCount uint64         `json:"epoch_changes"`
+	Usage            *Usage         `json:"usage,omitempty"`
+	Steady           *PhaseResult   `json:"steady,omitempty"`
+	Events           []*EventResult `json:"events,omitempty"`
+	Flood            *FloodResult   `json:"flood,omitempty"`
+	Trend            []TrendPoint   `json:"trend,omitempty"`
 }
 
 // Report is the result of a run. The embedded step is the highest sustained one of a search, and
@@ -56,9 +57,10 @@ func (r *Recording) GetReport() *Report {
 	}
 	for _, step := range r.Steps {
 		result := StepReport{
-			Result:          step.Measurement.GetResult(),
-			FallbackLookups: sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
-			Usage:           step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
+			Result:           step.Measurement.GetResult(),
+			FallbackLookups:  sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
+			EpochChangeCount: step.EpochChangeCount,
+			Usage:            step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
 		}
 		if r.Settings.IsSoak {
 			result.Trend = step.getTrend()
@@ -137,23 +139,23 @@ func (s *StepReport) writeDetails(table io.Writer) {
 	}
 	fmt.Fprintf(table, "  longest stall\t%.1f ms\n", s.Longest)
 	fmt.Fprintf(table, "  p99 of the worst 10 s\t%s\n", loadgen.FormatLatency(s.WorstP99))
-	for index, class := range []*loadgen.LatencySummary{s.Small, s.Large} {
+	for index, class := range []*loadgen.LatencySummary{s.Small, s.Large, s.Burst} {
 		if class != nil {
 			fmt.Fprintf(table,
 				"  %s transactions\t%d, p50 %s, p99 %s, longest %.1f ms, failed %d, at most %d attempts\n",
-				[]string{"small", "large"}[index], class.TransactionCount, loadgen.FormatLatency(class.P50),
+				[]string{"small", "large", "burst"}[index], class.TransactionCount, loadgen.FormatLatency(class.P50),
 				loadgen.FormatLatency(class.P99), class.Longest, class.FailedCount, class.MaxAttempts)
 		}
 	}
 	if flood := s.Flood; flood != nil {
-		fmt.Fprintf(table, "  flood\t%.1f MB/s, %s, %d epoch changes\n",
-			flood.GoodputMegabytes, formatMap(flood.StateCounts, "%d"), flood.EpochChangeCount)
+		fmt.Fprintf(table, "  flood\t%.1f MB/s, %s\n", flood.GoodputMegabytes, formatMap(flood.StateCounts, "%d"))
 		for _, state := range slices.Sorted(maps.Keys(flood.Errors)) {
 			fmt.Fprintf(table, "  flood's example of %s\t%.300q\n", state, flood.Errors[state])
 		}
 	}
 	fmt.Fprintf(table, "  generator lateness\tp50 %.3f ms, p99 %.3f ms\n", s.GeneratorLatenessP50,
 		s.GeneratorLatenessP99)
+	fmt.Fprintf(table, "  epoch changes\t%d\n", s.EpochChangeCount)
 	fmt.Fprintf(table, "  fallback lookups\t%.0f\n", s.FallbackLookups)
 	if usage := s.Usage; usage != nil && len(usage.Samples) > 0 {
 		fmt.Fprintf(table, "  CPU µs per transaction\t%s\n", formatMap(usage.CPUMicroseconds, "%.1f"))

@@ -19,7 +19,8 @@ const (
 
 // runStep offers one rate, which is the total over all parts.
 func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, error) {
-	if _, err := r.waitUntilStable(ctx); err != nil {
+	before, err := r.waitUntilStable(ctx)
+	if err != nil {
 		return nil, err
 	}
 	options := &r.options
@@ -86,6 +87,13 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	}
 	if err := step.Measurement.WriteTimeline(r.timeline); err != nil {
 		return nil, err
+	}
+	after, err := r.getStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if step.EpochChangeCount = after.GetEpoch() - before.GetEpoch(); step.Flood != nil {
+		step.Flood.EpochChangeCount = step.EpochChangeCount
 	}
 	r.auditor.describeWrongAnswer(step.Measurement.Errors[loadgen.StateWrongAnswer.String()])
 	r.recording.Steps = append(r.recording.Steps, step)

@@ -86,13 +86,15 @@ check fails.`,
 	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")
 	flags.IntVar(&options.Flood.KeyCount, "flood-keys", 16, "keys in each request of --flood")
 	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
+	flags.DurationVar(&options.NodeDelay, "node-delay", 0, "delay each packet that a node sends by this time")
+	flags.DurationVar(&options.StoreDelay, "store-delay", 0, "delay each packet that a store sends by this time")
 
 	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
 	flags.IntVar(&options.SequencerNodeCount, "sequencer-nodes", 0,
 		"start 1 or 2 'seqkv node --priority 2' processes without load, as the sequencer and its standby")
 	flags.IntVar(&options.TrialCount, "trials", 1, "injections of each event")
 	flags.DurationVar(&options.EventDuration, "event-duration", 2*time.Second,
-		"least duration of a fault or an overload")
+		"least duration of a fault, an overload or a CPU hog")
 	flags.Float64Var(&options.OverloadFactor, "overload-factor", bench.DefaultOverloadFactor,
 		"multiple of --rate that --event overload offers")
 	flags.IntVar(&options.StormPlayerCount, "storm-players", bench.DefaultStormPlayerCount,

@@ -23,6 +23,8 @@ type Measurement struct {
 	// Small and Large divide Latencies by TagLarge.
 	Small SizeClass `json:"small"`
 	Large SizeClass `json:"large"`
+	// InBurst has the transactions that arrived in a burst of the first schedule.
+	InBurst SizeClass `json:"in_burst"`
 	// StateCounts is indexed by State.
 	StateCounts [StateDropped + 1]int64 `json:"state_counts"`
 	// FinishedCount counts successes by their end.
@@ -39,14 +41,20 @@ type Measurement struct {
 	// Errors has one example per State name, warm-up included.
 	Errors map[string]string `json:"errors"`
 
+	burst    Burst
 	phases   []*Phase
 	timeline timeline
 }
 
-// SizeClass has the small or the large transactions of a Measurement.
+// SizeClass has a part of the transactions of a Measurement, such as the large ones.
 type SizeClass struct {
 	Latencies   Latencies `json:"latencies"`
 	MaxAttempts uint32    `json:"max_attempts"`
+}
+
+func (c *SizeClass) add(record *Record) {
+	c.Latencies.add(record)
+	c.MaxAttempts = max(c.MaxAttempts, record.Attempts)
 }
 
 func (c *SizeClass) merge(other *SizeClass) {
@@ -71,6 +79,7 @@ func newMeasurement(rate float64, start, end Time) *Measurement {
 		Latencies: newLatencies(fineDigits),
 		Small:     SizeClass{Latencies: newLatencies(fineDigits)},
 		Large:     SizeClass{Latencies: newLatencies(fineDigits)},
+		InBurst:   SizeClass{Latencies: newLatencies(fineDigits)},
 		Lateness:  newHistogram(coarseDigits),
 		Counters:  map[string]float64{},
 		Errors:    map[string]string{},
@@ -110,8 +119,10 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	if record.Tag&TagLarge != 0 {
 		class = &m.Large
 	}
-	class.Latencies.add(record)
-	class.MaxAttempts = max(class.MaxAttempts, record.Attempts)
+	class.add(record)
+	if factor, _ := m.burst.getFactor(record.Start); factor != 1 {
+		m.InBurst.add(record)
+	}
 	m.GetInterval(record.Start).add(record)
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
@@ -147,7 +158,7 @@ func (m *Measurement) Validate() error {
 		return errors.New("measurement is incomplete")
 	}
 	// A recording of an earlier release has no size classes, and no Interval.Online.
-	for _, class := range []*SizeClass{&m.Small, &m.Large} {
+	for _, class := range []*SizeClass{&m.Small, &m.Large, &m.InBurst} {
 		if class.Latencies.Successes.values == nil {
 			class.Latencies = newLatencies(fineDigits)
 		}
@@ -173,6 +184,7 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.Latencies.merge(&other.Latencies)
 	m.Small.merge(&other.Small)
 	m.Large.merge(&other.Large)
+	m.InBurst.merge(&other.InBurst)
 	m.Lateness.values.Merge(other.Lateness.values)
 	for state, count := range other.StateCounts {
 		m.StateCounts[state] += count

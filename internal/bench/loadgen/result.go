@@ -42,6 +42,8 @@ type Result struct {
 	// Small and Large are set if the workload has large transactions.
 	Small *LatencySummary `json:"small,omitempty"`
 	Large *LatencySummary `json:"large,omitempty"`
+	// Burst is set if transactions arrived in a burst of the workload.
+	Burst *LatencySummary `json:"burst,omitempty"`
 }
 
 // LatencySummary summarizes a part of a Measurement.
@@ -95,7 +97,7 @@ func (m *Measurement) GetResult() Result {
 		P999:               ToMilliseconds(latencies.GetQuantile(0.999)),
 		Max:                ToMilliseconds(latencies.GetQuantile(1)),
 		Longest:            ToMilliseconds(latencies.Longest),
-		SuccessP99:         ToMilliseconds(latencies.Successes.getQuantile(0.99)),
+		SuccessP99:         ToMilliseconds(latencies.GetSuccessQuantile(0.99)),
 		SlowCount:          m.SlowCount,
 		FailedCount:        latencies.FailedCount,
 		RefusedCount:       m.StateCounts[StateRefused],
@@ -115,6 +117,9 @@ func (m *Measurement) GetResult() Result {
 	}
 	if large := m.Large.summarize(); large.TransactionCount > 0 {
 		result.Small, result.Large = new(m.Small.summarize()), &large
+	}
+	if burst := m.InBurst.summarize(); burst.TransactionCount > 0 {
+		result.Burst = &burst
 	}
 	for state, stateCount := range m.StateCounts {
 		if stateCount > 0 {

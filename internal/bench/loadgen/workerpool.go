@@ -214,6 +214,7 @@ func (p *WorkerPool) Begin(ctx context.Context, schedule Schedule, warmup time.D
 	}
 	p.mutex.Lock()
 	p.measurement = newMeasurement(schedule.Rate, schedule.Start.Add(warmup), schedule.End)
+	p.measurement.burst = schedule.Burst
 	p.mutex.Unlock()
 	return p.SetSchedule(ctx, schedule)
 }

@@ -1,6 +1,6 @@
 // Package vnet gives each process its own network namespace, routed through the namespace of the
-// calling process, so that all packets of one process can be dropped or limited. It needs Linux, iproute2 and
-// util-linux, and root or unprivileged user namespaces. Nothing outlives the calling process.
+// calling process, so that all packets of one process can be dropped, delayed or limited. It needs Linux,
+// iproute2 and util-linux, and root or unprivileged user namespaces. Nothing outlives the calling process.
 package vnet
 
 import (
@@ -61,9 +61,12 @@ type Host struct {
 	// Launcher, put before a command, runs it in the namespace with the same PID.
 	Launcher []string
 
+	index     int
 	namespace *os.File
 	// routerLink is the name of the link to the host in the namespace of the calling process.
 	routerLink string
+	// delayLine is nil until SetDelay.
+	delayLine *delayLine
 }
 
 // Network is a set of hosts by name.
@@ -100,6 +103,7 @@ func (n Network) addHost(name string, index int) error {
 	host := &Host{
 		Address:    fmt.Sprintf("198.18.%d.%d", index/250, index%250+1),
 		Launcher:   []string{"nsenter", "--net=" + path},
+		index:      index,
 		namespace:  namespace,
 		routerLink: fmt.Sprint("host", index),
 	}
@@ -166,6 +170,9 @@ func (n Network) LimitLinks(megabits int) error {
 func (n Network) Close() {
 	for _, host := range n {
 		_ = host.namespace.Close()
+		if host.delayLine != nil {
+			_ = host.delayLine.tunnel.Close()
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	minReadCount = 5
 	maxReadCount = 2 * ItemsPerPlayer
 
-	// One in matchPeriod transactions of the mixed and documents workloads has matchPlayerCount players.
+	// One in matchPeriod transactions of the mixed, bursts and documents workloads has matchPlayerCount players.
 	matchPeriod      = 1000
 	matchPlayerCount = 100
 
@@ -87,7 +87,7 @@ func (t *Transaction) Draw(now loadgen.Time) {
 			t.addPlayer(len(t.players))
 		}
 		t.drawMatchKeys()
-	case name == Mixed && t.random.IntN(matchPeriod) == 0:
+	case (name == Mixed || name == Bursts) && t.random.IntN(matchPeriod) == 0:
 		t.drawPlayers(matchPlayerCount)
 		t.drawMatchKeys()
 	case name == Documents:

@@ -24,12 +24,15 @@ const (
 	Blobs     = "blobs"
 	Ranking   = "ranking"
 	Guild     = "guild"
+	Bursts    = "bursts"
 	// Soak is Trade. The benchmark adds the client and the report of its --soak flag.
 	Soak = "soak"
 )
 
 // Names lists the workloads.
-var Names = []string{Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Guild, Soak}
+var Names = []string{
+	Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Guild, Bursts, Soak,
+}
 
 const (
 	// RetryTimeout is how long conflicts are retried.
@@ -94,6 +97,8 @@ func (s *Spec) GetBurst(start loadgen.Time) loadgen.Burst {
 		return loadgen.Burst{
 			Start: start.Add(2 * time.Second), Length: time.Second / 2, Period: 5 * time.Second, Factor: 1.5,
 		}
+	case Bursts:
+		return loadgen.Burst{Start: start, Length: time.Second / 2, Period: 5 * time.Second, Factor: 4}
 	default:
 		return loadgen.Burst{}
 	}
