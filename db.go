@@ -10,7 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/node"
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -54,7 +54,7 @@ func (db *DB) checkOpen() error {
 }
 
 func (db *DB) sendCommit(ctx context.Context, transaction *Transaction) (*Outcome, error) {
-	deadline := time.Now().Add(client.CallTimeout)
+	deadline := time.Now().Add(timing.CallTimeout)
 	outcome, err := db.backend.Commit(ctx, transaction)
 	if err == nil {
 		// The check of a duplicate makes a read, which counts toward the timeout of the call.

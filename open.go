@@ -9,7 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/security"
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -111,7 +111,7 @@ type embeddedBackend struct {
 }
 
 func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	store, sequencer, err := b.Node.GetStatus(ctx)
 	if err != nil {

@@ -105,11 +105,11 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	listenAddress := flags.String("listen", defaultStoreAddress, "address for nodes and other stores")
 	flags.StringVar(&settings.address, "advertise", "", "--listen as other processes dial it, if it differs")
 	backendName := flags.String("backend", "bundled", "bundled or postgres")
-	flags.DurationVar(&settings.leaseDuration, "lease-duration", bundled.DefaultLeaseDuration,
+	flags.DurationVar(&settings.leaseDuration, "lease-duration", store.DefaultLeaseDuration,
 		"time after which a silent sequencer is replaced")
 	flags.DurationVar(&settings.feedRetention, "feed-retention", store.DefaultFeedRetention,
 		"time for which a watch or the archiver can resume, if the log of that time fits its size limit")
-	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", bundled.DefaultOutcomeRetention,
+	flags.DurationVar(&settings.outcomeRetention, "outcome-retention", store.DefaultOutcomeRetention,
 		"time for which outcomes can be queried")
 	flags.Var((*byteSize)(&settings.memoryBytes), "memory",
 		"memory budget of the process, such as 16GiB (default a quarter of the machine's or the cgroup's)")

@@ -1,14 +1,16 @@
 package health
 
-import "time"
+import (
+	"time"
 
-const (
-	minBackoff = 30 * time.Second
-	maxBackoff = 32 * minBackoff
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
+const maxBackoff = 32 * timing.Cooldown
+
 // Backoff keeps a role from returning to a process that has failed in it, and that may look healthy without it.
-// It lasts minBackoff, and twice as long after each failure within maxBackoff of its end. The zero value is inactive.
+// It lasts timing.Cooldown, and twice as long after each failure within maxBackoff of its end. The zero value is
+// inactive.
 type Backoff struct {
 	duration time.Duration
 	end      time.Time
@@ -19,9 +21,9 @@ func (b *Backoff) Start(now time.Time) {
 	switch {
 	case b.IsActive(now):
 	case now.Sub(b.end) < maxBackoff:
-		b.duration = min(max(2*b.duration, minBackoff), maxBackoff)
+		b.duration = min(max(2*b.duration, timing.Cooldown), maxBackoff)
 	default:
-		b.duration = minBackoff
+		b.duration = timing.Cooldown
 	}
 	b.end = now.Add(b.duration)
 }

@@ -3,6 +3,8 @@ package health
 import (
 	"fmt"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // handoverDelay is how long a holder must be slower than another candidate before it hands over.
@@ -64,7 +66,7 @@ func (h *Handover) resetSlowness() {
 
 // HasSlowPredecessor reports whether this process has recently got the role from a slower one.
 func (h *Handover) HasSlowPredecessor(now time.Time) bool {
-	return now.Sub(h.predecessorTime) < minBackoff
+	return now.Sub(h.predecessorTime) < timing.Cooldown
 }
 
 // isRoleTheCause reports whether this slow holder recovered as soon as it last handed over, and has the role back

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 const (
@@ -48,8 +50,8 @@ func TestBackoffDoublesUntilFailuresEnd(t *testing.T) {
 		return now.Sub(start)
 	}
 	for _, factor := range []time.Duration{1, 2, 4, 8, 16, 32, 32} {
-		require.Equal(t, factor*minBackoff, measureBackoff())
+		require.Equal(t, factor*timing.Cooldown, measureBackoff())
 	}
 	now = now.Add(maxBackoff)
-	require.Equal(t, minBackoff, measureBackoff())
+	require.Equal(t, timing.Cooldown, measureBackoff())
 }

@@ -8,8 +8,8 @@ const (
 	// SlowPenalty is the penalty from which reads and streams prefer other stores.
 	SlowPenalty = MaxPenalty / 2
 
-	// A delay is tolerated up to a quarter above the cluster's, plus delayTolerance.
-	delayTolerance = time.Millisecond
+	// DelayTolerance, plus a quarter of the usual delay, is the excess that counts as noise.
+	DelayTolerance = time.Millisecond
 	// A read delay is tolerated up to twice the cluster's, because a follower's barrier takes twice as long as the
 	// leader's, plus slowMargin. maxLag keeps one pause from dominating its average.
 	maxLag = 2 * maxRoundTrip
@@ -62,7 +62,7 @@ func getDelayExcess(stores []Store) float64 {
 		delays[index] = store.Delay
 	}
 	cluster := GetLowerMedian(delays)
-	return float64(stores[0].Delay-cluster) / float64(cluster/4+delayTolerance)
+	return float64(stores[0].Delay-cluster) / float64(cluster/4+DelayTolerance)
 }
 
 // measureReadExcess is getDelayExcess for the read delay.

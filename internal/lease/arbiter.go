@@ -7,19 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-)
-
-const (
-	// TickInterval is how often the driver calls Tick.
-	TickInterval = 10 * time.Millisecond
-	// acquireTimeout is the time that a standby has to acquire a vacant lease.
-	acquireTimeout = 200 * time.Millisecond
-	// vacateRetryInterval separates repeated attempts to vacate a slot.
-	vacateRetryInterval = 50 * time.Millisecond
-	// offerInterval is the time that a candidate has before the next one gets an offer too.
-	offerInterval = 20 * time.Millisecond
-	// offerCooldown keeps a candidate that ignored an offer from getting every later one.
-	offerCooldown = 500 * time.Millisecond
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // Arbiter is the lease timer of one store process, as a deterministic state machine. All times
@@ -102,14 +90,14 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 	if holder != nil && now-a.holderRenewed >= a.leaseDuration {
 		updates = append(updates, NewVacateUpdate(holder))
 	}
-	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= acquireTimeout
+	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= timing.ResponseTimeout
 	// A deposed standby has the rank of the new leader's candidate, and would keep that out until it expires.
 	if standby != nil &&
 		(isAcquireLate || standby.Renewal == a.deposedRenewal || now-a.standbyRenewed >= a.leaseDuration/2) {
 		updates = append(updates, NewVacateUpdate(standby))
 	}
 	if len(updates) > 0 {
-		a.nextVacate = now + vacateRetryInterval
+		a.nextVacate = now + timing.SlowPollInterval
 	}
 	return updates
 }
@@ -132,6 +120,7 @@ func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
 	if selected == nil {
 		return nil
 	}
-	selected.nextOffer, a.nextOffer = now+offerCooldown, now+offerInterval
+	// A candidate that ignores an offer must not get every later one.
+	selected.nextOffer, a.nextOffer = now+timing.StallTimeout, now+timing.MinResponseTimeout
 	return selected.candidate
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -62,16 +63,16 @@ func TestOffersGoToOneCandidateAtATimeByPriority(t *testing.T) {
 	}
 	f.apply(0, pb.Update_KIND_ACQUIRE, &pb.Candidate{Origin: 1, Priority: 9})
 	var actual []uint64
-	for now := time.Duration(0); now < offerCooldown; now += TickInterval {
+	for now := time.Duration(0); now < timing.StallTimeout; now += timing.TickInterval {
 		if _, offer := f.Tick(now); offer != nil {
-			require.Equal(t, time.Duration(len(actual))*offerInterval, now)
+			require.Equal(t, time.Duration(len(actual))*timing.MinResponseTimeout, now)
 			actual = append(actual, offer.Origin)
 		}
 	}
 	require.Equal(t, []uint64{4, 5, 3}, actual)
 
-	f.apply(offerCooldown, pb.Update_KIND_CLAIM_STANDBY, &pb.Candidate{Origin: 4, Priority: 5})
-	_, offer := f.Tick(2 * offerCooldown)
+	f.apply(timing.StallTimeout, pb.Update_KIND_CLAIM_STANDBY, &pb.Candidate{Origin: 4, Priority: 5})
+	_, offer := f.Tick(2 * timing.StallTimeout)
 	require.Nil(t, offer)
 }
 

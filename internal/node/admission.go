@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/seqkv/seqkv/internal/flow"
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 type continuationKey struct{}
@@ -26,5 +26,5 @@ func limitContext(ctx context.Context, ticket flow.Ticket) (context.Context, con
 	if ticket.WaitTime == 0 {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, client.CallTimeout-ticket.WaitTime)
+	return context.WithTimeout(ctx, timing.CallTimeout-ticket.WaitTime)
 }

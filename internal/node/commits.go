@@ -11,21 +11,17 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 )
 
 const (
-	// The last-resort timer looks up and resends an entry that has no verdict although no failure
-	// was noticed. It waits minFallbackDelay longer than verdicts currently take.
-	minFallbackDelay = time.Second
-	// largeFallbackDelay replaces it for a large entry, which may wait at two gates.
+	// largeFallbackDelay is the delay of the last-resort timer for a large entry, which may wait at two gates.
 	largeFallbackDelay = 3500 * time.Millisecond
 	// fallbackResendRate limits those resends per second. The store reports a failed enqueue, so
 	// many late entries mean a backlog, which their copies would lengthen.
 	fallbackResendRate = 32
-	// maxCommitTimeout limits the age at which a commit counts as late.
-	maxCommitTimeout = 2 * time.Second
 )
 
 var entryBuffers = sync.Pool{New: func() any { return new(txn.Entry) }}
@@ -65,7 +61,7 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 
 // GetOutcome returns the final outcome of id, aborting it if it is undecided.
 func (n *Node) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	// A decided ID needs no sequencer.
 	if outcome, err := n.LookupOutcome(ctx, id); outcome != nil || err != nil {
@@ -144,7 +140,7 @@ func (n *Node) decideEntry(ctx context.Context, entry txn.Entry) (*txn.Outcome, 
 			return nil, err
 		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, start.Add(client.CallTimeout))
+		ctx, cancel = context.WithDeadline(ctx, start.Add(timing.CallTimeout))
 		defer cancel()
 	}
 	if ctx.Err() != nil {
@@ -178,7 +174,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	var retry <-chan struct{}
 	var isRefused bool
 	isLarge := len(entry) > lane.MaxSmallBytes
-	for w.timer.Reset(n.commitLatency.GetTimeout(maxCommitTimeout)); ; {
+	for w.timer.Reset(n.commitLatency.GetTimeout(timing.LinkTimeout)); ; {
 		select {
 		case event := <-w.events:
 			if event.err == nil {
@@ -209,7 +205,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			}
 		case <-w.timer.C:
 			age := time.Since(start)
-			if age >= client.CallTimeout || n.store.IsClosed() {
+			if age >= timing.CallTimeout || n.store.IsClosed() {
 				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 			}
 			sent.ReportLate()
@@ -218,7 +214,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				isRefused, retry = false, n.store.RequestRetry(sent)
 			}
 			// While a link is down, waitOnStore or the pending retry covers the delay.
-			fallbackDelay := minFallbackDelay + n.commitLatency.GetTimeout(maxCommitTimeout)
+			// The last-resort timer looks up and resends an entry that has no verdict although no failure was noticed.
+			fallbackDelay := timing.AttemptTimeout + n.commitLatency.GetTimeout(timing.LinkTimeout)
 			if isLarge {
 				fallbackDelay = largeFallbackDelay
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -116,7 +117,7 @@ func (e *Embedded) Close(ctx context.Context) {
 	e.mutex.Lock()
 	e.isShutDown = true
 	e.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.RequestTimeout)
 	defer cancel()
 	e.Shutdown(ctx)
 }

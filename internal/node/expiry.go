@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -77,7 +77,7 @@ func readUnexpired[Result any](
 	if expired == nil {
 		return result, nil
 	}
-	ctx, cancel := context.WithDeadline(MarkContinuation(ctx), start.Add(client.CallTimeout))
+	ctx, cancel := context.WithDeadline(MarkContinuation(ctx), start.Add(timing.CallTimeout))
 	defer cancel()
 	for range maxExpiryRounds {
 		// After an error, the sequencer may still have deleted the keys by itself.

@@ -7,20 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	// maxLookupIDs limits the IDs in one lookup request.
-	maxLookupIDs = 256
-	// storeWaitTimeout limits one wait for the next batch.
-	storeWaitTimeout = 250 * time.Millisecond
-	// storeWaitInterval is the least time between two rounds of waiting on the store.
-	storeWaitInterval = 2 * time.Millisecond
-)
+// maxLookupIDs limits the IDs in one lookup request.
+const maxLookupIDs = 256
 
 // lookupQueue has the IDs whose verdicts may have been missed. Lookups never abort.
 type lookupQueue struct {
@@ -72,7 +66,7 @@ func (n *Node) runLookups() {
 		for ids := range slices.Chunk(slices.Collect(maps.Keys(wasPushed)), maxLookupIDs) {
 			results, err := n.lookUpResults(n.ctx, ids)
 			if err != nil {
-				time.Sleep(client.CheckInterval)
+				time.Sleep(timing.MinResponseTimeout)
 				n.lookups.add(n.waiters.listIDs())
 				break
 			}
@@ -104,16 +98,16 @@ func (n *Node) waitOnStore() {
 	var nextSequence uint64
 	for n.waitForSignal(n.lookups.unlinked) {
 		for !n.store.IsRelaying() && n.waiters.getCount() > 0 && n.ctx.Err() == nil {
-			ctx, cancel := context.WithTimeout(n.ctx, storeWaitTimeout)
+			ctx, cancel := context.WithTimeout(n.ctx, timing.ResponseTimeout)
 			sequence, err := n.store.WaitForBatch(ctx, nextSequence)
 			cancel()
 			if err != nil {
-				time.Sleep(client.CheckInterval)
+				time.Sleep(timing.MinResponseTimeout)
 				continue
 			}
 			nextSequence = sequence + 1
 			n.lookups.add(n.waiters.listIDs())
-			time.Sleep(storeWaitInterval)
+			time.Sleep(timing.PollInterval)
 		}
 	}
 }

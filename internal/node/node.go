@@ -19,14 +19,9 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-const (
-	// shutdownTimeout limits the lease handoff and the wait for pending verdicts in Close.
-	shutdownTimeout      = 3 * time.Second
-	shutdownPollInterval = 2 * time.Millisecond
 )
 
 // Config configures a Node.
@@ -103,11 +98,11 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.isClosing.Store(true)
 		n.store.Register(&pb.Candidate{Origin: n.origin})
-		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timing.RequestTimeout)
 		defer cancel()
 		n.candidacy.Shutdown(ctx)
 		for n.waiters.getCount() > 0 && ctx.Err() == nil {
-			time.Sleep(shutdownPollInterval)
+			time.Sleep(timing.PollInterval)
 		}
 		n.cancel()
 		n.store.Close()

@@ -12,7 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -32,7 +32,7 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 	if errors.Is(err, store.ErrLargeResult) {
 		// The wait for the store's large lane must not hold the window of the small requests.
 		n.limiter.Release(admitted)
-		ctx, cancel := context.WithDeadline(ctx, admitted.Start.Add(client.CallTimeout))
+		ctx, cancel := context.WithDeadline(ctx, admitted.Start.Add(timing.CallTimeout))
 		defer cancel()
 		request.MaxBytes = txn.MaxReadBytes
 		return n.store.Read(ctx, request)
@@ -53,7 +53,7 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 
 // getTimeout returns the pb.ReadRequest.Timeout of a call with ctx.
 func getTimeout(ctx context.Context) uint32 {
-	timeout := client.CallTimeout
+	timeout := timing.CallTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(max(time.Until(deadline), 0), timeout)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -65,7 +66,7 @@ func startCluster(t *testing.T, partitionCount int) *cluster {
 	go func() {
 		for t.Context().Err() == nil {
 			c.change(func() { c.tick(partitionCount) })
-			time.Sleep(lease.TickInterval)
+			time.Sleep(timing.TickInterval)
 		}
 	}()
 	t.Cleanup(func() {

@@ -18,11 +18,9 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
-
-// hotKeyInterval is the age after which the hot keys are copied again for GetHotKeys.
-const hotKeyInterval = 200 * time.Millisecond
 
 // maxConcurrentReads limits the requests of one machine.Environment.Read that are in progress.
 const maxConcurrentReads = 16
@@ -114,7 +112,7 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 		d.queueDelay.Store(int64(m.GetQueueDelay()))
 		if now.Monotonic >= nextHotKeyCopy {
 			d.hotKeys.Store(new(m.GetHotKeys()))
-			nextHotKeyCopy = now.Monotonic + hotKeyInterval
+			nextHotKeyCopy = now.Monotonic + timing.MaintenanceInterval
 		}
 		elapsed := time.Since(start)
 		busySeconds.Add((elapsed - now.Monotonic).Seconds())

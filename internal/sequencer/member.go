@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // Log is a store.Log on dedicated connections.
@@ -22,9 +23,6 @@ type Log interface {
 	store.Log
 	Close()
 }
-
-// repeatedOfferInterval exceeds the time after which a store repeats an offer that no candidate has accepted.
-const repeatedOfferInterval = time.Second
 
 // Config configures a Member. Each function is called by one goroutine at a time.
 type Config struct {
@@ -105,7 +103,8 @@ func (m *Member) shouldDeclineOffer(now time.Time) bool {
 	if m.view.GetState().GetStandby() != nil {
 		return true
 	}
-	isRepeated := now.Sub(m.lastDeclineTime) < repeatedOfferInterval
+	// A store repeats an offer that no candidate has accepted after timing.StallTimeout.
+	isRepeated := now.Sub(m.lastDeclineTime) < 2*timing.StallTimeout
 	m.lastDeclineTime = now
 	return !isRepeated
 }

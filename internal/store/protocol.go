@@ -41,7 +41,7 @@ const (
 	TypeOffer
 	// TypeGoAway asks the client to use another store process.
 	TypeGoAway
-	// TypeKeepalive is sent on each stream every KeepaliveInterval.
+	// TypeKeepalive is sent on each stream every timing.HeartbeatInterval.
 	TypeKeepalive
 
 	// TypeAnnounce is a sequencer's pb.Announcement, answered with a pb.RelayReport.
@@ -78,9 +78,8 @@ func NewNotJoinedError(name string) error {
 	return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", name)
 }
 
-// KeepaliveInterval is the period of TypeKeepalive.
-const KeepaliveInterval = 100 * time.Millisecond
-
-// AvoidanceDelay is the head start that other store processes get over one that sets View.IsAvoided,
-// when a node looks for a primary link. It exceeds the latency of a congested process.
-const AvoidanceDelay = 200 * time.Millisecond
+// The defaults of the settings that each view passes on.
+const (
+	DefaultLeaseDuration    = 2 * time.Second
+	DefaultOutcomeRetention = 72 * time.Hour
+)

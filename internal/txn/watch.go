@@ -8,7 +8,8 @@ import (
 const (
 	// MaxWatches limits the watches of one node.
 	MaxWatches = 1 << 16
-	// ProgressInterval is the period of progress marks on a node with few watches.
+	// ProgressInterval is the period of progress marks on a node with few watches, and of the empty batches that
+	// move the horizon of an idle cluster.
 	ProgressInterval = time.Second
 )
 

@@ -6,21 +6,17 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// announcementInterval is the period of the announcements that keep a link to a relay alive.
-	announcementInterval = 50 * time.Millisecond
-	// maxBacklogBytes is the unsent data at which the verdicts for a relay are dropped. Its nodes
-	// then look their outcomes up in the store.
-	maxBacklogBytes = 16 << 20
-)
+// maxBacklogBytes is the unsent data at which the verdicts for a relay are dropped. Its nodes
+// then look their outcomes up in the store.
+const maxBacklogBytes = 16 << 20
 
 // Publisher is the sequencer's part of the verdict path. While its node is the holder or the standby
 // it has a link to every store process, on which it pushes one frame per batch.
@@ -127,7 +123,7 @@ func (l *relayLink) sendBody() {
 
 // runLink returns nil after an established link has closed.
 func (p *Publisher) runLink(ctx context.Context, address string) error {
-	dialContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 	conn, err := p.endpoint.Dial(dialContext, address, store.Service)
 	cancel()
 	if err != nil {
@@ -140,7 +136,7 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 		return store.NewNotJoinedError(conn.Peer.Name)
 	}
 	var report pb.RelayReport
-	callContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	callContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 	defer cancel()
 	if err := caller.Call(callContext, store.TypeAnnounce, &pb.Announcement{Origin: p.origin}, &report); err != nil {
 		return err
@@ -149,7 +145,7 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 		return fmt.Errorf("store %q is already linked under another address", conn.Peer.Name)
 	}
 	defer p.removeLink(report.RelayId)
-	for caller.GetIdleTime() < linkTimeout {
+	for caller.GetIdleTime() < timing.LinkTimeout {
 		caller.Start(wire.Frame{Type: store.TypeAnnounce}, p.newAnnouncement(report.RelayId, link),
 			func(frame wire.Frame, err error) {
 				if reply := (&pb.RelayReport{}); err == nil && conn.Parse(frame, reply) == nil {
@@ -159,7 +155,7 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 				}
 			})
 		caller.Flush()
-		if !wakeup.Wait(ctx, conn.Context().Done(), announcementInterval) || conn.Context().Err() != nil {
+		if !wakeup.Wait(ctx, conn.Context().Done(), timing.CommitHeartbeatInterval) || conn.Context().Err() != nil {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -19,7 +20,7 @@ const (
 	subscriptionBits = 24
 	subscriptionMask = 1<<subscriptionBits - 1
 	// silenceTimeout is the time without a frame from the holder after which its link counts as down.
-	silenceTimeout = 3 * announcementInterval
+	silenceTimeout = 3 * timing.CommitHeartbeatInterval
 )
 
 // Relay is a store process's part of the verdict path. It gives each node connection an origin for

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func FetchNodeVersions(ctx context.Context, endpoint *wire.Endpoint, view *pb.Vi
 func fetchRelayReport(ctx context.Context, endpoint *wire.Endpoint, address string) (*pb.RelayReport, error) {
 	// The origin of a candidate is odd, so no relay takes this connection for the holder's link.
 	const origin = 2
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 	defer cancel()
 	conn, err := endpoint.Dial(ctx, address, store.Service)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -25,7 +26,7 @@ var (
 	malformedFrames = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_malformed_frames_total", Help: "Frames whose body could not be parsed.",
 	}, []string{"service"})
-	malformedFrameLog = rate.Sometimes{Interval: time.Second}
+	malformedFrameLog = rate.Sometimes{Interval: timing.LogInterval}
 )
 
 // Conn is an established link. One goroutine at a time may call Receive. The other methods are

@@ -20,17 +20,16 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
-	handshakeTimeout = 3 * time.Second
-	maxHelloBytes    = 4 << 10
+	maxHelloBytes = 4 << 10
 	// maxConnections limits the accepted connections of one listener, and maxHandshakes those
 	// among them that have not completed the handshake.
-	maxConnections   = 8192
-	maxHandshakes    = 2048
-	acceptRetryDelay = 50 * time.Millisecond
+	maxConnections = 8192
+	maxHandshakes  = 2048
 )
 
 const (
@@ -102,7 +101,7 @@ func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
 
 func newConn(socket *socket, stream net.Conn) *Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	_ = socket.SetDeadline(time.Now().Add(timing.RequestTimeout))
 	return &Conn{
 		socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)},
 		ctx: ctx, cancel: cancel,
@@ -135,7 +134,7 @@ func (c *Conn) receiveHello(local *pb.Hello) error {
 
 // Dial connects to service at address. ctx limits the handshake, not the connection.
 func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, error) {
-	raw, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	raw, err := (&net.Dialer{Timeout: timing.RequestTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +180,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 		}
 		if err != nil {
 			refusalLog.Do(func() { slog.Warn("cannot accept connection", "error", err) })
-			time.Sleep(acceptRetryDelay)
+			time.Sleep(timing.MaxRetryDelay)
 			continue
 		}
 		if connectionCount.Load() >= maxConnections || handshakeCount.Load() >= maxHandshakes {

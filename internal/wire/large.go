@@ -8,23 +8,13 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // A large frame can travel in fragments between which other frames pass. The
 // receiver acknowledges each fragment, so the sender's window also covers the queues of the kernel and
 // of the network. See package lane.
-
-const (
-	// stallTimeout is the time without a fragment or an acknowledgement after which a connection loses
-	// its slots of a gate, so that a paused peer does not keep them from the others.
-	stallTimeout = 500 * time.Millisecond
-	// reservationTimeout limits the wait of a request for a gate. An entry passes up to two, and then needs
-	// the rest of its call's 5 s for the transfers.
-	reservationTimeout = time.Second
-	// maxReservationAge frees a slot whose frame was not sent, or not released.
-	maxReservationAge = 5 * time.Second
-)
 
 // largeLane is the state of the fragments of one connection, in both directions.
 type largeLane struct {
@@ -98,7 +88,7 @@ func (c *Conn) WatchStall(ctx context.Context, onStall func()) {
 		case <-ctx.Done():
 			return
 		case <-c.ctx.Done():
-		case <-time.After(stallTimeout):
+		case <-time.After(timing.StallTimeout):
 		}
 		if c.large.progressCount.Load() == progressCount {
 			onStall()
@@ -166,7 +156,7 @@ func (c *Conn) serveReservation(request Frame, gate *lane.Gate) {
 		c.Reply(request, nil, nil)
 		return
 	}
-	waiting, stopWaiting := context.WithTimeout(c.ctx, reservationTimeout)
+	waiting, stopWaiting := context.WithTimeout(c.ctx, timing.AttemptTimeout)
 	defer stopWaiting()
 	release, err := gate.Acquire(waiting, int(min(byteCount, MaxFrameBytes)))
 	if err != nil {
@@ -174,7 +164,7 @@ func (c *Conn) serveReservation(request Frame, gate *lane.Gate) {
 		return
 	}
 	defer release()
-	held, cancel := context.WithTimeout(context.Background(), maxReservationAge)
+	held, cancel := context.WithTimeout(context.Background(), timing.CallTimeout)
 	transfer, markArrived := context.WithCancel(held)
 	c.large.setReservation(requestID, &reservation{release: cancel, markArrived: markArrived})
 	defer c.large.setReservation(requestID, nil)

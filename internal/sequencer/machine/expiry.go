@@ -3,13 +3,13 @@ package machine
 import (
 	"log/slog"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // deadlineSequence takes the place of a batch's sequence in a read of deadlines.
 const deadlineSequence = 0
-
-// deadlineReadTimeout is long, because no batch waits for that read and its repetition starts anew.
-const deadlineReadTimeout = time.Minute
 
 // expiry is the part of a Machine that loads the deadlines of keys.
 type expiry struct {
@@ -26,7 +26,8 @@ func (m *Machine) advanceExpiry() {
 	requests, nextTime := m.resolver.PlanDeadlineRead(m.now.GetExpiryClock())
 	m.isReadingDeadlines = requests != nil
 	if m.isReadingDeadlines {
-		m.environment.Read(deadlineSequence, requests, deadlineReadTimeout)
+		// The timeout is long, because no batch waits for this read and its repetition starts anew.
+		m.environment.Read(deadlineSequence, requests, timing.TransferTimeout)
 		return
 	}
 	m.deadline = min(m.deadline, m.convertExpiryTime(nextTime))
@@ -35,7 +36,7 @@ func (m *Machine) advanceExpiry() {
 // convertExpiryTime returns the monotonic time of expiryTime, but at most that of the next idle batch.
 func (m *Machine) convertExpiryTime(expiryTime int64) time.Duration {
 	now := m.now.GetExpiryClock()
-	delay := min(max(expiryTime, now)-now, idleBatchInterval.Microseconds())
+	delay := min(max(expiryTime, now)-now, txn.ProgressInterval.Microseconds())
 	return m.now.Monotonic + time.Duration(delay)*time.Microsecond
 }
 
@@ -45,7 +46,7 @@ func (m *Machine) supplyDeadlines(e ReadEvent) {
 		return
 	}
 	if err := m.resolver.SupplyDeadlines(e.Results); err != nil {
-		m.nextDeadlineRead = m.now.Monotonic + retryDelay
+		m.nextDeadlineRead = m.now.Monotonic + timing.TickInterval
 		slog.Debug("read of deadlines failed", "error", err)
 	}
 }

@@ -4,19 +4,12 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-const (
-	// warmupDuration is how long a standby follows before it reports ready. Its window then covers
-	// the read versions of almost all queued transactions.
-	warmupDuration = 200 * time.Millisecond
-	// catchUpTimeout bounds the replay after an acquisition. Starting with an empty window instead
-	// only makes the queued transactions conflict.
-	catchUpTimeout = 200 * time.Millisecond
-	// maxReplayedEntries bounds the work of one Step.
-	maxReplayedEntries = 4096
-)
+// maxReplayedEntries bounds the work of one Step.
+const maxReplayedEntries = 4096
 
 // follower is the part of a Machine that replays the batches of other sequencers.
 type follower struct {
@@ -57,7 +50,8 @@ func (m *Machine) stopFollowing() {
 }
 
 func (m *Machine) isWarm() bool {
-	return m.resolver != nil && !m.isLagging && m.hasReached(m.followStart+warmupDuration)
+	// The window then covers the read versions of almost all queued transactions.
+	return m.resolver != nil && !m.isLagging && m.hasReached(m.followStart+timing.ResponseTimeout)
 }
 
 func (e batchEvent) applyTo(m *Machine) {

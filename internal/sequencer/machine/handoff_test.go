@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func newMachineWithSlots(holder, standby *pb.Slot) *Machine {
 
 // isHandoffDueWithin advances the time of m until it would hand over.
 func isHandoffDueWithin(m *Machine, duration time.Duration) bool {
-	for end := m.now.Monotonic + duration; m.now.Monotonic < end; m.now.Monotonic += probeInterval {
+	for end := m.now.Monotonic + duration; m.now.Monotonic < end; m.now.Monotonic += timing.CommitHeartbeatInterval {
 		if m.handOffIfSlow(); m.isHandoffDue() || m.phase == PhaseFinishing {
 			return true
 		}

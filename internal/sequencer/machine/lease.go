@@ -6,20 +6,15 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
 	renewalsPerLease = 8
-	// handoffRenewalInterval is how often a holder that is shutting down looks at the standby slot.
-	handoffRenewalInterval = 20 * time.Millisecond
-	// standbyAppearanceTimeout and standbyReadyTimeout bound the wait of a holder that is shutting
+	// standbyAppearanceTimeout and timing.AttemptTimeout bound the wait of a holder that is shutting
 	// down, while the standby slot is vacant and while its occupant is not ready.
 	standbyAppearanceTimeout = 150 * time.Millisecond
-	standbyReadyTimeout      = time.Second
-	// vacateTimeout bounds the wait for the answer to KIND_VACATE. Closing the connection has the
-	// same effect.
-	vacateTimeout = 500 * time.Millisecond
 )
 
 // lease is the part of a Machine that takes, keeps and gives up a slot.
@@ -70,7 +65,8 @@ func (m *Machine) vacate(cause error) {
 		return
 	}
 	m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_VACATE})
-	m.phaseDeadline = m.now.Monotonic + vacateTimeout
+	// Closing the connection has the same effect, so the wait for the answer is limited.
+	m.phaseDeadline = m.now.Monotonic + timing.StallTimeout
 	m.setPhase(PhaseVacating, cause)
 }
 
@@ -129,12 +125,13 @@ func (m *Machine) handleAcquisition(e UpdateEvent) {
 	// A retransmitted acquisition is refused, but its state shows that the first copy succeeded.
 	isDefinite := e.Err == nil || errors.Is(e.Err, txn.ErrFenced)
 	if !isDefinite || e.State.GetEpoch() != e.Update.Epoch+1 || !m.isOwnSlot(e.State.Holder) {
-		m.nextAcquire = m.now.Monotonic + retryDelay
+		m.nextAcquire = m.now.Monotonic + timing.TickInterval
 		m.setPhase(PhaseStandby, e.Err)
 		return
 	}
 	m.epoch, m.acquiredState = e.State.Epoch, e.State
-	m.phaseDeadline = m.now.Monotonic + catchUpTimeout
+	// Starting with an empty window after this deadline only makes the queued transactions conflict.
+	m.phaseDeadline = m.now.Monotonic + timing.ResponseTimeout
 	m.setPhase(PhaseCatchingUp, nil)
 	if e.State.Sequence == m.claimedSequence && e.State.Sequence > 0 {
 		m.startRewind(maxRewoundBatches)
@@ -211,7 +208,7 @@ func (m *Machine) isHandoffDue() bool {
 	if standby != nil {
 		m.lastStandbyTime = m.now.Monotonic
 	}
-	return standby.GetReady() || m.hasReached(m.handoffStart+standbyReadyTimeout) ||
+	return standby.GetReady() || m.hasReached(m.handoffStart+timing.AttemptTimeout) ||
 		m.hasReached(m.lastStandbyTime+standbyAppearanceTimeout)
 }
 
@@ -222,9 +219,9 @@ func (m *Machine) renewIfDue() {
 	isReady := m.epoch != 0 || m.isWarm()
 	interval := m.leaseDuration / renewalsPerLease
 	if m.isShuttingDown {
-		interval = min(interval, handoffRenewalInterval)
+		interval = min(interval, timing.MinResponseTimeout)
 	} else if m.isWorkDelayed() {
-		interval = min(interval, probeInterval)
+		interval = min(interval, timing.CommitHeartbeatInterval)
 	}
 	if (m.phase == PhaseStandby && isReady != m.reportedReady) || m.hasReached(m.lastRenewal+interval) {
 		m.isRenewing, m.lastRenewal, m.reportedReady = true, m.now.Monotonic, isReady

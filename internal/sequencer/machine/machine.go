@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
+	"github.com/seqkv/seqkv/internal/store"
 )
 
 // Phase is the stage of the life cycle.
@@ -41,13 +42,7 @@ func (p Phase) String() string {
 	}[p]
 }
 
-const (
-	defaultLeaseDuration    = 2 * time.Second
-	defaultOutcomeRetention = 72 * time.Hour
-	// retryDelay precedes the repetition of a failed request.
-	retryDelay = 10 * time.Millisecond
-	noDeadline = time.Duration(math.MaxInt64)
-)
+const noDeadline = time.Duration(math.MaxInt64)
 
 // Config configures a Machine.
 type Config struct {
@@ -101,9 +96,9 @@ func New(config Config, environment Environment, view *pb.View, now resolver.Tim
 	config.Handover = cmp.Or(config.Handover, &health.Handover{})
 	m := &Machine{
 		config: config, environment: environment, now: now,
-		leaseDuration: defaultLeaseDuration, partitionCount: 1, expiryClock: expiryClock{boot: config.Boot},
+		leaseDuration: store.DefaultLeaseDuration, partitionCount: 1, expiryClock: expiryClock{boot: config.Boot},
 	}
-	m.horizon.setRetention(defaultOutcomeRetention, now)
+	m.horizon.setRetention(store.DefaultOutcomeRetention, now)
 	ViewEvent{View: view}.applyTo(m)
 	m.claim()
 	return m

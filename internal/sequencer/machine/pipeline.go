@@ -10,6 +10,8 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
@@ -17,8 +19,6 @@ const (
 	maxDepth = 8
 	// maxCutInterval bounds the wait of an entry behind Config.Depth batches that commit slowly.
 	maxCutInterval = 2 * time.Millisecond
-	// idleBatchInterval is the period of the empty batches that move the horizon of an idle cluster.
-	idleBatchInterval = time.Second
 )
 
 // GetBufferBytes returns the heap that a backlog in one partition takes as drained entries and as batches in flight.
@@ -91,7 +91,7 @@ func (m *Machine) advancePipeline() {
 		m.requestStep()
 	}
 	for index := m.resolvedCount; index < len(m.batches); index++ {
-		if b := &m.batches[index]; b.prefetch == prefetchFailed && m.hasReached(b.stageStart+retryDelay) {
+		if b := &m.batches[index]; b.prefetch == prefetchFailed && m.hasReached(b.stageStart+timing.TickInterval) {
 			b.prefetchDuration += m.now.Monotonic - b.stageStart
 			m.continuePrefetch(index)
 		}
@@ -117,7 +117,7 @@ func (m *Machine) shouldCut() bool {
 	case m.queue.entryCount == 0:
 		expiryTime := m.convertExpiryTime(m.resolver.GetExpiryTime())
 		return len(m.batches) == 0 &&
-			m.hasReached(min(m.lastCut+idleBatchInterval, m.resolver.GetRetryDeadline(), expiryTime))
+			m.hasReached(min(m.lastCut+txn.ProgressInterval, m.resolver.GetRetryDeadline(), expiryTime))
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
 	}

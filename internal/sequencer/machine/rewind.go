@@ -10,7 +10,7 @@ import (
 
 // A successor that has seen no batch has an empty conflict window, in which the transactions that
 // were in progress at the failure would conflict. It therefore reads the last batches, derives the
-// state before them, and replays them as a standby would have. catchUpTimeout bounds all of that.
+// state before them, and replays them as a standby would have. timing.ResponseTimeout bounds all of that.
 
 const (
 	// maxRewoundBatches and maxRewoundEntries keep the replay to a few tens of milliseconds.

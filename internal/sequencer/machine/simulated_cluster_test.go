@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -172,7 +173,7 @@ func (s *simulation) getView() *pb.View {
 }
 
 func (s *simulation) tickArbiter() {
-	s.schedule(max(s.now+lease.TickInterval, s.storePausedUntil), s.tickArbiter)
+	s.schedule(max(s.now+timing.TickInterval, s.storePausedUntil), s.tickArbiter)
 	updates, offer := s.arbiter.Tick(s.now)
 	for _, update := range updates {
 		s.schedule(s.now+s.drawDuration(s.maxDelay), func() { _, _ = s.applyUpdate(update) })

@@ -5,12 +5,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 const (
-	// probeInterval is the time without a committed batch, while work waits, after which both slots
-	// are renewed at this interval. The holder shows that it is running, and the standby probes it.
-	probeInterval = 50 * time.Millisecond
 	// minSilentProbes is the number of renewals that the standby must commit while the holder commits
 	// nothing. It scales the timeout with the latency of a slow network or store, and it keeps an
 	// outage of the store or a pause of the standby from counting against the holder.
@@ -35,7 +33,7 @@ type takeover struct {
 // getTakeoverTimeout exceeds the renewal interval, so that a holder that has not seen the waiting
 // entries renews within it too.
 func (m *Machine) getTakeoverTimeout() time.Duration {
-	return max(m.leaseDuration/renewalsPerLease+probeInterval, minTakeoverTimeout)
+	return max(m.leaseDuration/renewalsPerLease+timing.CommitHeartbeatInterval, minTakeoverTimeout)
 }
 
 // trackWaitingWork is called after the replay of each Step.
@@ -45,17 +43,18 @@ func (m *Machine) trackWaitingWork(hasReplayed bool) {
 		m.takeover = takeover{isWorkWaiting: isWorkWaiting, waitStart: m.now.Monotonic}
 	}
 	// This schedules the Step of the first probe.
-	if !m.isRenewing && m.isWorkDelayed() && m.hasReached(m.lastRenewal+probeInterval) {
+	if !m.isRenewing && m.isWorkDelayed() && m.hasReached(m.lastRenewal+timing.CommitHeartbeatInterval) {
 		m.requestStep()
 	}
 }
 
-// isWorkDelayed reports whether work has waited for probeInterval without any batch committing.
+// isWorkDelayed reports whether work has waited for timing.CommitHeartbeatInterval without any batch committing.
+// Both slots are then renewed at that interval: the holder shows that it is running, and the standby probes it.
 func (m *Machine) isWorkDelayed() bool {
 	if m.phase == PhaseStandby {
-		return m.isWorkWaiting && m.hasReached(m.waitStart+probeInterval)
+		return m.isWorkWaiting && m.hasReached(m.waitStart+timing.CommitHeartbeatInterval)
 	}
-	return len(m.batches) > 0 && m.hasReached(m.lastProgress+probeInterval)
+	return len(m.batches) > 0 && m.hasReached(m.lastProgress+timing.CommitHeartbeatInterval)
 }
 
 // observeProbe records the state that a renewal of the standby slot returned.

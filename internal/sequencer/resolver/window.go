@@ -8,11 +8,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
-
-// markInterval is the resolution of expiry by age.
-const markInterval = 20 * time.Millisecond
 
 // mark says that the versions up to version were written before time.
 type mark struct {
@@ -175,7 +173,7 @@ func (w *window) expire(now time.Duration) {
 	if last := len(w.marks) - 1; last >= 0 && now < w.marks[last].time {
 		w.marks[last].version = w.version
 	} else {
-		w.marks = append(w.marks, mark{version: w.version, time: now + markInterval})
+		w.marks = append(w.marks, mark{version: w.version, time: now + timing.TickInterval})
 	}
 	for ; now-w.marks[0].time > txn.SnapshotAge; w.marks = w.marks[1:] {
 		w.floor = max(w.floor, w.marks[0].version)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -13,8 +14,6 @@ import (
 
 // Defaults of the Config fields that are zero.
 const (
-	DefaultLeaseDuration     = 2 * time.Second
-	DefaultOutcomeRetention  = 72 * time.Hour
 	DefaultLogRetentionBytes = 8 << 30
 	DefaultCopyRate          = 64 << 20
 	DefaultRebuildDelay      = time.Minute
@@ -82,8 +81,8 @@ func (c *Config) applyDefaults() {
 		c.WallClock = time.Now
 	}
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, defaultMemoryBytes)
-	c.LeaseDuration = cmp.Or(c.LeaseDuration, DefaultLeaseDuration)
-	c.OutcomeRetention = cmp.Or(c.OutcomeRetention, DefaultOutcomeRetention)
+	c.LeaseDuration = cmp.Or(c.LeaseDuration, store.DefaultLeaseDuration)
+	c.OutcomeRetention = cmp.Or(c.OutcomeRetention, store.DefaultOutcomeRetention)
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, DefaultLogRetentionBytes)
 	c.CopyRate = cmp.Or(c.CopyRate, DefaultCopyRate)
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)

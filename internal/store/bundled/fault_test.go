@@ -17,9 +17,9 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -242,18 +242,18 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 	w.applyBatches(5)
 	for _, process := range c.processes {
 		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
-		time.Sleep(2 * partition.TruncationInterval)
+		time.Sleep(2 * timing.MaintenanceInterval)
 		require.NoError(t, process.Checkpoint(c.newContext()))
 	}
 	c.waitUntil(func() error { return checkTruncated(c.processes[0], 0) })
 	absent, sequence := c.processes[2], w.State.Sequence
 	c.stop(absent)
 	w.applyBatches(20)
-	time.Sleep(2 * partition.TruncationInterval)
+	time.Sleep(2 * timing.MaintenanceInterval)
 	for _, process := range c.getRunning() {
 		require.NoError(t, process.Checkpoint(c.newContext()))
 	}
-	time.Sleep(4 * partition.TruncationInterval)
+	time.Sleep(4 * timing.MaintenanceInterval)
 	require.Error(t, checkTruncated(c.processes[0], sequence))
 
 	c.start(absent)

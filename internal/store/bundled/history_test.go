@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -72,7 +72,7 @@ func TestLogIsKeptForFeedsAfterAllStoresRestart(t *testing.T) {
 		require.NoError(t, process.Checkpoint(t.Context()))
 	}
 	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
-	time.Sleep(8 * partition.TruncationInterval)
+	time.Sleep(8 * timing.MaintenanceInterval)
 	_, outcomes, err := w.ReadChanges(c.processes[0], 0)
 	require.NoError(t, err)
 	require.Len(t, outcomes, len(w.Records))

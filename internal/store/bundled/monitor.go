@@ -8,15 +8,9 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-const (
-	// clockGrace is how long a leader without a clock waits for the replicas that have not reported.
-	clockGrace = time.Second
-	// placementInterval is the longest time between two passes of runPlacement.
-	placementInterval = 250 * time.Millisecond
 )
 
 // runMonitor collects this process's report from its parts and gives them the resulting view, at
@@ -68,7 +62,7 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 	}
 	isSilent := func(name string) bool { return !view.IsLive(name) }
 	if slices.ContainsFunc(view.Topology.Partitions[0].Placement.Members, isSilent) &&
-		now.Sub(leaderSince) < clockGrace {
+		now.Sub(leaderSince) < timing.ElectionGrace {
 		return leaderSince
 	}
 	_, lastTime := local.GetState()
@@ -79,7 +73,7 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 // runPlacement does the disk work that follows from a new topology. The topology is durable before
 // anything acts on it, so that the replay of an old log cannot delete what a newer one assigned.
 func (b *Backend) runPlacement() {
-	for wakeup.Wait(b.ctx, b.placementSignal, placementInterval) {
+	for wakeup.Wait(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
 		b.directory.MeasureUsage()
 		if offered := b.cluster.GetOfferedTopology(); offered.GetVersion() > b.cluster.GetTopology().GetVersion() {
 			if err := b.directory.WriteIdentity(offered); err != nil {

@@ -11,19 +11,15 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	shutdownPollInterval = 10 * time.Millisecond
-	// absentPeerTimeout limits the wait of a shutdown for an unreachable peer. It covers the restart of
-	// that peer, or else the demotion that this stop causes, after which this process can recover
-	// without it.
-	absentPeerTimeout = 10 * time.Second
-	// announcementDelay lets the processes that get a signal together hear of each other.
-	announcementDelay = 100 * time.Millisecond
-)
+// absentPeerTimeout limits the wait of a shutdown for an unreachable peer. It covers the restart of
+// that peer, or else the demotion that this stop causes, after which this process can recover
+// without it.
+const absentPeerTimeout = 10 * time.Second
 
 // AwaitSafeStop keeps serving until the cluster stays available without this process, or until ctx ends. It
 // does not wait if the whole cluster is stopping, and only briefly for peers that are unreachable.
@@ -33,7 +29,8 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 	if layout := b.cluster.GetView().Topology; topology.FindProcess(layout, b.name) == nil || layout.ReplicaCount == 1 {
 		return
 	}
-	wakeup.Sleep(ctx, announcementDelay)
+	// The processes that get a signal together first hear of each other.
+	wakeup.Sleep(ctx, timing.HeartbeatInterval)
 	b.awaitNewReports(ctx)
 	for start, isLogged := time.Now(), false; ; isLogged = true {
 		view := b.cluster.GetView()
@@ -46,7 +43,7 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 		}
 		isPeerAbsent := len(view.Reports) < len(view.Topology.Processes)
 		if (isPeerAbsent && time.Since(start) > absentPeerTimeout && !view.IsNeededForRebuild()) ||
-			!wakeup.Sleep(ctx, shutdownPollInterval) {
+			!wakeup.Sleep(ctx, timing.PollInterval) {
 			slog.Warn("stopping although the cluster needs this store", "reason", err)
 			return
 		}
@@ -62,7 +59,7 @@ func (b *Backend) awaitNewReports(ctx context.Context) {
 		return slices.ContainsFunc(slices.Collect(maps.Values(b.cluster.GetView().Reports)),
 			func(report *clusterpb.Report) bool { return report.Time != 0 && report.Time < start })
 	}
-	for hasOldReport() && wakeup.Sleep(ctx, shutdownPollInterval) {
+	for hasOldReport() && wakeup.Sleep(ctx, timing.PollInterval) {
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -123,7 +124,7 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 }
 
-// RefreshClock waits, for at most CallTimeout, until another heartbeat has set the clock.
+// RefreshClock waits, for at most timing.CallTimeout, until another heartbeat has set the clock.
 func (c *Client) RefreshClock(ctx context.Context) *txn.Error {
 	verified := *c.verified.Load()
 	c.requestCheck()
@@ -132,7 +133,7 @@ func (c *Client) RefreshClock(ctx context.Context) *txn.Error {
 		return nil
 	case <-ctx.Done():
 	case <-c.ctx.Done():
-	case <-time.After(CallTimeout):
+	case <-time.After(timing.CallTimeout):
 	}
 	return c.NewTimeoutError(ctx, nil)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -74,7 +75,7 @@ func TestClientRefusesStoreThatJoinsAnotherClusterAfterHandshake(t *testing.T) {
 }
 
 func TestCongestedStoreIsPreferredToAvoidedStore(t *testing.T) {
-	congested := startStore(t, 2*CheckInterval, false)
+	congested := startStore(t, 2*timing.MinResponseTimeout, false)
 	client, err := Open(t.Context(),
 		Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{startStore(t, 0, true), congested}})
 	require.NoError(t, err)
@@ -92,7 +93,7 @@ func TestCommitRouteTriesEveryAddress(t *testing.T) {
 		// Each attempt belongs to another tenure, and takes a commit timeout.
 		tried = append(tried, (&route{client: client, failures: client.commitFailures}).selectAddress())
 		client.commitFailures.byAddress.Store(tried[attempt],
-			time.Now().Add(-time.Duration(len(addresses)-attempt)*commitTimeout))
+			time.Now().Add(-time.Duration(len(addresses)-attempt)*timing.AttemptTimeout))
 	}
 	require.ElementsMatch(t, addresses, tried)
 }

@@ -9,13 +9,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// commitTimeout is the time without any acknowledgement after which the unacknowledged batches
-// are sent to another store process. Repeating a batch is harmless: see store.ApplyBatch.
-const commitTimeout = time.Second
 
 type pendingCommit struct {
 	batch *pb.Batch
@@ -93,7 +90,8 @@ func (q *commitQueue) attachLink(commitLink *link) {
 func (q *commitQueue) isStalled() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.pending) > 0 && time.Since(q.lastProgress) > commitTimeout
+	// The batches then go to another store process. Repeating one is harmless: see store.ApplyBatch.
+	return len(q.pending) > 0 && time.Since(q.lastProgress) > timing.AttemptTimeout
 }
 
 func (l *Log) maintainCommitLink() {
@@ -115,7 +113,7 @@ func (l *Log) maintainCommitLink() {
 				return false
 			case <-commitLink.Context().Done():
 				return false
-			case <-time.After(store.KeepaliveInterval):
+			case <-time.After(timing.HeartbeatInterval):
 			}
 			if q.isStalled() || commitLink.isLeaving.Load() {
 				return false

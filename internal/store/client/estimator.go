@@ -3,6 +3,8 @@ package client
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // Estimator tracks how long answers take, as TCP does for its retransmission timeout. Fixed
@@ -20,7 +22,7 @@ func (e *Estimator) Observe(latency time.Duration) {
 	e.deviation.Store(deviation + (max(difference, -difference)-deviation)/4)
 }
 
-// GetTimeout returns the age at which a request is late, between CheckInterval and limit.
+// GetTimeout returns the age at which a request is late, between timing.MinResponseTimeout and limit.
 func (e *Estimator) GetTimeout(limit time.Duration) time.Duration {
-	return min(max(CheckInterval, time.Duration(e.mean.Load()+4*e.deviation.Load())), limit)
+	return min(max(timing.MinResponseTimeout, time.Duration(e.mean.Load()+4*e.deviation.Load())), limit)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func TestNodeConnectsAndKeepsItsLinkWhileEveryStoreIsLate(t *testing.T) {
 		client, err := Open(ctx, Config{
 			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b", "c"},
 			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
-				return dialLateStore(func() time.Duration { return probeDuration + probeTimeout }, address, service), nil
+				return dialLateStore(func() time.Duration { return 3 * timing.StallTimeout }, address, service), nil
 			},
 		})
 		require.NoError(t, err)
@@ -66,7 +67,7 @@ func TestIdleSequencerSoonLeavesPausedStore(t *testing.T) {
 			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
 				return dialLateStore(func() time.Duration {
 					if paused.Load() == address {
-						return CallTimeout
+						return timing.CallTimeout
 					}
 					return 0
 				}, address, service), nil
@@ -77,7 +78,7 @@ func TestIdleSequencerSoonLeavesPausedStore(t *testing.T) {
 		_, err = client.OpenLog().Update(t.Context(), &pb.Update{Kind: pb.Update_KIND_CLAIM_STANDBY})
 		require.NoError(t, err)
 		paused.Store(client.primary.Load().address)
-		time.Sleep(leaseCheckInterval + 2*CheckInterval)
+		time.Sleep(timing.CommitHeartbeatInterval + 2*timing.MinResponseTimeout)
 		require.NotEqual(t, paused.Load(), client.primary.Load().address)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -20,9 +21,6 @@ const (
 	updateAttemptTimeout = 600 * time.Millisecond
 	// maxLeaseLinks limits the connections that a Log keeps for updates.
 	maxLeaseLinks = 8
-	// leaseCheckInterval is the period at which a node with a lease slot verifies its primary link. That link brings
-	// the news of an election, and has no late requests to reveal its failure if the node only sequences.
-	leaseCheckInterval = 50 * time.Millisecond
 )
 
 // Log is the store.Log of one standby or holder. Updates, batches and each stream have their own
@@ -48,7 +46,8 @@ var _ store.Log = (*Log)(nil)
 func (c *Client) OpenLog() *Log {
 	l := &Log{
 		client: c, updateTurn: make(chan struct{}, 1),
-		updateRoute: route{client: c, failures: newFailureTimes(avoidDuration)}, leaseLinks: make(map[string]*link),
+		updateRoute: route{client: c, failures: newFailureTimes(timing.ElectionGrace)},
+		leaseLinks:  make(map[string]*link),
 	}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	return l
@@ -126,7 +125,9 @@ func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) 
 }
 
 func (l *Log) requestChecks() {
-	for wakeup.Sleep(l.ctx, leaseCheckInterval) {
+	// The primary link brings the news of an election, and has no late requests to reveal its failure if the
+	// node only sequences.
+	for wakeup.Sleep(l.ctx, timing.CommitHeartbeatInterval) {
 		l.client.requestCheck()
 	}
 }

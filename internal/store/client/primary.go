@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -23,9 +24,6 @@ import (
 )
 
 const (
-	// CheckInterval is the least time that a request waits before it has its link verified, and
-	// that this verification has before other store processes are tried too.
-	CheckInterval = 20 * time.Millisecond
 	// heartbeatInterval is the period of verification when no request is late.
 	heartbeatInterval = 500 * time.Millisecond
 	// rebalanceHeartbeats is the number of heartbeats between attempts to return to the preferred
@@ -33,21 +31,13 @@ const (
 	rebalanceHeartbeats = 4
 	// proberCount is the number of store processes that are tried concurrently.
 	proberCount = 3
-	// probeTimeout limits the connection to one store process, and probeDuration the time in which its
-	// failed heartbeats are repeated.
-	probeTimeout  = 500 * time.Millisecond
-	probeDuration = 2 * probeTimeout
-	// maxRetryDelay limits the backoff between failed attempts.
-	maxRetryDelay = 200 * time.Millisecond
-	// retireDelay is how long a healthy former primary link stays open for its pending requests.
-	retireDelay = 200 * time.Millisecond
 )
 
 var (
 	primaryChanges = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "seqkv_store_reconnects_total", Help: "Times that the node moved to another store connection.",
 	})
-	unreachableLog = rate.Sometimes{Interval: 5 * time.Second}
+	unreachableLog = rate.Sometimes{Interval: timing.LogInterval}
 )
 
 // link is a connection to one store process.
@@ -62,12 +52,12 @@ type link struct {
 	queueDelays atomic.Pointer[flow.Delays]
 }
 
-// retire closes l after retireDelay, or later if a large reply is still arriving and its call may still wait.
+// retire closes l after timing.ResponseTimeout, or later if a large reply is still arriving and its call may still wait.
 func (l *link) retire() {
 	defer l.Close()
-	for range CallTimeout / retireDelay {
+	for range timing.CallTimeout / timing.ResponseTimeout {
 		start := time.Now()
-		if !wakeup.Sleep(l.Context(), retireDelay) || !l.HasLargeInputSince(start) {
+		if !wakeup.Sleep(l.Context(), timing.ResponseTimeout) || !l.HasLargeInputSince(start) {
 			return
 		}
 	}
@@ -160,7 +150,7 @@ func (c *Client) maintainPrimary() {
 				current = c.primary.Load()
 			}
 		}
-		if !current.HasLargeInputSince(time.Now().Add(-probeTimeout)) {
+		if !current.HasLargeInputSince(time.Now().Add(-timing.StallTimeout)) {
 			c.backoff.expire()
 		}
 		start := time.Now()
@@ -179,11 +169,11 @@ func (c *Client) maintainPrimary() {
 		c.adoptPrimary(primary, view)
 		if primary == current {
 			// This bounds the rate of verifications while many requests fail.
-			wakeup.Sleep(current.Context(), CheckInterval-time.Since(start))
+			wakeup.Sleep(current.Context(), timing.MinResponseTimeout-time.Since(start))
 		} else if current.isLeaving.Load() {
 			go current.retire()
 		} else {
-			if current.Context().Err() == nil && current.HasLargeInputSince(start.Add(-probeTimeout)) {
+			if current.Context().Err() == nil && current.HasLargeInputSince(start.Add(-timing.StallTimeout)) {
 				c.backoff.recordMove()
 			}
 			// Closing makes every pending request start again on the new link.
@@ -200,7 +190,7 @@ func (c *Client) returnToPreferred(current *link) {
 		return
 	}
 	// The preferred process may be paused, and nothing verifies the current link meanwhile.
-	ctx, cancel := context.WithTimeout(c.ctx, 2*CheckInterval)
+	ctx, cancel := context.WithTimeout(c.ctx, 2*timing.MinResponseTimeout)
 	defer cancel()
 	primary, err := c.dial(ctx, preferred)
 	if err != nil {
@@ -295,9 +285,9 @@ func (s *search) runProber(existing *link) {
 	if existing != nil && s.probeLink(existing) {
 		return
 	}
-	for delay := time.Millisecond; s.ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+	for delay := time.Millisecond; s.ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
 		address := s.addresses[(s.next.Add(1)-1)%uint64(len(s.addresses))]
-		ctx, cancel := context.WithTimeout(s.ctx, probeTimeout+4*delay)
+		ctx, cancel := context.WithTimeout(s.ctx, timing.StallTimeout+4*delay)
 		l, err := s.client.dial(ctx, address)
 		cancel()
 		if err != nil {
@@ -315,15 +305,15 @@ func (s *search) probeLink(l *link) bool {
 	view, err := s.sendHeartbeat(l)
 	for ; err != nil; view, err = s.sendHeartbeat(l) {
 		s.recordFailure(err)
-		if l.Context().Err() != nil || l.isLeaving.Load() || time.Since(start) >= probeDuration ||
-			!wakeup.Sleep(s.ctx, CheckInterval) {
+		if l.Context().Err() != nil || l.isLeaving.Load() || time.Since(start) >= timing.AttemptTimeout ||
+			!wakeup.Sleep(s.ctx, timing.MinResponseTimeout) {
 			return false
 		}
 	}
 	if view.IsAvoided && l != s.client.primary.Load() {
 		// A process that is ready gets the chance to answer first.
 		s.startNextProber()
-		wakeup.Sleep(s.ctx, store.AvoidanceDelay)
+		wakeup.Sleep(s.ctx, timing.ResponseTimeout)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -337,9 +327,9 @@ func (s *search) probeLink(l *link) bool {
 // sendHeartbeat gives up a new link early only at the start of the search, when a better one is likely. Otherwise a
 // node for which every store is late, as in an overload, would replace its connections for as long as that lasts.
 func (s *search) sendHeartbeat(l *link) (*pb.View, error) {
-	timeout := CallTimeout
-	if l != s.client.primary.Load() && time.Since(s.start) < probeDuration {
-		timeout = probeDuration
+	timeout := timing.CallTimeout
+	if l != s.client.primary.Load() && time.Since(s.start) < timing.AttemptTimeout {
+		timeout = timing.AttemptTimeout
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()

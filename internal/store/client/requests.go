@@ -9,12 +9,10 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// CallTimeout keeps every call within the 5 s that the API promises.
-const CallTimeout = 4900 * time.Millisecond
 
 // busySendInterval is the time between two requests below which a node counts as busy.
 const busySendInterval = 100 * time.Microsecond
@@ -41,7 +39,7 @@ func (r Request) ReportLate() {
 
 // GetLinkTimeout returns the time after which a healthy store process would have answered a read.
 func (c *Client) GetLinkTimeout() time.Duration {
-	return min(c.readLatency.GetTimeout(probeTimeout)<<c.backoff.doublingCount.Load(), probeTimeout)
+	return min(c.readLatency.GetTimeout(timing.StallTimeout)<<c.backoff.doublingCount.Load(), timing.StallTimeout)
 }
 
 func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done func(wire.Frame, error)) Request {
@@ -82,9 +80,11 @@ func (c *Client) RequestRetry(r Request) <-chan struct{} {
 
 // GetCheckDelay returns the time until a request of the given age reports itself late again.
 // Doubling the age bounds the wake-ups that a stall causes.
-func GetCheckDelay(age time.Duration) time.Duration { return min(age, probeTimeout, CallTimeout-age) }
+func GetCheckDelay(age time.Duration) time.Duration {
+	return min(age, timing.StallTimeout, timing.CallTimeout-age)
+}
 
-// NewTimeoutError returns the error of a call that has used up CallTimeout or whose ctx ended.
+// NewTimeoutError returns the error of a call that has used up timing.CallTimeout or whose ctx ended.
 func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error {
 	switch connectionErr := c.CheckConnected(); {
 	case ctx.Err() != nil:
@@ -94,9 +94,9 @@ func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error 
 	case connectionErr != nil:
 		lastErr = connectionErr
 	case lastErr == nil:
-		return txn.ErrDeadlineExceeded.Withf("no answer within %s", CallTimeout)
+		return txn.ErrDeadlineExceeded.Withf("no answer within %s", timing.CallTimeout)
 	}
-	return txn.ErrUnavailable.Withf("no answer within %s: %v", CallTimeout, lastErr)
+	return txn.ErrUnavailable.Withf("no answer within %s: %v", timing.CallTimeout, lastErr)
 }
 
 // IsClosed reports whether Close was called.
@@ -115,7 +115,7 @@ type pendingCall struct {
 }
 
 func newPendingCall() any {
-	call := &pendingCall{replies: make(chan reply, 1), timer: time.NewTimer(CallTimeout)}
+	call := &pendingCall{replies: make(chan reply, 1), timer: time.NewTimer(timing.CallTimeout)}
 	call.deliver = func(frame wire.Frame, err error) { call.replies <- reply{frame, err} }
 	return call
 }
@@ -125,7 +125,7 @@ func isRetryable(err error) bool {
 		errors.Is(err, txn.ErrCanceled) || errors.Is(err, store.ErrReadExpired)
 }
 
-// Read sends request on the primary link, and again after failures, for at most CallTimeout.
+// Read sends request on the primary link, and again after failures, for at most timing.CallTimeout.
 func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
 	call := c.pendingCalls.Get().(*pendingCall)
 	call.timer.Reset(c.GetLinkTimeout())
@@ -153,7 +153,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 			retry, sent = nil, c.send(frame, request, isLarge, call.deliver)
 		case <-call.timer.C:
 			age := time.Since(start)
-			if age >= CallTimeout || c.IsClosed() {
+			if age >= timing.CallTimeout || c.IsClosed() {
 				sent.Forget()
 				return nil, c.NewTimeoutError(ctx, lastErr)
 			}
@@ -205,7 +205,7 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
 }
 
 func (c *Client) getStatusAt(ctx context.Context, address string) (*pb.StoreStatus, error) {
-	dialContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, timing.StallTimeout)
 	defer cancel()
 	// Unlike dialMember, this accepts an empty store, whose status says what it is waiting for.
 	conn, err := c.config.Endpoint.Dial(dialContext, address, store.Service)
@@ -213,7 +213,7 @@ func (c *Client) getStatusAt(ctx context.Context, address string) (*pb.StoreStat
 		return nil, err
 	}
 	defer conn.Close()
-	ctx, cancel = context.WithTimeout(ctx, CallTimeout/2)
+	ctx, cancel = context.WithTimeout(ctx, timing.CallTimeout/2)
 	defer cancel()
 	status := &pb.StoreStatus{}
 	return status, wire.NewCaller(conn, nil).Call(ctx, store.TypeStatus, nil, status)

@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
-	// avoidDuration is how long a route prefers other addresses after one has failed.
-	avoidDuration = time.Second
 	// commitAvoidDuration spans several commit timeouts, so that every address gets its turn.
-	commitAvoidDuration = 10 * commitTimeout
+	commitAvoidDuration = 10 * timing.AttemptTimeout
 	maxTimeoutFactor    = 4
 )
 
 // failureTimes has the time of the last failure of each address. It is safe for concurrent use.
 type failureTimes struct {
+	// avoidDuration is how long a route prefers other addresses after one has failed.
 	avoidDuration time.Duration
 	byAddress     sync.Map
 }
@@ -69,7 +69,7 @@ func (r *route) selectAddress() string {
 func (r *route) recordFailure(ctx context.Context, address string) {
 	r.failures.byAddress.Store(address, time.Now())
 	r.client.requestCheck()
-	wakeup.Sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, CheckInterval))
+	wakeup.Sleep(ctx, min(time.Duration(r.failureCount)*2*time.Millisecond, timing.MinResponseTimeout))
 	r.failureCount++
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -85,9 +86,9 @@ func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
 			maxReadCount                    int32
 		}{
 			{name: "steady", maxReadCount: 1},
-			{name: "late heartbeats", heartbeatLatency: 10 * CheckInterval, maxReadCount: 1},
+			{name: "late heartbeats", heartbeatLatency: 10 * timing.MinResponseTimeout, maxReadCount: 1},
 			// A stall looks like a failure until the link timeout has grown.
-			{name: "stalls", stallDuration: 5 * CheckInterval, maxReadCount: 3},
+			{name: "stalls", stallDuration: 5 * timing.MinResponseTimeout, maxReadCount: 3},
 		} {
 			t.Run(fmt.Sprintf("protocol version %d, %s", version, test.name), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

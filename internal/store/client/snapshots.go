@@ -2,26 +2,23 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// snapshotRetryDelay is long because each attempt can force a checkpoint on every store.
-const snapshotRetryDelay = 250 * time.Millisecond
-
-// ManageSnapshot sends request on the primary link, and again after failures, for at most CallTimeout.
+// ManageSnapshot sends request on the primary link, and again after failures, for at most timing.CallTimeout.
 // A snapshot whose reply is lost expires by itself.
 func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
 	if version := c.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
 		return nil, txn.ErrIncompatible.Withf("long snapshots need cluster version %d, and the cluster has version %d",
 			wire.ClusterVersion4, version)
 	}
-	callContext, cancel := context.WithTimeout(ctx, CallTimeout)
+	callContext, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	for {
 		result := &pb.SnapshotResult{}
@@ -33,7 +30,8 @@ func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest
 			return nil, err
 		}
 		c.requestCheck()
-		if !wakeup.Sleep(callContext, snapshotRetryDelay) {
+		// The delay is long because each attempt can force a checkpoint on every store.
+		if !wakeup.Sleep(callContext, timing.MaxRetryDelay) {
 			return nil, c.NewTimeoutError(ctx, err)
 		}
 	}

@@ -8,16 +8,13 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// streamTimeout is the silence after which a stream that can resume moves to another process.
-	streamTimeout = 5 * store.KeepaliveInterval
-	// backupTimeout is the silence after which a backup fails.
-	backupTimeout = 30 * time.Second
-)
+// streamTimeout is the silence after which a stream that can resume moves to another process.
+const streamTimeout = 5 * timing.HeartbeatInterval
 
 var errLastMessage = errors.New("end of stream")
 
@@ -77,7 +74,7 @@ func followStream[T any, M interface {
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()
 	var finalErr error
-	r := route{client: l.client, partition: partition, failures: newFailureTimes(avoidDuration)}
+	r := route{client: l.client, partition: partition, failures: newFailureTimes(timing.ElectionGrace)}
 	r.run(ctx, func(ctx context.Context, address string) bool {
 		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(
 			streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
@@ -128,7 +125,7 @@ func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 func (c *Client) receiveDumps(
 	ctx context.Context, address string, frameType wire.Type, request wire.Message, emit func(*pb.Dump) error,
 ) error {
-	err := c.receiveStream(ctx, address, frameType, request, backupTimeout,
+	err := c.receiveStream(ctx, address, frameType, request, timing.TransferTimeout,
 		func(conn *wire.Conn, frame wire.Frame) error {
 			dump := &pb.Dump{}
 			if err := conn.Parse(frame, dump); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -103,7 +104,7 @@ func (c *Client) keepWatchConnection(ctx context.Context) {
 			conn.Flush()
 		}
 	}
-	r := route{client: c, partition: anyPartition, failures: newFailureTimes(avoidDuration)}
+	r := route{client: c, partition: anyPartition, failures: newFailureTimes(timing.ElectionGrace)}
 	r.run(ctx, func(ctx context.Context, address string) bool {
 		// Every error of the connection is handled by another connection.
 		_ = c.receiveFrames(ctx, address, r.scaleTimeout(streamTimeout), subscribe,

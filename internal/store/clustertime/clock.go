@@ -153,9 +153,8 @@ func (c *Clock) Adjust(wallTime time.Time, hasAllPeers bool) {
 // GetWarnings returns a warning for the status of storeName if the clock was far from its wall clock
 // at the last call of Adjust.
 func (c *Clock) GetWarnings(storeName string) []string {
-	// A time.Duration holds only 292 years.
-	const maxMicroseconds = int64(200 * 365 * 24 * time.Hour / time.Microsecond)
-	offset := time.Duration(max(min(c.wallOffset.Load(), maxMicroseconds), -maxMicroseconds)) * time.Microsecond
+	// Sub saturates at the 292 years that a time.Duration holds.
+	offset := time.UnixMicro(c.wallOffset.Load()).Sub(time.UnixMicro(0))
 	switch {
 	case offset > maxOffset:
 		return []string{fmt.Sprintf("cluster time is %s ahead of the wall clock of store %q; "+
@@ -163,7 +162,7 @@ func (c *Clock) GetWarnings(storeName string) []string {
 			offset.Round(time.Second), storeName, 100/slewDivisor)}
 	case offset < -maxOffset:
 		return []string{fmt.Sprintf("cluster time is %s behind the wall clock of store %q; "+
-			"if that clock is right, stop all stores and start them again", -offset.Round(time.Second), storeName)}
+			"if that clock is right, stop all stores and start them again", offset.Abs().Round(time.Second), storeName)}
 	default:
 		return nil
 	}

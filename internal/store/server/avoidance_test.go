@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 type avoidableBackend struct {
@@ -26,6 +27,6 @@ func TestProcessStaysPreferredThroughAnElection(t *testing.T) {
 	}
 	require.True(t, isAvoidedAfter(0, true), "a process that has never been ready")
 	require.False(t, isAvoidedAfter(0, false))
-	require.False(t, isAvoidedAfter(avoidanceGrace/2, true))
-	require.True(t, isAvoidedAfter(avoidanceGrace, true))
+	require.False(t, isAvoidedAfter(timing.ResponseTimeout/2, true))
+	require.True(t, isAvoidedAfter(timing.ResponseTimeout, true))
 }

@@ -7,12 +7,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// minWarningAge keeps a burst out of the status.
-const minWarningAge = time.Second
 
 // queueReport is immutable. body is the encoding of delays.
 type queueReport struct {
@@ -24,7 +22,7 @@ type queueReport struct {
 
 // getWarnings accepts a nil r.
 func (r *queueReport) getWarnings() []string {
-	if r == nil || time.Since(r.idleTime) < minWarningAge {
+	if r == nil || time.Since(r.idleTime) < timing.WarningDelay {
 		return nil
 	}
 	return r.delays.GetWarnings()

@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -14,9 +14,6 @@ import (
 // A request does not show the size of its result. So a node first reads with the limit of the small
 // lane, and then again without it. Such a read waits for a slot of each larger size class in turn. The
 // reads of the commit path have no limit and are served at once.
-
-// largeReadTimeout limits the wait for slots, and leaves the rest of a call's 5 s for the transfer.
-const largeReadTimeout = 3 * time.Second
 
 // writeResult buffers the reply to request, and returns the size of result. After a cache miss the reply follows
 // later.
@@ -34,7 +31,7 @@ func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result 
 }
 
 func (s *session) serveLargeRead(reply wire.Frame, request *pb.ReadRequest) {
-	deadline, cancel := context.WithTimeout(context.Background(), largeReadTimeout)
+	deadline, cancel := context.WithTimeout(context.Background(), timing.RequestTimeout)
 	defer cancel()
 	for _, maxBytes := range []uint32{lane.MaxMediumBytes, txn.MaxReadBytes} {
 		request.MaxBytes = maxBytes

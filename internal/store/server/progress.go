@@ -7,15 +7,14 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	// newEntryTimeout is how long a status waits for the first decision after an idle period. It is below taskTimeout.
-	newEntryTimeout      = 1500 * time.Millisecond
-	newEntryPollInterval = 50 * time.Millisecond
-)
+// newEntryTimeout is how long a status waits for the first decision after an idle period. It is below
+// timing.LinkTimeout, which limits the request.
+const newEntryTimeout = 1500 * time.Millisecond
 
 // progressTracker remembers when this process first saw the last batch, and the last batch that had entries.
 type progressTracker struct {
@@ -52,7 +51,7 @@ func (s *Server) getStatus(ctx context.Context) *pb.StoreStatus {
 		}
 		// While empty batches commit, the entries may have just arrived.
 		if batchAge >= txn.MaxQueueWait || time.Since(start) >= newEntryTimeout ||
-			!wakeup.Sleep(ctx, newEntryPollInterval) {
+			!wakeup.Sleep(ctx, timing.SlowPollInterval) {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(
 				"commits make no progress: the queue has %d entries, and none was decided in the last %s",
 				status.QueueDepth, entryAge.Round(time.Second)))

@@ -14,21 +14,11 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/changefeed"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-const (
-	// updateTimeout limits one attempt to apply a lease update.
-	updateTimeout = time.Second
-	// drainTimeout limits how long Drain waits for clients to disconnect.
-	drainTimeout      = 500 * time.Millisecond
-	drainPollInterval = 5 * time.Millisecond
-	// avoidanceGrace covers an election, in which no process is ready. The nodes that leave the failed leader
-	// would otherwise wait for a better process after it has ended.
-	avoidanceGrace = 200 * time.Millisecond
 )
 
 // Server is the node-facing side of one store process.
@@ -38,7 +28,7 @@ type Server struct {
 	start      time.Time
 	view       atomic.Pointer[pb.View]
 	isDraining atomic.Bool
-	// isAvoided says that isBackendAvoided has held for avoidanceGrace, or since the start.
+	// isAvoided says that isBackendAvoided has held for timing.ResponseTimeout, or since the start.
 	isAvoided atomic.Bool
 	// lastPreferred belongs to the goroutine of Run.
 	lastPreferred time.Time
@@ -103,7 +93,7 @@ func (s *Server) Run(ctx context.Context) {
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })
 	}
-	ticker := time.NewTicker(lease.TickInterval)
+	ticker := time.NewTicker(timing.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -120,7 +110,9 @@ func (s *Server) updateAvoidance(now time.Time) {
 	if !s.isBackendAvoided() {
 		s.lastPreferred = now
 	}
-	s.isAvoided.Store(now.Sub(s.lastPreferred) > avoidanceGrace)
+	// The delay covers an election, in which no process is ready. The nodes that leave the failed leader would
+	// otherwise wait for a better process after it has ended.
+	s.isAvoided.Store(now.Sub(s.lastPreferred) > timing.ResponseTimeout)
 }
 
 // isBackendAvoided reports whether nodes should prefer another process.
@@ -133,8 +125,8 @@ func (s *Server) isBackendAvoided() bool {
 
 // watchBarrier maintains isCutOff until ctx ends.
 func (s *Server) watchBarrier(ctx context.Context) {
-	for wakeup.Sleep(ctx, store.KeepaliveInterval) {
-		attemptContext, cancel := context.WithTimeout(ctx, taskTimeout)
+	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 		s.isCutOff.Store(s.passBarrier(attemptContext) != nil)
 		cancel()
 	}
@@ -153,8 +145,8 @@ func (s *Server) Drain(ctx context.Context) {
 		session.conn.Send(wire.Frame{Type: store.TypeGoAway}, nil)
 	}
 	s.mutex.Unlock()
-	for deadline := time.Now().Add(drainTimeout); ctx.Err() == nil &&
-		time.Now().Before(deadline); time.Sleep(drainPollInterval) {
+	for deadline := time.Now().Add(timing.StallTimeout); ctx.Err() == nil &&
+		time.Now().Before(deadline); time.Sleep(timing.PollInterval) {
 		s.mutex.Lock()
 		sessionCount := len(s.sessions)
 		s.mutex.Unlock()
@@ -213,7 +205,7 @@ func (s *Server) countNodeVersions() []*pb.SequencerStatus_Version {
 }
 
 func (s *Server) vacateSlot(ctx context.Context, update *pb.Update, cause string) {
-	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.AttemptTimeout)
 	defer cancel()
 	// After a failure the arbiter tries again, unless the slot has changed.
 	if _, err := s.backend.Update(ctx, update); err == nil {

@@ -14,16 +14,13 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/changefeed"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// maxSessionTasks limits the requests of one connection that run in their own goroutines.
-	maxSessionTasks = 256
-	// taskTimeout limits such a request, unless it is a stream.
-	taskTimeout = 2 * time.Second
-)
+// maxSessionTasks limits the requests of one connection that run in their own goroutines.
+const maxSessionTasks = 256
 
 // session is one client connection.
 type session struct {
@@ -285,7 +282,7 @@ func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.Update
 			s.server.endpoint.Name))}
 	}
 	// The update outlives its connection so that the slot it writes is known and can be vacated.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.AttemptTimeout)
 	defer cancel()
 	state, err := s.server.backend.Update(ctx, update)
 	if err == nil {
@@ -316,7 +313,7 @@ func (s *session) startTask(task func()) error {
 // startCall answers request with the result of call, which runs in its own goroutine.
 func (s *session) startCall(request wire.Frame, call func(context.Context) (wire.Message, error)) error {
 	return s.startTask(func() {
-		ctx, cancel := context.WithTimeout(s.conn.Context(), taskTimeout)
+		ctx, cancel := context.WithTimeout(s.conn.Context(), timing.LinkTimeout)
 		defer cancel()
 		reply, err := call(ctx)
 		s.conn.Reply(request, reply, err)
@@ -353,7 +350,7 @@ func startStream[M wire.Message](s *session, request wire.Frame, run func(contex
 
 // sendKeepalives skips an interval in which other frames were sent, as hasSent reports.
 func (s *session) sendKeepalives(ctx context.Context, hasSent func() bool) {
-	ticker := time.NewTicker(store.KeepaliveInterval)
+	ticker := time.NewTicker(timing.HeartbeatInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -45,7 +46,7 @@ func TestStreamOfCutOffProcessFallsSilent(t *testing.T) {
 	conn.Send(wire.Frame{Type: store.TypeDrain, RequestID: 1}, &pb.DrainRequest{})
 	const maxKeepalives = 100
 	for count := 0; count < maxKeepalives && err == nil; count++ {
-		conn.SetReadDeadline(time.Now().Add(5 * store.KeepaliveInterval))
+		conn.SetReadDeadline(time.Now().Add(5 * timing.HeartbeatInterval))
 		_, err = conn.Receive()
 	}
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)

@@ -16,17 +16,14 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	controllerInterval = 100 * time.Millisecond
-	// changeTimeout limits an operator's request, but not the moves that it starts.
-	changeTimeout = 20 * time.Second
-	joinTimeout   = 5 * time.Second
-)
+// changeTimeout limits an operator's request, but not the moves that it starts.
+const changeTimeout = 20 * time.Second
 
 // Cluster is the knowledge of the cluster that a controller reads and adds to.
 type Cluster interface {
@@ -66,7 +63,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var leader *leaderState
-	for wakeup.Sleep(ctx, controllerInterval) {
+	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
 		view := c.config.Cluster.GetView()
 		if !view.GetLeader(0).IsLocal {
 			leader = nil
@@ -169,7 +166,7 @@ func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterp
 				address,
 			)
 		}
-		if !transport.IsRetryable(err) || time.Since(start) > joinTimeout ||
+		if !transport.IsRetryable(err) || time.Since(start) > timing.CallTimeout ||
 			!wakeup.Sleep(ctx, membership.TickInterval) {
 			return nil, err
 		}

@@ -9,14 +9,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-const (
-	describeTimeout  = 2 * time.Second
-	progressInterval = 50 * time.Millisecond
 )
 
 // Operator sends administrative requests to store processes.
@@ -72,7 +68,7 @@ func (o *Operator) Initialize(ctx context.Context, layout *clusterpb.InitRequest
 			return false, lastErr
 		}
 		lastErr = err
-		if !transport.IsRetryable(err) || !wakeup.Sleep(ctx, progressInterval) {
+		if !transport.IsRetryable(err) || !wakeup.Sleep(ctx, timing.SlowPollInterval) {
 			return result.IsNew, err
 		}
 	}
@@ -88,7 +84,7 @@ func (o *Operator) Change(ctx context.Context, request *clusterpb.ChangeRequest)
 // Describe returns one process's view of the cluster.
 func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error) {
 	description := &clusterpb.Description{}
-	if err := o.call(ctx, describeTimeout, transport.TypeDescribe, nil, description); err != nil {
+	if err := o.call(ctx, timing.LinkTimeout, transport.TypeDescribe, nil, description); err != nil {
 		return nil, err
 	}
 	if len(description.Reports) == 0 ||
@@ -149,7 +145,7 @@ func (o *Operator) WaitUntilSettled(ctx context.Context, version uint64, onProgr
 		if ctx.Err() == nil {
 			lastErr = err
 		}
-		if !wakeup.Sleep(ctx, progressInterval) {
+		if !wakeup.Sleep(ctx, timing.SlowPollInterval) {
 			return txn.AsError(
 				ctx.Err(),
 			).Withf(

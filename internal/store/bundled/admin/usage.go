@@ -3,21 +3,18 @@ package admin
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 )
-
-// usageTimeout limits the wait for one process's measurements.
-const usageTimeout = 5 * time.Second
 
 // fetchUsages returns the measurements of the live processes that answer.
 func (c *Controller) fetchUsages(
 	ctx context.Context, view *membership.View, request *clusterpb.UsageRequest,
 ) map[string]*clusterpb.Usage {
-	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	usages := make(map[string]*clusterpb.Usage)
 	var mutex sync.Mutex

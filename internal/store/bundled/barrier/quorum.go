@@ -9,19 +9,15 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// maxBarrierRounds limits the barriers that a process without a replica of partition 0 has in
-	// flight. Further reads share the next one.
-	maxBarrierRounds = 2
-	// barrierAttemptTimeout is the time after which such a barrier is sent to another replica.
-	barrierAttemptTimeout = 200 * time.Millisecond
-	barrierRetryDelay     = 4 * time.Millisecond
-)
+// maxBarrierRounds limits the barriers that a process without a replica of partition 0 has in
+// flight. Further reads share the next one.
+const maxBarrierRounds = 2
 
 // Quorum is the Barrier that asks a quorum of partition 0: through the read index of
 // the local replica if that is current, and otherwise through peers.
@@ -90,14 +86,14 @@ func (b *Quorum) fetchRemoteHead() (partition.Head, error) {
 		return result, nil
 	}
 	var err error = membership.ErrNoLeader
-	for attempt, start := 0, time.Now(); time.Since(start) < transport.ReadTimeout; attempt++ {
+	for attempt, start := 0, time.Now(); time.Since(start) < timing.AttemptTimeout; attempt++ {
 		view := b.getView()
 		source := view.GetLeader(0).Peer
 		if sources := view.FindSources(0); (source == nil || attempt%2 == 1) && len(sources) > 0 {
 			source = sources[attempt/2%len(sources)]
 		}
 		if caller := source.GetLink(membership.LinkControl); caller != nil {
-			ctx, cancel := context.WithTimeout(b.ctx, barrierAttemptTimeout)
+			ctx, cancel := context.WithTimeout(b.ctx, timing.ResponseTimeout)
 			var result clusterpb.Head
 			err = caller.Call(ctx, transport.TypeBarrier, nil, &result)
 			cancel()
@@ -105,13 +101,13 @@ func (b *Quorum) fetchRemoteHead() (partition.Head, error) {
 				return partition.Head{Sequence: result.Sequence, Version: result.Version}, nil
 			}
 		}
-		if !wakeup.Sleep(b.ctx, barrierRetryDelay) {
+		if !wakeup.Sleep(b.ctx, timing.MinRetryDelay) {
 			break
 		}
 	}
 	return partition.Head{}, txn.ErrUnavailable.Withf(
 		"no replica of the commit log answered within %s: %v",
-		transport.ReadTimeout,
+		timing.AttemptTimeout,
 		err,
 	)
 }

@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
-
-// adminPollInterval is the interval at which an administrative call repeats its step.
-const adminPollInterval = 2 * time.Millisecond
 
 // retryUntilDone repeats step while it returns txn.ErrUnavailable. If ctx ends first, the error
 // names the last reason.
 func (l *Log) retryUntilDone(ctx context.Context, step func(*replica) error) error {
-	ticker := time.NewTicker(adminPollInterval)
+	ticker := time.NewTicker(timing.PollInterval)
 	defer ticker.Stop()
 	for {
 		err := l.call(step)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // With one of three voters gone, a second one that restarts cannot recover: the missing one may be
@@ -36,7 +37,7 @@ type demotion struct {
 func newDemotion(config *Config) demotion {
 	state := demotion{demotionTicks: math.MaxInt64, isStopRequested: func(string) bool { return false }}
 	if config.DemotionDelay > 0 {
-		state.demotionTicks = max(int64(config.DemotionDelay/tickInterval), plannedStopDemotionTicks)
+		state.demotionTicks = max(int64(config.DemotionDelay/timing.TickInterval), plannedStopDemotionTicks)
 	}
 	if config.IsStopRequested != nil {
 		state.isStopRequested = config.IsStopRequested

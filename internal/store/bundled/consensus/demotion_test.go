@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // startDemotingGroup is startGroup at a cluster version with demotion, and with the shortest delay.
@@ -76,10 +78,10 @@ func TestSurvivorsRecoverFromPowerLossWithoutDemotedVoter(t *testing.T) {
 func TestChangeOfLeaderDoesNotDelayDemotion(t *testing.T) {
 	s, leader, followers := startDemotingGroup(1, 3, "")
 	s.stopNode(followers[0], true)
-	s.runFor(plannedStopDemotionTicks * tickInterval * 2 / 3)
+	s.runFor(plannedStopDemotionTicks * timing.TickInterval * 2 / 3)
 	require.NoError(t, leader.transferLeadership(""))
 	s.processOutput(leader)
-	s.runFor(plannedStopDemotionTicks * tickInterval / 2)
+	s.runFor(plannedStopDemotionTicks * timing.TickInterval / 2)
 	require.Same(t, followers[1], s.findLeader())
 	require.True(t, s.hasDemoted)
 }
@@ -173,7 +175,7 @@ func TestRollbackJustAfterDemotion(t *testing.T) {
 }
 
 // defaultDemotionTicks is the default of --rebuild-delay.
-const defaultDemotionTicks = int64(time.Minute / tickInterval)
+const defaultDemotionTicks = int64(time.Minute / timing.TickInterval)
 
 func (s *simulator) cutPair(first, second *simulatedNode) {
 	s.dropLinks(first, second)

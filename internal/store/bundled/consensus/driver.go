@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -16,9 +17,6 @@ import (
 const (
 	// maxApplyBytes limits the entries of one StateMachine.Apply call.
 	maxApplyBytes = 4 << 20
-	// maintenanceInterval is the interval of the free-space check and of spare-file upkeep.
-	maintenanceInterval = 100 * time.Millisecond
-	diskFullRetryDelay  = 100 * time.Millisecond
 	// housekeepingTicks is the interval at which gauges are set and idle links closed.
 	housekeepingTicks = 100
 )
@@ -101,7 +99,7 @@ func await[T any](l *Log, channel <-chan T) bool {
 }
 
 func (l *Log) runTicker() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(timing.TickInterval)
 	defer ticker.Stop()
 	for await(l, ticker.C) {
 		l.update(func(r *replica) {
@@ -150,14 +148,14 @@ func (l *Log) writeBatch(next *batch) error {
 			l.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 			return err
 		}
-		if !await(l, time.After(diskFullRetryDelay)) {
+		if !await(l, time.After(timing.MaxRetryDelay)) {
 			return err
 		}
 	}
 }
 
 func (l *Log) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(timing.HeartbeatInterval)
 	defer ticker.Stop()
 	for await(l, ticker.C) {
 		isLow := l.disk.IsDiskFull()

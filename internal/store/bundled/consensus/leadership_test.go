@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // requireLeaderSurvives runs fault on groups of three and five voters that are streaming appends.
@@ -56,7 +58,7 @@ func TestSilentLeaderIsReplacedAfterLeaderTimeout(t *testing.T) {
 	for seed := range uint64(20) {
 		s, leader, followers := startGroup(seed, 3, "")
 		s.isolateNode(leader)
-		s.runFor((leaderTimeoutTicks + heartbeatTicks) * tickInterval)
+		s.runFor((leaderTimeoutTicks + heartbeatTicks) * timing.TickInterval)
 		require.True(t, followers[0].isLeader() || followers[1].isLeader(), "seed %d", seed)
 		s.healAndVerify()
 	}

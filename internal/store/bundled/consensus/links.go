@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -17,16 +18,8 @@ const (
 )
 
 const (
-	dialTimeout    = 2 * time.Second
-	minRedialDelay = 5 * time.Millisecond
-	maxRedialDelay = 200 * time.Millisecond
-	pingInterval   = 250 * time.Millisecond
-	// A link whose pings stay unanswered is replaced, because after a partition TCP would back off
-	// for much longer. The pings of a bulk link queue behind entries.
-	controlSilenceTimeout = 2 * time.Second
-	bulkSilenceTimeout    = 15 * time.Second
-	// idlePeerTimeout is the time without messages after which the links to a peer are closed.
-	idlePeerTimeout = 30 * time.Second
+	// bulkSilenceTimeout replaces timing.LinkTimeout for a bulk link, whose pings queue behind entries.
+	bulkSilenceTimeout = 15 * time.Second
 	// maxDirectBacklogBytes is the send backlog above which messages are queued by reference
 	// instead of being copied.
 	maxDirectBacklogBytes = 1 << 20
@@ -124,7 +117,7 @@ func (l *Log) getLinks(address string) *peerLinks {
 // closeIdleLinks is called with l.mutex held.
 func (l *Log) closeIdleLinks() {
 	for address, links := range l.links {
-		if l.replica.now-links.sendTick > int64(idlePeerTimeout/tickInterval) {
+		if l.replica.now-links.sendTick > int64(timing.TransferTimeout/timing.TickInterval) {
 			links.cancel()
 			delete(l.links, address)
 		}
@@ -132,8 +125,8 @@ func (l *Log) closeIdleLinks() {
 }
 
 func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
-	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
-		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	for delay := timing.MinRetryDelay; ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
+		dialContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 		conn, err := l.config.Endpoint.Dial(dialContext, k.address, getServiceName(l.config.Group))
 		cancel()
 		if err == nil {
@@ -147,8 +140,8 @@ func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 			// Whatever broke the control link has probably broken the bulk link too.
 			links.bulk.closeConn()
 			// A process whose replica is closed accepts a link and ends it at once.
-			if time.Since(connectTime) > maxRedialDelay {
-				delay = minRedialDelay
+			if time.Since(connectTime) > timing.MaxRetryDelay {
+				delay = timing.MinRetryDelay
 			}
 		} else {
 			l.logger.Debug("cannot connect to replica", "address", k.address, "error", err)
@@ -165,12 +158,12 @@ func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 // watchConn closes conn when ctx ends or the peer stops answering pings.
 func watchConn(ctx context.Context, conn *wire.Conn, isBulk bool) {
 	defer conn.Close()
-	timeout := controlSilenceTimeout
+	timeout := timing.LinkTimeout
 	if isBulk {
 		timeout = bulkSilenceTimeout
 	}
 	caller := wire.NewCaller(conn, nil)
-	ticker := time.NewTicker(pingInterval)
+	ticker := time.NewTicker(timing.HeartbeatInterval)
 	defer ticker.Stop()
 	for caller.GetIdleTime() < timeout {
 		select {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func TestLinkBacksOffFromPeerThatClosesAtOnce(t *testing.T) {
 	closed.Log.config.Endpoint.Handle(getServiceName(closed.config.Group), func(*wire.Conn) { acceptCount.Add(1) })
 	require.Eventually(t, func() bool {
 		return acceptCount.Load() >= linkCount*attemptCount
-	}, testTimeout, minRedialDelay)
-	// One link has made attemptCount attempts, of which the last six each follow maxRedialDelay.
-	require.Greater(t, time.Since(start), 3*maxRedialDelay)
+	}, testTimeout, timing.MinRetryDelay)
+	// One link has made attemptCount attempts, of which the last six each follow timing.MaxRetryDelay.
+	require.Greater(t, time.Since(start), 3*timing.MaxRetryDelay)
 }

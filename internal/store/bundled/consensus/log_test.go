@@ -16,6 +16,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/wal"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -183,7 +184,7 @@ func TestDamagedReplicaWaitsForThePeerThatHasItsEntries(t *testing.T) {
 			c.startReplica(lagging)
 
 			c.waitUntilAwaited(damaged, leader)
-			time.Sleep(5 * graceTicks * tickInterval)
+			time.Sleep(5 * graceTicks * timing.TickInterval)
 			require.Equal(t, RoleRecovering, damaged.GetStatus().Role)
 			require.Less(t, damaged.GetStatus().LastIndex, last.index)
 			require.ErrorContains(t, lagging.CheckReady(), leader.config.Name)

@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 var (
-	foreignGroupLog = rate.Sometimes{Interval: 10 * time.Second}
-	spareFailureLog = rate.Sometimes{Interval: 10 * time.Second}
+	foreignGroupLog = rate.Sometimes{Interval: timing.LogInterval}
+	spareFailureLog = rate.Sometimes{Interval: timing.LogInterval}
 
 	syncSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "seqkv_log_sync_seconds", Help: "Time to write and sync one group commit.",

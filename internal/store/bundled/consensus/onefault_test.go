@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // runOneFaultyMachine lets one machine fail in several steps and then die, in half of the seeds while the
@@ -64,7 +66,7 @@ func (s *randomScenario) failOneStep(faulty *simulatedNode) {
 func (s *randomScenario) failDuringReplacement(faulty *simulatedNode, voterCount int) {
 	spare := s.nodes[voterCount]
 	leaving := s.nodes[(faulty.number+1+s.random.IntN(voterCount-1))%voterCount]
-	for deadline := s.now + 2*time.Second; s.now < deadline; s.runFor(adminPollInterval) {
+	for deadline := s.now + 2*time.Second; s.now < deadline; s.runFor(timing.PollInterval) {
 		leader := s.findLeader()
 		if leader == nil {
 			continue

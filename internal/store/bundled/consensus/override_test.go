@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // forceRecovery does what Log.ForceRecovery does on each of nodes. The group must commit for good once the first
 // call has returned.
 func (s *simulator) forceRecovery(nodes ...*simulatedNode) {
 	calls := make([]override, len(nodes))
-	for deadline, doneCount := s.now+15*time.Second, 0; doneCount < len(nodes); s.runFor(adminPollInterval) {
+	for deadline, doneCount := s.now+15*time.Second, 0; doneCount < len(nodes); s.runFor(timing.PollInterval) {
 		if s.now > deadline {
 			s.failf("timeout: %d of %d forced recoveries have ended", doneCount, len(nodes))
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 func TestSimulationWithPairCommit(t *testing.T) {
@@ -44,7 +46,7 @@ func TestRestartedLeaderWithdrawsItsAnnouncement(t *testing.T) {
 		return catchViolation(func() {
 			s, leader, followers := startGroup(1, 3, bug)
 			s.hasPairCommit = true
-			s.runFor(2 * tickInterval)
+			s.runFor(2 * timing.TickInterval)
 			late := followers[0]
 			s.dropLinks(leader, followers[1])
 			s.proposeEntry(leader)

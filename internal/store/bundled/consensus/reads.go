@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 var errReadTimeout = txn.ErrUnavailable.Withf("no leader confirmed a read index within %v",
-	readTimeoutTicks*tickInterval)
+	readTimeoutTicks*timing.TickInterval)
 
 // reader is one request for a read index: of a client if done is set, of another replica if
 // address is set, and otherwise of checkCatchUp.

@@ -3,7 +3,6 @@ package consensus
 import (
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,10 +12,6 @@ import (
 )
 
 const (
-	// tickInterval is the unit of every timeout. A paused or starved process drops ticks, so it
-	// does not mistake its own delay for the silence of a peer.
-	tickInterval = 10 * time.Millisecond
-
 	maxMessageBytes = 1 << 20
 	// maxInflightBytes and maxInflightMessages limit the unacknowledged appends to one follower.
 	maxInflightBytes    = 8 << 20
@@ -227,7 +222,7 @@ func (r *replica) raiseTerm(term uint64) {
 	}
 }
 
-// tick advances time by tickInterval.
+// tick advances time by timing.TickInterval.
 func (r *replica) tick() {
 	r.now++
 	if r.recovery != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -123,7 +124,7 @@ func TestRefusedPreVoteCostsNoStagger(t *testing.T) {
 		})
 		start := s.now
 		s.requireProgress("election", func() bool { return followers[0].isLeader() || followers[1].isLeader() })
-		require.Less(t, s.now-start, 2*tickInterval, "seed %d", seed)
+		require.Less(t, s.now-start, 2*timing.TickInterval, "seed %d", seed)
 		s.healAndVerify()
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/wal"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // plantedBug is a defect that the simulator introduces to show that its checks detect it.
@@ -225,9 +226,9 @@ func (s *simulator) startNode(node *simulatedNode) {
 		node.isPairCommitEnabled = s.hasPairCommit
 		node.isDemotionEnabled, node.demotionTicks = s.demotionTicks > 0, s.demotionTicks
 		node.tick()
-		s.scheduleOnNode(node, tickInterval, tick)
+		s.scheduleOnNode(node, timing.TickInterval, tick)
 	}
-	s.scheduleOnNode(node, s.drawDuration(tickInterval), tick)
+	s.scheduleOnNode(node, s.drawDuration(timing.TickInterval), tick)
 	s.processOutput(node)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/platform/offheap"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -34,9 +35,6 @@ const (
 	dirtyUsagePercent = 75
 	dirtyPercent      = 20
 )
-
-// memoryPollInterval is how often a write that waits for memory checks again.
-const memoryPollInterval = time.Millisecond
 
 // GetOffHeapBytes returns the part of Options.MemoryBytes that the Go runtime may not count: the
 // page pool and, in a build with cgo, the block cache.
@@ -84,7 +82,7 @@ func (e *Engine) waitForMemory(ctx context.Context) error {
 	for e.isUsageAbove(100) {
 		wakeup.Notify(e.evictionSignal)
 		select {
-		case <-time.After(memoryPollInterval):
+		case <-time.After(timing.PollInterval):
 		case <-e.lifetime.Done():
 			return ErrClosed
 		case <-ctx.Done():

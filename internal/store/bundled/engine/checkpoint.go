@@ -11,17 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	// checkpointLag is the age of the snapshot that a scheduled checkpoint writes. OpenExport
-	// accepts all later snapshots.
-	checkpointLag = time.Second
-	// checkpointRetryDelay follows a failed checkpoint.
-	checkpointRetryDelay = time.Second
-)
+// checkpointLag is the age of the snapshot that a scheduled checkpoint writes. OpenExport
+// accepts all later snapshots.
+const checkpointLag = time.Second
 
 // checkpointRequest asks for the checkpoint of one pinned snapshot.
 type checkpointRequest struct {
@@ -181,7 +178,7 @@ func (e *Engine) serveCheckpointRequest(request *checkpointRequest) {
 		request.err,
 	)
 	e.isCheckpointDue.Store(true)
-	e.sleep(checkpointRetryDelay)
+	e.sleep(timing.PersistentRetryDelay)
 }
 
 // makeCheckpoint writes everything between the last checkpoint and s to Pebble, atomically.

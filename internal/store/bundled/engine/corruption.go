@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -80,7 +81,7 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	// block is large. Readers of one block take turns, and Close waits for all of them. So once the
 	// engine is known to be corrupt, it reads no table file.
 	if first := f.engine.corruption.Load(); first != nil {
-		time.Sleep(refusalDelay)
+		time.Sleep(timing.PollInterval)
 		return 0, *first
 	}
 	if f.isRandom {

@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // maxLogAge limits the age of a snapshot by the times of the batches, so that replay does not keep
 // the history of a whole log. It allows for batches that committed long after they were dated.
 const maxLogAge = 2 * txn.SnapshotAge
-
-// minExpiryInterval limits how often snapshots are expired without a write.
-const minExpiryInterval = 100 * time.Millisecond
 
 // snapshot is the state of the tables after one write.
 type snapshot struct {
@@ -183,7 +181,7 @@ func (e *Engine) expireSnapshots(now time.Time, limit int) {
 func (h *history) getBaseAdvanceDelay() (delay time.Duration, isPending bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return max(txn.SnapshotAge-time.Since(h.snapshots[0].supersededAt), minExpiryInterval), h.pendingBases > 0
+	return max(txn.SnapshotAge-time.Since(h.snapshots[0].supersededAt), timing.MaintenanceInterval), h.pendingBases > 0
 }
 
 // getCheckpointAge returns the age of the oldest write that no checkpoint has, or 0.

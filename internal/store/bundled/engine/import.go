@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -229,7 +230,7 @@ func (e *Engine) pollUntil(ctx context.Context, isDone func() bool) error {
 		}
 		// Eviction advances the base, and removes the imported rows that it has.
 		wakeup.Notify(e.evictionSignal)
-		if !wakeup.Sleep(ctx, sublevelPollInterval) {
+		if !wakeup.Sleep(ctx, timing.SlowPollInterval) {
 			return txn.AsError(ctx.Err())
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits. That includes
@@ -50,7 +52,7 @@ func (f *pacedFS) waitForSpace(err error) bool {
 	if !isDiskFull(err) {
 		return false
 	}
-	f.engine.sleep(writeErrorDelay)
+	f.engine.sleep(timing.MaxRetryDelay)
 	return f.engine.lifetime.Err() == nil
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 const (
@@ -36,10 +38,6 @@ const (
 
 	// writeBufferBytes saves system calls: Pebble writes one block at a time.
 	writeBufferBytes = 128 << 10
-	// writeErrorDelay keeps Pebble from retrying a failed compaction in a busy loop.
-	writeErrorDelay = 200 * time.Millisecond
-	// refusalDelay does the same for the compactions that the engine refuses. Open and Close wait for those.
-	refusalDelay = time.Millisecond
 )
 
 // errOpening ends a compaction that has started during pebble.Open, which would wait for it, for up to 20 s. Pebble
@@ -60,12 +58,14 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		return f.createMetadataFile(name, category)
 	}
 	if f.engine.isOpening.Load() {
-		time.Sleep(refusalDelay)
+		// Pebble would retry in a busy loop. The delay is short, because Open and Close wait for it.
+		time.Sleep(timing.PollInterval)
 		return nil, errOpening
 	}
 	file, err := f.FS.Create(name, category)
 	if err != nil {
-		f.engine.sleep(writeErrorDelay)
+		// Pebble would retry a failed compaction in a busy loop.
+		f.engine.sleep(timing.MaxRetryDelay)
 		return nil, err
 	}
 	writer := &pacedWriter{file: file, fs: f, category: category, runStart: time.Now()}
@@ -125,7 +125,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	w.runStart = time.Now()
 	length, err := w.file.Write(data)
 	if err != nil {
-		e.sleep(writeErrorDelay)
+		e.sleep(timing.MaxRetryDelay)
 	}
 	counter.Add(float64(length))
 	return length, err

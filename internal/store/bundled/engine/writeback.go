@@ -4,26 +4,23 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
-const (
-	// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
-	maxSublevels         = 24
-	sublevelPollInterval = 50 * time.Millisecond
-)
+// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
+const maxSublevels = 24
 
 // ingestChanges writes what changed between the last checkpoint and s as sorted files, and adds
 // them to Pebble in one step together with the position.
 func (e *Engine) ingestChanges(s *snapshot) error {
 	for e.getSublevelCount() >= maxSublevels && e.lifetime.Err() == nil {
-		e.sleep(sublevelPollInterval)
+		e.sleep(timing.SlowPollInterval)
 	}
 	if importer := e.importer.Load(); importer != nil {
 		importer.tables.ingest()

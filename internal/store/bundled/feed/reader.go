@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -26,7 +27,6 @@ const (
 	entryTimeoutRoundTrips = 15
 	// maxTimeoutDoublings limits the growth of either timeout while no replica meets it.
 	maxTimeoutDoublings = 4
-	streamRetryDelay    = 5 * time.Millisecond
 	// reselectionInterval is the least time between two moves to a better replica.
 	reselectionInterval = 2 * time.Second
 )
@@ -90,7 +90,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 				r.truncatedAt,
 			)
 		default:
-			wakeup.Sleep(ctx, streamRetryDelay)
+			wakeup.Sleep(ctx, timing.MinRetryDelay)
 		}
 		switch {
 		case err == nil && len(chunk.GetEntries()) > 0:
@@ -106,7 +106,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 			r.Close()
 			r.failureCount++
 			if r.failureCount > 1 {
-				wakeup.Sleep(ctx, streamRetryDelay)
+				wakeup.Sleep(ctx, timing.MinRetryDelay)
 			}
 		}
 	}

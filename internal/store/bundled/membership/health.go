@@ -3,19 +3,15 @@ package membership
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-const (
-	// LagReplaying is Report.Lag until storage has caught up for the first time.
-	LagReplaying = math.MaxInt64
-	// maxReadyLag is the storage lag above which the process is not ready.
-	maxReadyLag = time.Second
-)
+// LagReplaying is Report.Lag until storage has caught up for the first time.
+const LagReplaying = math.MaxInt64
 
 // unreachableDescription is the health of a process without a recent report.
 const unreachableDescription = "unreachable"
@@ -91,8 +87,8 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 			len(report.Loss.Rows), report.Loss.Rows[0].Start)
 	case report.Loss != nil:
 		return "storage lost outcomes to disk damage, and imports them from its peers"
-	case report.Lag > maxReadyLag.Microseconds():
-		return fmt.Sprintf("storage is more than %s behind the log", maxReadyLag)
+	case report.Lag > timing.WarningDelay.Microseconds():
+		return fmt.Sprintf("storage is more than %s behind the log", timing.WarningDelay)
 	default:
 		return ""
 	}

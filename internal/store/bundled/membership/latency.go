@@ -14,8 +14,6 @@ import (
 // ones, so the delay of a process is the median of its links'. Package health draws the conclusions.
 
 const (
-	pingInterval = 100 * time.Millisecond
-
 	// Messages between processes are collected for one and a half idle round trips, up to the maximum.
 	// With a round trip below the minimum, a timer would cost more than the packets that it saves.
 	minCoalescingInterval = 500 * time.Microsecond

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -48,10 +49,10 @@ func (t *Tracker) startPeer(ctx context.Context, address string) *Peer {
 	p := &Peer{Address: address, stop: stop}
 	t.tasks.Go(func() {
 		for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
-			delay = redialDelay
+			delay = timing.SlowPollInterval
 			if err := t.connectPeer(ctx, p); errors.Is(err, txn.ErrIncompatible) {
 				slog.Warn("store peer is incompatible", "address", address, "error", err)
-				delay = refusalRedialDelay
+				delay = timing.PersistentRetryDelay
 			}
 		}
 	})
@@ -63,10 +64,10 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var links [linkCount]*wire.Caller
-	dialDuration := transport.DialTimeout
+	dialDuration := timing.AttemptTimeout
 	for kind := range links {
 		start := time.Now()
-		conn, err := transport.Dial(ctx, t.config.Endpoint, p.Address, transport.DialTimeout)
+		conn, err := transport.Dial(ctx, t.config.Endpoint, p.Address, timing.AttemptTimeout)
 		if err != nil {
 			return err
 		}
@@ -82,10 +83,11 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
 	delayMeter, linkMeter := &health.Meter{}, t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
-	for silentTime := time.Duration(0); silentTime <= linkTimeout/4 && wakeup.Sleep(ctx, pingInterval); {
+	var silentTime time.Duration
+	for silentTime <= timing.LinkTimeout/4 && wakeup.Sleep(ctx, timing.HeartbeatInterval) {
 		p.sendPing(links[LinkControl], delayMeter, linkMeter.MeasureStats(time.Now()))
-		silentTime += pingInterval
-		if links[LinkControl].GetIdleTime() < linkTimeout*3/4 {
+		silentTime += timing.HeartbeatInterval
+		if links[LinkControl].GetIdleTime() < timing.LinkTimeout*3/4 {
 			silentTime = 0
 		}
 	}

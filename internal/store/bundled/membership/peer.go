@@ -6,17 +6,8 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
-)
-
-const (
-	redialDelay = 40 * time.Millisecond
-	// refusalRedialDelay applies after a refused handshake, which needs an operator.
-	refusalRedialDelay = 2 * time.Second
-	// livenessTimeout is the age of its last report at which a peer is avoided, and linkTimeout
-	// the age at which its connections are closed.
-	livenessTimeout = 500 * time.Millisecond
-	linkTimeout     = 2 * time.Second
 )
 
 // LinkKind selects one of the connections to a peer. They are separate so that batches, lease
@@ -80,15 +71,15 @@ func (p *Peer) GetName() string {
 	return ""
 }
 
-// isLive reports whether p is connected and has reported within livenessTimeout.
+// isLive reports whether p is connected and has reported within timing.StallTimeout.
 func (p *Peer) isLive() bool {
 	report := p.report.Load()
-	return report != nil && p.links.Load() != nil && time.Since(report.time) < livenessTimeout
+	return report != nil && p.links.Load() != nil && time.Since(report.time) < timing.StallTimeout
 }
 
 // MarkSuspect makes requests avoid p for as long as a silent peer takes to be no longer live.
 func (p *Peer) MarkSuspect() {
-	p.suspectUntil.Store(new(time.Now().Add(livenessTimeout + TickInterval)))
+	p.suspectUntil.Store(new(time.Now().Add(timing.StallTimeout + TickInterval)))
 }
 
 // IsSuspect accepts nil, which is this process.

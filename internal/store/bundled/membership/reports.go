@@ -8,16 +8,14 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// reportInterval is the age of the last report at which the next pass sends another.
-const reportInterval = 90 * time.Millisecond
 
 // maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
 const maxReportBacklogBytes = 64 << 10
 
-// PublishReport sends report to the subscribers if reportInterval has passed or a change cannot wait.
+// PublishReport sends report to the subscribers if timing.HeartbeatInterval has passed or a change cannot wait.
 func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
 	previous := t.lastReport
 	if IsReady(report) != IsReady(previous) {
@@ -26,7 +24,8 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 	isChanged := affectsRouting(previous, report) || report.Health != previous.Health ||
 		report.TopologyVersion != previous.TopologyVersion ||
 		report.State.GetUpdateCount() != previous.State.GetUpdateCount()
-	if isChanged || now.Sub(t.lastReportTime) >= reportInterval {
+	// The pass that is due may come slightly early.
+	if isChanged || now.Sub(t.lastReportTime) >= timing.HeartbeatInterval-timing.TickInterval {
 		report := report.CloneVT()
 		report.Time = t.config.Clock.Now()
 		t.subscribers.broadcast(report, layout)

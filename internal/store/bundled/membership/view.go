@@ -8,15 +8,12 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // ErrNoLeader means that a request found no leader of its partition.
 var ErrNoLeader = txn.ErrUnavailable.Withf("no leader is reachable")
-
-// dedicatedLogDelay is how long no other partition must have a leader before entries go to a dedicated log.
-// It exceeds an election.
-const dedicatedLogDelay = time.Second
 
 // Leader is the leader of a partition in one term. At most one of IsLocal and Peer is set.
 type Leader struct {
@@ -85,7 +82,7 @@ func (t *Tracker) BuildView(
 	v.QueueLeader = v.selectQueueLeader()
 	if v.QueueLeader.Name != "" || t.lastQueueLeaderTime.IsZero() {
 		t.lastQueueLeaderTime = time.Now()
-	} else if time.Since(t.lastQueueLeaderTime) > dedicatedLogDelay {
+	} else if time.Since(t.lastQueueLeaderTime) > timing.ElectionGrace {
 		v.QueueLeader = v.Leaders[0]
 	}
 	silent := slices.DeleteFunc(slices.Clone(layout.Partitions[0].Placement.Members), v.IsLive)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -18,13 +19,11 @@ const (
 	// Bulk entries may always be minBulkPercent of the bytes in blocks. An overload of mixed entries, which the
 	// nodes limit, would otherwise starve them.
 	minBulkPercent = 60
-	// maxBulkWait leaves proposalTimeout of a call's 5 s.
-	maxBulkWait = time.Second
 )
 
 var errBulkTimeout = txn.ErrOverloaded.Withf(
 	"log had no capacity for an entry of more than %d bytes within %s; the request was not enqueued",
-	lane.MaxUnpacedBytes, maxBulkWait)
+	lane.MaxUnpacedBytes, timing.AttemptTimeout)
 
 type bulkEntry struct {
 	entry   txn.Entry

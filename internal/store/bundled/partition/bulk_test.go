@@ -11,6 +11,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -148,9 +149,9 @@ func TestWaitingBulkEntriesAreRefusedAfterTimeout(t *testing.T) {
 		}
 		waitingCount := len(e.bulk.waiting)
 		require.Positive(t, waitingCount)
-		e.Tick(time.Now().Add(maxBulkWait / 2))
+		e.Tick(time.Now().Add(timing.AttemptTimeout / 2))
 		require.Zero(t, resultCount.Load())
-		e.Tick(time.Now().Add(2 * maxBulkWait))
+		e.Tick(time.Now().Add(2 * timing.AttemptTimeout))
 		require.EqualValues(t, waitingCount, refusalCount.Load())
 
 		// An entry in a block may have been appended, so it is never refused.

@@ -2,18 +2,15 @@ package partition
 
 import (
 	"context"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// chunkWaitTimeout limits one wait for a chunk. It is the heartbeat interval of an idle stream.
-const chunkWaitTimeout = 50 * time.Millisecond
 
 func (r *Replica) getIndex(kind clusterpb.StreamRequest_Kind) *recordIndex {
 	if kind == clusterpb.StreamRequest_KIND_BATCHES {
@@ -34,14 +31,14 @@ func (r *Replica) GetEnd(kind clusterpb.StreamRequest_Kind) uint64 {
 	return r.getIndex(kind).published.GetValue()
 }
 
-// AwaitChunk is readChunk, but waits up to chunkWaitTimeout for the element at position.
+// AwaitChunk is readChunk, but waits up to timing.CommitHeartbeatInterval for the element at position.
 func (r *Replica) AwaitChunk(
 	ctx context.Context,
 	kind clusterpb.StreamRequest_Kind,
 	position uint64,
 ) (*pb.Chunk, error) {
 	index := r.getIndex(kind)
-	if err := index.published.WaitFor(ctx, position+1, chunkWaitTimeout); err != nil {
+	if err := index.published.WaitFor(ctx, position+1, timing.CommitHeartbeatInterval); err != nil {
 		if waitlist.IsTimeout(err) {
 			return nil, nil
 		}

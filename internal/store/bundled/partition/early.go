@@ -6,6 +6,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // The leader of partition 0 gives the sequencer entries as soon as it has appended them, so that
@@ -77,7 +78,8 @@ func NewEarlyDrain(guard *pb.Guard) *EarlyDrain { return &EarlyDrain{guard: guar
 
 // AwaitChunk is replica.AwaitChunk for entries that are either durable or proposed.
 func (d *EarlyDrain) AwaitChunk(ctx context.Context, local *Replica, position uint64) (*pb.Chunk, error) {
-	if err := local.earlyEnd.WaitFor(ctx, position+1, chunkWaitTimeout); err != nil && !waitlist.IsTimeout(err) {
+	err := local.earlyEnd.WaitFor(ctx, position+1, timing.CommitHeartbeatInterval)
+	if err != nil && !waitlist.IsTimeout(err) {
 		return nil, err
 	}
 	if guard := d.guard; guard != nil && local.applied.GetValue() >= guard.Index &&

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -105,7 +106,7 @@ func (e *Enqueuer) GetQueueDelays() flow.Delays {
 func (e *Enqueuer) Tick(now time.Time) {
 	e.proposer.tick(now)
 	e.largeProposer.tick(now)
-	e.refuseBulkEntries(now.Add(-maxBulkWait))
+	e.refuseBulkEntries(now.Add(-timing.AttemptTimeout))
 }
 
 // Close fails all current and future entries.
@@ -167,7 +168,7 @@ func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 				byteCount,
 			),
 			callbacks: make([]func(error), 0, entryCount),
-			deadline:  time.Now().Add(proposalTimeout),
+			deadline:  time.Now().Add(timing.RequestTimeout),
 		})
 		e.pendingBytes += recordHeaderBytes
 	}
@@ -188,7 +189,7 @@ func (e *Enqueuer) sendAndUnlock() {
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
 		e.inFlightCount++
 		now := time.Now()
-		e.meter.ObserveDeparture(now, proposalTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
+		e.meter.ObserveDeparture(now, timing.RequestTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
 		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
 		sendable = append(sendable, next)
 	}
@@ -209,7 +210,7 @@ func (e *Enqueuer) sendAndUnlock() {
 // sendLargeEntry sends entry as a block of its own.
 func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
 	data := newRecord(recordEntries, len(entry)+binary.MaxVarintLen32).appendElement(entry)
-	next := &block{data: data, callbacks: []func(error){done}, deadline: time.Now().Add(proposalTimeout)}
+	next := &block{data: data, callbacks: []func(error){done}, deadline: time.Now().Add(timing.RequestTimeout)}
 	byteCount := len(entry)
 	e.sendBlock(&e.largeProposer, next, func() {
 		e.mutex.Lock()
@@ -230,7 +231,7 @@ func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 		release()
 		if err == nil {
 			enqueuedEntries.Add(float64(len(next.callbacks)))
-			enqueueDuration.Observe((proposalTimeout - time.Until(next.deadline)).Seconds())
+			enqueueDuration.Observe((timing.RequestTimeout - time.Until(next.deadline)).Seconds())
 		}
 		for _, done := range next.callbacks {
 			done(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -145,7 +146,7 @@ func (r *Replica) proposeSeries(term uint64, data, expanded record, done resultF
 	select {
 	case r.seriesTurn <- struct{}{}:
 		defer func() { <-r.seriesTurn }()
-	case <-time.After(proposalTimeout):
+	case <-time.After(timing.RequestTimeout):
 		return txn.ErrOverloaded.Withf("log is busy with other large entries; the request was not enqueued")
 	}
 	content, propose := binary.AppendUvarint(nil, uint64(len(expanded))), r.newEntryProposer(expanded)
@@ -177,5 +178,5 @@ func (r *Replica) isLeaderOf(term uint64) bool {
 // awaitRetry reports, after a delay, whether a series of term must continue. One that was abandoned
 // within its term would prevent truncation.
 func (r *Replica) awaitRetry(term uint64) bool {
-	return wakeup.Sleep(r.Log.Context(), proposalRetryDelay) && r.isLeaderOf(term)
+	return wakeup.Sleep(r.Log.Context(), timing.MinRetryDelay) && r.isLeaderOf(term)
 }

@@ -12,14 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
-)
-
-const (
-	// membershipRetryDelay follows a failed attempt to change a Raft group.
-	membershipRetryDelay = 250 * time.Millisecond
-	// membershipTimeout limits one attempt to change a Raft group.
-	membershipTimeout = 5 * time.Second
 )
 
 // manageGroup makes the Raft group follow the topology until ctx ends.
@@ -47,7 +41,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		if decision.Successor == "" && decision.Reason != "" {
 			slog.Warn("keeping leadership", "partition", r.partition, "reason", decision.Reason)
 		}
-		attemptCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 		var err error
 		switch {
 		case !group.IsCreated && firstMember == r.config.Endpoint.Name && status.Role == consensus.RoleUninitialized:
@@ -67,7 +61,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			slog.Info("cannot change Raft group yet", "partition", r.partition, "error", err)
-			wakeup.Sleep(ctx, membershipRetryDelay)
+			wakeup.Sleep(ctx, timing.MaxRetryDelay)
 		}
 	}
 }

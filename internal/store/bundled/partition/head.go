@@ -1,8 +1,6 @@
 package partition
 
-import (
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
-)
+import "github.com/seqkv/seqkv/internal/timing"
 
 // Head is the last batch of a snapshot.
 type Head struct {
@@ -22,7 +20,7 @@ func (r *Replica) RequestHead(done func(Head, error)) {
 
 // NotifyHead calls done with the last batch at or below logIndex, once that index is applied.
 func (r *Replica) NotifyHead(logIndex uint64, done func(Head, error)) {
-	r.applied.NotifyAt(logIndex, transport.ReadTimeout, func(err error) { done(r.GetHead(logIndex), err) })
+	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) { done(r.GetHead(logIndex), err) })
 }
 
 // GetHead returns the last batch at or below logIndex, or a later one if that was truncated.

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -22,20 +23,19 @@ const (
 	// maxUnappliedCount limits the entries above lane.MaxMediumBytes that are in the queue but not in
 	// storage. A few of them are a long delay, sooner than a report of the lag could tell.
 	maxUnappliedCount = 2
-	// largeRecordTimeout limits either wait, so that large entries make progress under any load.
-	largeRecordTimeout = 500 * time.Millisecond
 )
 
 // awaitStorage delays a large record while storage is behind.
 func (r *Replica) awaitStorage() {
-	for start := time.Now(); time.Since(start) < largeRecordTimeout; {
+	// The timeout lets large entries make progress under any load.
+	for start := time.Now(); time.Since(start) < timing.StallTimeout; {
 		view := r.config.Cluster.GetView()
 		isBehind := func(shard *clusterpb.Shard) bool {
 			_, lag := getLags(view, shard)
 			return lag > maxLagForLargeRecords
 		}
 		if !slices.ContainsFunc(view.Topology.GetShards(), isBehind) ||
-			!wakeup.Sleep(r.Log.Context(), proposalRetryDelay) {
+			!wakeup.Sleep(r.Log.Context(), timing.MinRetryDelay) {
 			return
 		}
 	}
@@ -46,7 +46,7 @@ func (r *Replica) limitUnapplied(expanded record, done resultFunc, propose func(
 	if len(expanded) <= lane.MaxMediumBytes {
 		return propose(done)
 	}
-	// Each slot is released after an error, or within largeRecordTimeout of the record's result.
+	// Each slot is released after an error, or within timing.StallTimeout of the record's result.
 	r.unappliedSlots <- struct{}{}
 	elements := expanded.getElements()
 	id := txn.Entry(elements.ReadBytes()).ID()
@@ -65,13 +65,13 @@ func (r *Replica) limitUnapplied(expanded record, done resultFunc, propose func(
 	return err
 }
 
-// awaitOutcome returns once storage has the outcome of id, or after largeRecordTimeout.
+// awaitOutcome returns once storage has the outcome of id, or after timing.StallTimeout.
 func (r *Replica) awaitOutcome(id txn.ID) {
-	ctx, cancel := context.WithTimeout(r.Log.Context(), largeRecordTimeout)
+	ctx, cancel := context.WithTimeout(r.Log.Context(), timing.StallTimeout)
 	defer cancel()
 	for {
 		outcomes := r.config.Read(ctx, []*pb.ReadRequest{{OutcomeIds: [][]byte{id[:]}}})[0].Outcomes
-		if (len(outcomes) > 0 && len(outcomes[0]) > 0) || !wakeup.Sleep(ctx, proposalRetryDelay) {
+		if (len(outcomes) > 0 && len(outcomes[0]) > 0) || !wakeup.Sleep(ctx, timing.MinRetryDelay) {
 			return
 		}
 	}

@@ -11,17 +11,13 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// proposalTimeout limits the retries of one record.
-	proposalTimeout    = 3 * time.Second
-	proposalRetryDelay = 4 * time.Millisecond
-)
-
-var errProposalTimeout = txn.ErrUnavailable.Withf("no store quorum committed the record within %s", proposalTimeout)
+var errProposalTimeout = txn.ErrUnavailable.Withf("no store quorum committed the record within %s",
+	timing.RequestTimeout)
 
 type proposal struct {
 	data      record
@@ -59,7 +55,7 @@ func (p *proposer) add(data record, deadline time.Time, done resultFunc) {
 }
 
 func (p *proposer) submit(data record, done resultFunc) {
-	p.add(data, time.Now().Add(proposalTimeout), done)
+	p.add(data, time.Now().Add(timing.RequestTimeout), done)
 	p.dispatch()
 }
 
@@ -124,7 +120,7 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 func (p *proposer) backOff() {
 	p.generation++
 	p.sentCount, p.isBackingOff = 0, true
-	time.AfterFunc(proposalRetryDelay, func() {
+	time.AfterFunc(timing.MinRetryDelay, func() {
 		p.mutex.Lock()
 		p.isBackingOff = false
 		p.mutex.Unlock()

@@ -14,19 +14,13 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-const (
-	// recordOverheadBytes is the weight of a record beyond its data, so that a log of small
-	// records is truncated too.
-	recordOverheadBytes = 128
-	// electionGrace is how long a replica that is no longer current stays preferred over its peers.
-	// It covers an election, during which no replica is current.
-	electionGrace = time.Second
-	// replayTimeout is the time without an applied record after which a restarted replica counts as stuck.
-	replayTimeout = 500 * time.Millisecond
-)
+// recordOverheadBytes is the weight of a record beyond its data, so that a log of small
+// records is truncated too.
+const recordOverheadBytes = 128
 
 var (
 	errLeadershipLost  = txn.ErrUnavailable.Withf("leadership changed before the record committed")
@@ -98,13 +92,13 @@ func (r *Replica) WasCurrentWithin(duration time.Duration) bool {
 }
 
 // IsCurrent is WasCurrentWithin for the duration of an election.
-func (r *Replica) IsCurrent() bool { return r.WasCurrentWithin(electionGrace) }
+func (r *Replica) IsCurrent() bool { return r.WasCurrentWithin(timing.ElectionGrace) }
 
 // IsReplaying reports whether the replica has restarted with a log and is working toward its head. A reader that
 // waits for it spares a peer the work of sending the same records.
 func (r *Replica) IsReplaying() bool {
 	last := r.lastReplay.Load()
-	return last != nil && r.lastCurrent.Load() == nil && time.Since(*last) < replayTimeout
+	return last != nil && r.lastCurrent.Load() == nil && time.Since(*last) < timing.StallTimeout
 }
 
 // Restore implements consensus.StateMachine.

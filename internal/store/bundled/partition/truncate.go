@@ -11,14 +11,12 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	TruncationInterval = 250 * time.Millisecond
-	// maxMarks limits the marks that are kept while storage makes nothing durable.
-	maxMarks = 4096
-)
+// maxMarks limits the marks that are kept while storage makes nothing durable.
+const maxMarks = 4096
 
 // truncationPoint is the state of a replica at an index where its log can be truncated.
 type truncationPoint struct {
@@ -100,7 +98,7 @@ func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
 func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 	var marks []mark
 	feeds.loadMarker(s.config.Directory)
-	for wakeup.Sleep(ctx, TruncationInterval) {
+	for wakeup.Sleep(ctx, timing.MaintenanceInterval) {
 		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
 		if view.Topology == nil || state == nil {
 			continue

@@ -12,13 +12,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
-
-// sequencePollInterval is the time between barriers of a read that waits for a future batch.
-const sequencePollInterval = 2 * time.Millisecond
 
 // shardedRead is one request, split into parts that are all read at one version.
 type shardedRead struct {
@@ -90,7 +87,7 @@ func (r *Router) awaitSequence(ctx context.Context, known partition.Head, sequen
 		}
 		known = fresh
 		if known.Sequence < sequence &&
-			(time.Since(start) > transport.ReadTimeout || !wakeup.Sleep(ctx, sequencePollInterval)) {
+			(time.Since(start) > timing.AttemptTimeout || !wakeup.Sleep(ctx, timing.PollInterval)) {
 			return known, txn.ErrUnavailable.Withf("batch %d is not committed, the last batch is %d",
 				sequence, known.Sequence)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -97,7 +98,7 @@ func (f *forwarder) sendCalls(calls []*partCall) {
 		// Only the link's receiving goroutine gets here without an error.
 		if latency := time.Since(start); err == nil {
 			forwardDuration.Observe(latency.Seconds())
-			f.readLatency.Add((int64(min(latency, busyHedgeDelay)) - f.readLatency.Load()) / 64)
+			f.readLatency.Add((int64(min(latency, timing.ResponseTimeout)) - f.readLatency.Load()) / 64)
 		}
 		shared.receiveHits(results, err, reads.MissReplyId)
 	})

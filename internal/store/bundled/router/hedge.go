@@ -12,19 +12,16 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
 	// silentHedgeDelay is the wait after which a part goes to another copy if its peer has sent
-	// nothing at all, and busyHedgeDelay the wait in any case, within the budget.
+	// nothing at all, and timing.ResponseTimeout the wait in any case, within the budget.
 	silentHedgeDelay = 25 * time.Millisecond
 	// silentHedgeFactor raises silentHedgeDelay to a multiple of the peer's usual latency.
 	silentHedgeFactor = 4
-	busyHedgeDelay    = 200 * time.Millisecond
-	// partTimeout is a last resort. A copy that is behind fails within transport.ReadTimeout and a silent
-	// peer within linkTimeout, so a longer call is producing a large result.
-	partTimeout = 30 * time.Second
 	// Of partsPerHedge parts, one may be hedged for a busy copy, and maxSavedHedges can be saved up. More would
 	// add to an overload, in which every copy is busy.
 	partsPerHedge  = 20
@@ -112,7 +109,9 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 	e.sendParts(parts)
 	timer := time.NewTimer(silentHedgeDelay)
 	defer timer.Stop()
-	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < partTimeout; {
+	// The timeout is a last resort. A copy that is behind fails within timing.AttemptTimeout and a silent peer within
+	// timing.LinkTimeout, so a longer call is producing a large result.
+	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < timing.TransferTimeout; {
 		select {
 		case call := <-e.returned:
 			e.completeCall(call)
@@ -253,7 +252,7 @@ func (e *partExecution) hedgeCalls() {
 		if isSilent {
 			call.target.MarkSuspect()
 		}
-		if isSilent || (age >= busyHedgeDelay && e.budget.takeHedges(len(call.parts))) {
+		if isSilent || (age >= timing.ResponseTimeout && e.budget.takeHedges(len(call.parts))) {
 			call.isSettled = true
 			e.sendParts(call.parts)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -25,7 +25,7 @@ func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
 	if data == nil || request.Extent == nil {
 		return errNotHeld
 	}
-	if err := data.applied.WaitFor(data.ctx, request.Sequence, transport.ReadTimeout); err != nil {
+	if err := data.applied.WaitFor(data.ctx, request.Sequence, timing.AttemptTimeout); err != nil {
 		return err
 	}
 	send := func(dump *pb.Dump) error {

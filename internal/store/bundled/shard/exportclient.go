@@ -2,23 +2,19 @@ package shard
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// maxCopyBurstBytes is the burst of the rate limit.
-	maxCopyBurstBytes = 2 << 20
-	// exportTimeout is the silence after which an export has failed.
-	exportTimeout = 30 * time.Second
-)
+// maxCopyBurstBytes is the burst of the rate limit.
+const maxCopyBurstBytes = 2 << 20
 
 // ExportClient reads the exports of store processes, for imports and backups, under one rate limit.
 type ExportClient struct {
@@ -37,7 +33,7 @@ func (c *ExportClient) OpenExport(
 	address string,
 	request *clusterpb.ExportRequest,
 ) (*transport.Stream, error) {
-	return transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout, transport.TypeExport, request)
+	return transport.OpenStream(ctx, c.endpoint, address, timing.AttemptTimeout, transport.TypeExport, request)
 }
 
 // NewOutcomeExport returns the request for the outcomes of extents with an ID in ids, whose bounds may have any
@@ -60,7 +56,7 @@ func (c *ExportClient) PinSnapshot(
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.Receive(&pb.Dump{}, exportTimeout); err != nil {
+	if err := stream.Receive(&pb.Dump{}, timing.TransferTimeout); err != nil {
 		stream.Close()
 		return nil, err
 	}
@@ -70,7 +66,7 @@ func (c *ExportClient) PinSnapshot(
 // ReceiveDump returns the next chunk of an export, within the rate limit.
 func (c *ExportClient) ReceiveDump(ctx context.Context, stream *transport.Stream) (*pb.Dump, error) {
 	dump := &pb.Dump{}
-	if err := stream.Receive(dump, exportTimeout); err != nil {
+	if err := stream.Receive(dump, timing.TransferTimeout); err != nil {
 		return nil, err
 	}
 	if err := c.limiter.WaitN(ctx, min(dump.SizeVT(), maxCopyBurstBytes)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -25,11 +26,8 @@ import (
 // blind and the log repeats them. Once the destination has reached the last pass's snapshot, its
 // copy is exact.
 
-const (
-	// passDuration limits the time for which writes are remembered.
-	passDuration     = 3 * time.Second
-	importRetryDelay = 250 * time.Millisecond
-)
+// passDuration limits the time for which writes are remembered.
+const passDuration = 3 * time.Second
 
 // ErrNoSource means that an export found no process to read from.
 var ErrNoSource = txn.ErrUnavailable.Withf("no reachable store has a copy")
@@ -154,7 +152,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 		}
 		if err != nil {
 			slog.Info("copy of shard was interrupted and will resume", "start", string(j.extent.Start), "error", err)
-			wakeup.Sleep(d.ctx, importRetryDelay)
+			wakeup.Sleep(d.ctx, timing.MaxRetryDelay)
 		}
 	}
 	if err := d.engine.WaitForSequence(d.ctx, j.sequence); err != nil {

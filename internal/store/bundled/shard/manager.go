@@ -19,12 +19,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
-
-// diskFullRetryDelay separates two attempts to open storage on a full disk.
-const diskFullRetryDelay = time.Second
 
 // Cluster is the knowledge of the cluster that storage follows.
 type Cluster interface {
@@ -121,7 +119,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		}
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
-			wakeup.Sleep(ctx, diskFullRetryDelay)
+			wakeup.Sleep(ctx, timing.PersistentRetryDelay)
 		} else if err != nil {
 			return fmt.Errorf("storage: %w", err)
 		}
@@ -161,7 +159,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	if err := d.initialize(mustSkipLog); err != nil {
 		return err
 	}
-	if time.Since(m.lastReopenTime) < minReopenInterval || m.config.Directory.IsFull() {
+	if time.Since(m.lastReopenTime) < timing.Cooldown || m.config.Directory.IsFull() {
 		if err := d.dropMovedShards(); err != nil {
 			return err
 		}

@@ -6,15 +6,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
-	pacingInterval = 250 * time.Millisecond
-	// Imports slow down while the read latency exceeds its baseline by a quarter and by latencyAllowance.
-	latencyAllowance = time.Millisecond
 	// The baseline follows the latency within about these numbers of intervals: soon while nothing is imported, and
 	// otherwise so late that only a lasting change of the workload becomes the baseline.
 	idleBaselineIntervals, busyBaselineIntervals = 20, 1200
@@ -50,7 +49,7 @@ func newPacer(copyRate rate.Limit) *pacer {
 
 // update takes the reports of the live processes.
 func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
-	if now.Sub(p.lastUpdate) < pacingInterval {
+	if now.Sub(p.lastUpdate) < timing.MaintenanceInterval {
 		return
 	}
 	p.lastUpdate = now
@@ -72,7 +71,8 @@ func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
 	} else if count > 0 {
 		p.baseline += (latency - p.baseline) / float64(baselineIntervals)
 	}
-	if latency > p.baseline*1.25+float64(latencyAllowance.Microseconds()) {
+	// Imports slow down while the read latency exceeds its baseline by more than noise.
+	if latency > p.baseline*1.25+float64(health.DelayTolerance.Microseconds()) {
 		p.share = max(p.share*slowdownFactor, minMoveShare, min(minPacedRate/p.copyRate, 1))
 	} else {
 		p.share = min(p.share+speedupStep, 1)

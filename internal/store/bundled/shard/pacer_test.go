@@ -8,12 +8,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 func TestImportsSlowDownWhileReadsAreSlow(t *testing.T) {
 	p, now := newPacer(800<<20), time.Now()
 	runFor := func(duration, latency time.Duration, running *clusterpb.ImportReport) []float64 {
-		for end := now.Add(duration); now.Before(end); now = now.Add(pacingInterval) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(timing.MaintenanceInterval) {
 			p.update(now,
 				map[string]*clusterpb.Report{"a": {ReadLatency: latency.Microseconds()}, "b": {Import: running}})
 		}

@@ -4,15 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
-
-// releaseInterval separates two checks of whether the storage that was set aside is still needed.
-const releaseInterval = 250 * time.Millisecond
 
 // setAside calls quarantine, which sets storage aside, while no Store is open.
 func (m *Manager) setAside(quarantine func() error) error {
@@ -25,7 +22,7 @@ func (m *Manager) setAside(quarantine func() error) error {
 // runQuarantineRelease deletes the storage that was set aside once its replacement is durable. A disk
 // may be too small for both, so on a full disk the copies of the peers count as the replacement.
 func (m *Manager) runQuarantineRelease(ctx context.Context) {
-	for wakeup.Sleep(ctx, releaseInterval) {
+	for wakeup.Sleep(ctx, timing.MaintenanceInterval) {
 		m.quarantineMutex.Lock()
 		if m.mayHaveQuarantine && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
 			m.mayHaveQuarantine = false

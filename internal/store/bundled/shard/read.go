@@ -12,7 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -93,7 +93,7 @@ func (m *Manager) readMemory(
 ) (results []*pb.ReadResult, missIndexes []int) {
 	results = make([]*pb.ReadResult, len(requests))
 	var limit resultLimit
-	timeout := transport.ReadTimeout
+	timeout := timing.AttemptTimeout
 	for index, request := range requests {
 		isDeferrable := len(requests) > 1 && !request.IsMemoryOnly && store.CanDeferMiss(request)
 		if isDeferrable {

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -54,7 +55,7 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 			return nil
 		case isDiskFull(err) && m.arePeersIntact():
 			return engine.ErrCorrupt.Withf("there is no space for a repair: %v", err)
-		case !isDiskFull(err) || !wakeup.Sleep(ctx, diskFullRetryDelay):
+		case !isDiskFull(err) || !wakeup.Sleep(ctx, timing.PersistentRetryDelay):
 			return err
 		}
 	}
@@ -92,7 +93,7 @@ func (d *Store) importLoss() error {
 	}
 	after := addLoss(nil, remaining)
 	if after.EqualVT(before) {
-		wakeup.Sleep(d.ctx, importRetryDelay)
+		wakeup.Sleep(d.ctx, timing.MaxRetryDelay)
 		return nil
 	}
 	if err := d.engine.WaitForSequence(d.ctx, sequence); err != nil {

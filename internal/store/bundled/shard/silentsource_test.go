@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -44,7 +45,7 @@ func TestImportLeavesSilentSourceThatIsNoLongerLive(t *testing.T) {
 	storage, err := engine.Open(engine.Options{Dir: t.TempDir(), MemoryBytes: 64 << 20})
 	require.NoError(t, err)
 	defer storage.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), exportTimeout/2)
+	ctx, cancel := context.WithTimeout(t.Context(), timing.TransferTimeout/2)
 	defer cancel()
 	config := &Config{Cluster: cluster, Exports: NewExportClient(&wire.Endpoint{Name: "importer"}, 1<<20)}
 	job := &importer{

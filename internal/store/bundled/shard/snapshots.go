@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -24,10 +25,7 @@ const (
 	SnapshotRenewalInterval = txn.SnapshotIdleTimeout / 10
 	// pinInterval is how long a pin counts toward txn.MaxSnapshots at least. Each pin forces a checkpoint,
 	// so this limits their rate.
-	pinInterval      = 15 * time.Second
-	pinCheckInterval = time.Second
-	// snapshotRequestTimeout leaves half of a client's call for the barrier and the reply.
-	snapshotRequestTimeout = transport.ReadTimeout
+	pinInterval = 15 * time.Second
 )
 
 var (
@@ -109,7 +107,7 @@ func (s *pinSet) expirePins(now time.Time, freeBytes int64) {
 
 // runPinExpiry releases every pin when d closes, because the engine waits for them.
 func (d *Store) runPinExpiry() {
-	for wakeup.Sleep(d.ctx, pinCheckInterval) {
+	for wakeup.Sleep(d.ctx, timing.MaintenanceInterval) {
 		freeBytes := d.config.Directory.GetFreeBytes()
 		if d.config.Directory.IsFull() {
 			freeBytes = 0
@@ -125,7 +123,7 @@ func (d *Store) runPinExpiry() {
 
 // createPin pins the state after the batch with sequence, and returns the extents that it has.
 func (d *Store) createPin(id, sequence uint64) (topology.ExtentSet, error) {
-	if err := d.applied.WaitFor(d.ctx, sequence, snapshotRequestTimeout); err != nil {
+	if err := d.applied.WaitFor(d.ctx, sequence, timing.AttemptTimeout); err != nil {
 		return nil, err
 	}
 	d.pins.mutex.Lock()
@@ -223,15 +221,15 @@ func (m *Manager) ServeSnapshot(conn *wire.Conn, frame wire.Frame) (err error) {
 func (c *ExportClient) SendSnapshotRequest(
 	ctx context.Context, address string, request *pb.SnapshotRequest,
 ) ([]*clusterpb.Extent, error) {
-	ctx, cancel := context.WithTimeout(ctx, snapshotRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.AttemptTimeout)
 	defer cancel()
-	stream, err := transport.OpenStream(ctx, c.endpoint, address, transport.DialTimeout,
+	stream, err := transport.OpenStream(ctx, c.endpoint, address, timing.AttemptTimeout,
 		transport.TypeSnapshot, request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
 	reply := &clusterpb.PinnedExtents{}
-	err = stream.Receive(reply, snapshotRequestTimeout)
+	err = stream.Receive(reply, timing.AttemptTimeout)
 	return reply.Extents, err
 }

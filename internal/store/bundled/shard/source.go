@@ -35,7 +35,7 @@ func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) 
 }
 
 // watchSource returns a child of ctx that ends once address is no longer a source of extent. The stream of a machine
-// that has failed would otherwise hold up the import, and all that wait behind it, for exportTimeout.
+// that has failed would otherwise hold up the import, and all that wait behind it, for timing.TransferTimeout.
 func (c *Config) watchSource(
 	ctx context.Context, extent *clusterpb.Extent, address string,
 ) (context.Context, context.CancelFunc) {

@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // The tables of a dropped shard are deleted after the next checkpoint, which a full disk has no space for. So the
 // process then opens its engine again, and makes a checkpoint of the drops alone before it replays the log.
-
-// minReopenInterval separates two such restarts of the engine.
-const minReopenInterval = 30 * time.Second
 
 var errDropsNeedSpace = txn.ErrDiskFull.Withf("storage is reopened to delete the shards that have moved away")
 
@@ -24,8 +22,8 @@ func (c *Config) isSpaceLow() bool { return c.Cluster.GetView().Local.GetIsDiskF
 // waitForBlockedDrops returns errDropsNeedSpace once checkpoints fail for lack of space, and the last one has a shard
 // that has moved away.
 func (m *Manager) waitForBlockedDrops(d *Store) error {
-	for wakeup.Sleep(d.ctx, diskFullRetryDelay) {
-		if !d.engine.IsDiskFull() || time.Since(m.lastReopenTime) < minReopenInterval {
+	for wakeup.Sleep(d.ctx, timing.PersistentRetryDelay) {
+		if !d.engine.IsDiskFull() || time.Since(m.lastReopenTime) < timing.Cooldown {
 			continue
 		}
 		stored, _, _, err := decodeMetadata(d.engine.GetDurable().Metadata)

@@ -19,15 +19,9 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-)
-
-const (
-	// joinPollInterval separates two attempts to learn the head of the log.
-	joinPollInterval = 5 * time.Millisecond
-	// checkpointRetryDelay separates two attempts to make a checkpoint on a full disk.
-	checkpointRetryDelay = 250 * time.Millisecond
 )
 
 // Store is this process's copies of shards, for the lifetime of one storage engine.
@@ -156,7 +150,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 
 // awaitHead returns a fresh head once the topology and the state are known.
 func (d *Store) awaitHead() (partition.Head, error) {
-	for cluster := d.config.Cluster; wakeup.Sleep(d.ctx, joinPollInterval); {
+	for cluster := d.config.Cluster; wakeup.Sleep(d.ctx, timing.MinRetryDelay); {
 		if cluster.GetTopology() != nil && cluster.GetState() != nil {
 			if start, err := barrier.FetchHead(d.ctx, d.config.Barrier); err == nil {
 				return start, nil
@@ -187,7 +181,7 @@ func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) {
 // makeCheckpoint waits while the disk is full.
 func (d *Store) makeCheckpoint() error {
 	for {
-		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !wakeup.Sleep(d.ctx, checkpointRetryDelay) {
+		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !wakeup.Sleep(d.ctx, timing.MaxRetryDelay) {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -112,7 +113,7 @@ func (d *Store) runSharedRangeCaching() {
 		select {
 		case shared := <-d.receivedRanges:
 			// After a timeout the engine ignores the ranges.
-			_ = d.applied.WaitFor(d.ctx, shared.Sequence, transport.ReadTimeout)
+			_ = d.applied.WaitFor(d.ctx, shared.Sequence, timing.AttemptTimeout)
 			isExact := func(keyRange txn.Range) bool { return d.isExact(keyRange, shared.Sequence) }
 			if err := d.engine.CacheSharedRanges(shared, isExact); err != nil && d.ctx.Err() == nil {
 				slog.Warn("cannot cache the rows that a peer has loaded", "error", err)
@@ -161,7 +162,7 @@ func (d *Store) warmCopy(extent *clusterpb.Extent) {
 func (d *Store) loadCachePages(link *wire.Caller, remaining *clusterpb.KeyRange) error {
 	for {
 		var page clusterpb.CachePage
-		ctx, cancel := context.WithTimeout(d.ctx, transport.ReadTimeout)
+		ctx, cancel := context.WithTimeout(d.ctx, timing.AttemptTimeout)
 		err := link.Call(ctx, transport.TypeCachePage, remaining, &page)
 		cancel()
 		if err != nil {

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"time"
-
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -29,12 +27,6 @@ const (
 	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
 	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
 	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
-)
-
-const (
-	DialTimeout = time.Second
-	// ReadTimeout limits each wait of a read for a batch or for a peer.
-	ReadTimeout = time.Second
 )
 
 // IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.
