@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"regexp"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,7 +12,10 @@ import (
 	"github.com/seqkv/seqkv/internal/simulation/overlay"
 )
 
-var runsPlantedBugs = flag.Bool("planted-bugs", false, "build and run a simulator for each planted bug")
+var (
+	runsPlantedBugs = flag.Bool("planted-bugs", false, "build and run a simulator for each planted bug")
+	measuresMargins = flag.Bool("margins", false, "with -planted-bugs, log how many of -seed-count seeds find each bug")
+)
 
 const (
 	// A planted bug must be found within maxDetectionSeeds, of which detectionBatchSize run at once.
@@ -268,27 +272,38 @@ var plantedBugs = []plantedBug{
 	},
 }
 
-// findFailure returns the first run whose failure matches b.expected.
-func (b plantedBug) findFailure(t *testing.T, binary string) (run, string) {
+// detection is a run whose failure is the expected one.
+type detection struct {
+	run
+	failure string
+}
+
+// findDetections executes count seeds at once, beginning with seed.
+func (b plantedBug) findDetections(t *testing.T, binary string, seed, count uint64) []detection {
+	candidates := make([]detection, count)
+	var runs sync.WaitGroup
+	for index := range candidates {
+		runs.Go(func() {
+			r := run{binary: binary, layout: b.layout, faults: b.faults, seed: seed + uint64(index)}
+			result, _ := r.execute(t.Context())
+			candidates[index] = detection{r, result.Failure}
+		})
+	}
+	runs.Wait()
 	expected := regexp.MustCompile(b.expected)
-	for seed := *firstSeed; seed < *firstSeed+maxDetectionSeeds; {
-		batch, results := make([]run, min(detectionBatchSize, *seedCount)), [detectionBatchSize]Result{}
-		var runs sync.WaitGroup
-		for index := range batch {
-			batch[index] = run{binary: binary, layout: b.layout, faults: b.faults, seed: seed}
-			runs.Go(func() { results[index], _ = batch[index].execute(t.Context()) })
-			seed++
-		}
-		runs.Wait()
-		for index, r := range batch {
-			if expected.MatchString(results[index].Failure) {
-				return r, results[index].Failure
-			}
+	return slices.DeleteFunc(candidates, func(d detection) bool { return !expected.MatchString(d.failure) })
+}
+
+func (b plantedBug) findFirstDetection(t *testing.T, binary string) detection {
+	batchSize := min(detectionBatchSize, *seedCount)
+	for seed := *firstSeed; seed < *firstSeed+maxDetectionSeeds; seed += batchSize {
+		if detections := b.findDetections(t, binary, seed, batchSize); len(detections) > 0 {
+			return detections[0]
 		}
 	}
 	require.FailNow(t, "the planted bug was not found",
 		"no failure matches %q in %d seeds", b.expected, maxDetectionSeeds)
-	return run{}, ""
+	return detection{}
 }
 
 // TestPlantedBugs requires each bug to fail a run, and that run to fail alike when it is replayed.
@@ -307,10 +322,16 @@ func TestPlantedBugs(t *testing.T) {
 				newOverlay(t, patch)
 				return
 			}
-			failed, failure := bug.findFailure(t, buildSimulator(t, patch))
-			t.Logf("seed %d: %.300s", failed.seed, failure)
-			replayed, _ := failed.execute(t.Context())
-			require.Equal(t, removeStack(failure), removeStack(replayed.Failure))
+			binary := buildSimulator(t, patch)
+			if *measuresMargins {
+				detections := bug.findDetections(t, binary, *firstSeed, *seedCount)
+				t.Logf("%s: found by %d of %d seeds", bug.name, len(detections), *seedCount)
+				return
+			}
+			first := bug.findFirstDetection(t, binary)
+			t.Logf("seed %d: %.300s", first.seed, first.failure)
+			replayed, _ := first.execute(t.Context())
+			require.Equal(t, removeStack(first.failure), removeStack(replayed.Failure))
 		})
 	}
 }
