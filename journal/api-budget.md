@@ -45,6 +45,27 @@ evicted queue ends the watch of the store, and the session opens another after t
 The frames of `Dial` see progress only when a whole backlog has been written. A large reply that takes more than 1 s
 on a slow link can therefore be evicted from a full budget although it moves.
 
+## Calls without a token, and slow uploads
+
+The budget bounded the memory of 100,000 health watches, but not their CPU time, and a commit once took 6.7 s.
+
+- The streams of a connection shared one condition variable, so each new or evicted stream woke up to 1,023 others. Each
+  stream now has its own.
+- Connections without a valid token start 2,048 streams per second together. The reader checks the token itself, so a
+  connection with one never waits for that rate. A limit per connection would be no bound with 4,096 connections.
+
+The two were measured only together. A client commits every 10 ms for 8 s while 100 connections send 1,024 watches each.
+All run in one process without a store, on two cores of a loaded machine, twice per build.
+
+| | Commits | Slowest | After the clients closed |
+|---|---|---|---|
+| Before | 18, 40 | 1,730, 700 ms | The watches still held memory after 60 s |
+| After | 542, 647 | 231, 152 ms | Released at once |
+
+Any byte counted as the progress of a RESP connection, so a `PING` per second kept a `MULTI` of 16 MiB for ever, and 20 of
+those refused every call above 1 MiB. The 64 KiB per second of HTTP would allow 256 s, because a `MULTI` has no timeout, and
+Redis clients expect none. Progress is therefore also a quarter of what is held, which reaches 16 MiB within 25 s.
+
 ## Cost
 
 Instructions per read of 12 keys, client included and without a store: `BenchmarkSmallReads` under cachegrind, as the

@@ -72,6 +72,30 @@ func (c *Charge) Release() {
 	*c = Charge{budget: c.budget}
 }
 
+// Upload measures the progress of a client that has yet to complete a request. It is not safe for concurrent use.
+type Upload struct {
+	// ReceivedBytes is the input since the last progress. The caller adds to it.
+	ReceivedBytes int64
+}
+
+// Wait makes charges evictable until their EndWait. A wait that has begun continues, unless the client has sent
+// progressBytes and a quarter of what it holds. So a slow client cannot hold much for long.
+func (u *Upload) Wait(abort func(), charges ...*Charge) {
+	var heldBytes int64
+	for _, charge := range charges {
+		heldBytes += charge.Bytes
+	}
+	hasProgress := u.ReceivedBytes >= max(progressBytes, heldBytes/4)
+	if hasProgress {
+		u.ReceivedBytes = 0
+	}
+	for _, charge := range charges {
+		if charge.reservation != nil {
+			charge.reservation.wait(abort, hasProgress)
+		}
+	}
+}
+
 // Backlog charges the buffers of a connection, which always wait for the client. It is not safe for concurrent use.
 type Backlog struct {
 	// Abort closes the connection. Set it before use.

@@ -72,13 +72,15 @@ func (r *Reservation) adjust(byteCount int64) {
 
 // BeginWait makes r evictable until EndWait, and is called again when the client makes progress. An eviction
 // calls abort on a new goroutine, which must free the memory at once. BeginWait returns false if r has ended.
-func (r *Reservation) BeginWait(abort func()) bool {
+func (r *Reservation) BeginWait(abort func()) bool { return r.wait(abort, true) }
+
+func (r *Reservation) wait(abort func(), hasProgress bool) bool {
 	b := r.budget
 	now := time.Since(b.startTime)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if r.hasEnded {
-		return false
+	if r.hasEnded || (r.next != nil && !hasProgress) {
+		return !r.hasEnded
 	}
 	r.unlink()
 	r.previous, r.next, r.waitStart, r.abort = b.waiters.previous, &b.waiters, now, abort

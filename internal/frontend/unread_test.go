@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frames"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
@@ -149,6 +151,46 @@ func TestStalledUploadsAreBoundedAndEvicted(t *testing.T) {
 				status, _ := bufio.NewReader(conn).ReadString('\n')
 				return strings.HasPrefix(status, "HTTP/1.1 200")
 			}, 8*time.Second, 50*time.Millisecond)
+		})
+	}
+}
+
+// The slow clients hold 6 MiB of the 10 that large calls may fill, and never pause for budget.StallTimeout.
+func TestSlowRESPClientsAreEvicted(t *testing.T) {
+	const connectionCount, keyCount, keyBytes = 3, 2000, 1000
+	var keys strings.Builder
+	for index := range keyCount {
+		fmt.Fprintf(&keys, "$%d\r\n%0*d\r\n", keyBytes, keyBytes, index)
+	}
+	formatCommand := func(name string, argumentCount int) string {
+		return fmt.Sprintf("*%d\r\n$%d\r\n%s\r\n%s", 1+argumentCount, len(name), name, &keys)
+	}
+	for name, test := range map[string]struct{ start, continuation string }{
+		"MULTI":   {"MULTI\r\n" + formatCommand("MGET", keyCount), "PING\r\n"},
+		"command": {formatCommand("MGET", 2*keyCount), "$1\r\na\r\n"},
+		"WATCH":   {formatCommand("WATCH", keyCount), "PING\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(t, &frontendtest.Database{}, 16<<20)
+			var conns []net.Conn
+			for count := range int64(connectionCount) {
+				conn := node.sendBytes(node.respAddress, "AUTH "+testToken+"\r\n"+test.start)
+				if conns = append(conns, conn); name != "command" {
+					requirePrefix(t, conn, "+OK\r\n+OK\r\n")
+				}
+				waitUntil(t, "the keys are charged", func() bool {
+					return node.gateway.Budget.GetUsedBytes() > (count+1)*keyCount*keyBytes
+				})
+			}
+			// The timeout of a command is 10 s.
+			require.Eventually(t, func() bool {
+				for _, conn := range conns {
+					_, _ = io.WriteString(conn, test.continuation)
+				}
+				reservation := node.gateway.Budget.NewReservation()
+				defer reservation.Release()
+				return reservation.Add(6<<20, budget.PriorityCall) == nil
+			}, 8*time.Second, budget.StallTimeout/20)
 		})
 	}
 }

@@ -1,6 +1,9 @@
 package h2
 
 import (
+	"net/http"
+	"time"
+
 	"golang.org/x/net/http2"
 
 	"github.com/seqkv/seqkv/internal/budget"
@@ -37,6 +40,28 @@ func (s *stream) SetConnectionBudget(selected *budget.Budget, isAuthenticated bo
 	}
 	if s.releaseSlot(); current.Load() != selected {
 		current.Store(selected)
+	}
+}
+
+// paceStream delays frame, which is nil if it is malformed, according to Limits.UnauthenticatedStreamRate.
+func (c *connection) paceStream(frame http2.Frame) {
+	if headers, ok := frame.(*http2.MetaHeadersFrame); ok && headers != nil && !c.isAuthenticated {
+		header := http.Header{}
+		for _, field := range headers.RegularFields() {
+			header.Add(field.Name, field.Value)
+		}
+		c.isAuthenticated = c.hasValidToken(header)
+	}
+	// Only this goroutine changes lastStreamID.
+	if c.isAuthenticated || c.lastStreamID == 0 {
+		return
+	}
+	if delay := c.pacer.Reserve().Delay(); delay > 0 {
+		c.startStreams()
+		select {
+		case <-time.After(delay):
+		case <-c.closed:
+		}
 	}
 }
 

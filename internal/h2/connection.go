@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/workerpool"
@@ -48,6 +49,8 @@ type connection struct {
 	limits        Limits
 	workers       *workerpool.Pool
 	slots         chan struct{}
+	pacer         *rate.Limiter
+	hasValidToken func(http.Header) bool
 	closed        chan struct{}
 	// budget is nil until a handler sets it.
 	budget atomic.Pointer[budget.Budget]
@@ -58,11 +61,13 @@ type connection struct {
 	// unstarted has the streams whose handlers wait for the input that has already arrived, so that they
 	// find their body complete.
 	unstarted []*stream
+	// isAuthenticated says that a request has satisfied hasValidToken.
+	isAuthenticated bool
 
-	// mutex guards the remaining fields, and those of the streams. changed signals every change that a
-	// goroutine can wait for.
-	mutex   sync.Mutex
-	changed sync.Cond
+	// mutex guards the remaining fields, and those of the streams. outputTaken signals that the pending output has
+	// shrunk, or that the connection is closed.
+	mutex       sync.Mutex
+	outputTaken sync.Cond
 	output
 	backlog      budget.Backlog
 	streams      map[uint32]*stream
@@ -84,11 +89,11 @@ func newConnection(server *Server, conn net.Conn, input io.Reader, handler http.
 	limits := server.Limits
 	c := &connection{
 		conn: conn, remoteAddress: conn.RemoteAddr().String(), handler: handler, limits: limits,
-		workers: &server.workers, slots: server.slots,
+		workers: &server.workers, slots: server.slots, pacer: server.pacer, hasValidToken: server.HasValidToken,
 		closed: make(chan struct{}), input: input, streams: map[uint32]*stream{},
 		receiveWindow: limits.ReceiveWindowBytes, sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
-	c.changed.L, c.backlog.Abort = &c.mutex, c.close
+	c.outputTaken.L, c.backlog.Abort = &c.mutex, c.close
 	c.pending, c.spare = &bytes.Buffer{}, &bytes.Buffer{}
 	c.writer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = c.writer.WriteSettings(
@@ -116,7 +121,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	c.flush()
 	for c.pending.Len() > maxPendingBytes && !c.isClosed {
-		c.changed.Wait()
+		c.outputTaken.Wait()
 	}
 	c.mutex.Unlock()
 	return c.input.Read(buffer)
@@ -235,7 +240,7 @@ func (c *connection) closeLocked() {
 		s.abort()
 	}
 	c.chargeBuffers()
-	c.changed.Broadcast()
+	c.outputTaken.Signal()
 	// Closing a TLS connection writes an alert, which can block. HTTP/2 delimits its messages without it.
 	conn := c.conn
 	if secured, ok := conn.(*tls.Conn); ok {
@@ -245,8 +250,9 @@ func (c *connection) closeLocked() {
 	close(c.closed)
 }
 
-// waitForChange waits on c.changed. It returns false instead if deadline, which may be zero, has passed.
-func (c *connection) waitForChange(deadline time.Time) bool {
+// waitForChange waits on s.changed. It returns false instead if deadline, which may be zero, has passed.
+func (s *stream) waitForChange(deadline time.Time) bool {
+	c := s.connection
 	c.chargeBuffers()
 	if !deadline.IsZero() {
 		timeout := time.Until(deadline)
@@ -256,9 +262,9 @@ func (c *connection) waitForChange(deadline time.Time) bool {
 		defer time.AfterFunc(timeout, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.changed.Broadcast()
+			s.changed.Broadcast()
 		}).Stop()
 	}
-	c.changed.Wait()
+	s.changed.Wait()
 	return true
 }

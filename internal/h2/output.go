@@ -71,7 +71,10 @@ func (c *connection) flush() {
 	for c.pending.Len() > 0 {
 		data := c.pending
 		c.pending, c.spare, c.flushingBytes = c.spare, nil, data.Len()
-		c.changed.Broadcast()
+		if data.Len() > maxPendingBytes {
+			c.outputTaken.Signal()
+			c.wakeWriters()
+		}
 		c.mutex.Unlock()
 		_ = c.conn.SetWriteDeadline(time.Now().Add(c.limits.WriteStallTimeout))
 		_, err := c.conn.Write(data.Bytes())

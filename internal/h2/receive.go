@@ -19,6 +19,7 @@ func (c *connection) receiveFrame() error {
 	}
 	frame, err := c.reader.ReadFrameForHeader(header)
 	if header.Type == http2.FrameHeaders {
+		c.paceStream(frame)
 		c.acquireSlot()
 		// A new stream keeps the slot.
 		defer func(previousCount int) {
@@ -100,19 +101,22 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 			return errFlowControl
 		}
 	}
-	c.changed.Broadcast()
+	c.wakeWriters()
 	return c.writer.WriteSettingsAck()
 }
 
 func (c *connection) handleWindowUpdate(id uint32, increment int64) error {
-	c.changed.Broadcast()
 	if id == 0 {
-		c.sendWindow += increment
+		wasEmpty := c.sendWindow <= 0
+		if c.sendWindow += increment; wasEmpty {
+			c.wakeWriters()
+		}
 		if c.sendWindow > maxWindowBytes {
 			return errFlowControl
 		}
 	} else if s := c.streams[id]; s != nil {
 		s.sendWindow += increment
+		s.changed.Broadcast()
 		if s.sendWindow > maxWindowBytes {
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -44,6 +45,8 @@ type stream struct {
 
 	// connection.mutex guards the remaining fields.
 	body bytes.Buffer
+	// changed signals every change that the handler can wait for.
+	changed sync.Cond
 	// expectedBytes is what Content-Length still promises, or negative without that header.
 	expectedBytes   int64
 	unreturnedBytes int
@@ -113,6 +116,7 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 		headerBytes:  listBytes + fieldOverheadBytes*len(fields),
 		readDeadline: now.Add(c.limits.RequestTimeout), writeDeadline: now.Add(c.limits.ResponseTimeout),
 	}
+	s.changed.L = &c.mutex
 	ctx, cancel := context.WithCancel(context.Background())
 	request.Body = (*requestBody)(s)
 	s.request, s.cancel = request.WithContext(ctx), cancel
@@ -141,7 +145,7 @@ func (s *stream) receiveBody(data []byte, isLast bool) error {
 		s.body, c.spareBody = c.spareBody, bytes.Buffer{}
 	}
 	s.body.Write(data)
-	s.connection.changed.Broadcast()
+	s.changed.Broadcast()
 	if s.expectedBytes >= 0 {
 		s.expectedBytes -= int64(len(data))
 		if s.expectedBytes < 0 || isLast && s.expectedBytes > 0 {
@@ -169,7 +173,7 @@ func (s *stream) abort() {
 	s.returnWindows(s.body.Len())
 	s.body = bytes.Buffer{}
 	s.cancel()
-	s.connection.changed.Broadcast()
+	s.changed.Broadcast()
 }
 
 // requestBody is the http.Request.Body of a stream.
@@ -185,7 +189,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 			return 0, errStreamClosed
 		case s.hasRequestEnded:
 			return 0, io.EOF
-		case !c.waitForChange(s.readDeadline):
+		case !s.waitForChange(s.readDeadline):
 			return 0, os.ErrDeadlineExceeded
 		}
 	}
@@ -224,6 +228,6 @@ func (s *stream) setDeadline(field *time.Time, deadline time.Time) error {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	*field = deadline
-	s.connection.changed.Broadcast()
+	s.changed.Broadcast()
 	return nil
 }

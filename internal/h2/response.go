@@ -43,12 +43,21 @@ func (s *stream) waitUntilWritable() (int, error) {
 			return int(count), nil
 		case c.pending.Len() > 0 && c.spare != nil:
 			s.flush()
-		case !c.waitForChange(s.writeDeadline):
+		case !s.waitForChange(s.writeDeadline):
 			s.reset(http2.ErrCodeCancel)
 			return 0, os.ErrDeadlineExceeded
 		}
 	}
 	return 0, errStreamClosed
+}
+
+// wakeWriters follows a change of the capacity of c. It skips the streams whose own window is empty.
+func (c *connection) wakeWriters() {
+	for _, s := range c.streams {
+		if s.sendWindow > 0 {
+			s.changed.Broadcast()
+		}
+	}
 }
 
 func (s *stream) reset(code http2.ErrCode) {

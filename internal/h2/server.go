@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
@@ -34,17 +36,24 @@ type Limits struct {
 	WriteStallTimeout time.Duration
 	// IdleTimeout closes a connection that has had no stream for one to two times as long.
 	IdleTimeout time.Duration
+	// UnauthenticatedStreamRate limits the streams per second that all connections without a valid token start
+	// together, and their burst. The first stream of a connection is exempt.
+	UnauthenticatedStreamRate int
 }
 
-// Server is the HTTP/2 connections of one listener. Set Limits before use.
+// Server is the HTTP/2 connections of one listener. Set the exported fields before use.
 type Server struct {
 	Limits Limits
+	// HasValidToken reports whether a request with these headers exempts its connection from
+	// Limits.UnauthenticatedStreamRate.
+	HasValidToken func(http.Header) bool
 
 	workers     workerpool.Pool
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	// slots has an element for each of maxUnadmittedStreams that is in use.
 	slots      chan struct{}
+	pacer      *rate.Limiter
 	isDraining bool
 }
 
@@ -53,6 +62,7 @@ func (s *Server) ServeConn(conn net.Conn, input io.Reader, handler http.Handler)
 	s.mutex.Lock()
 	if s.connections == nil {
 		s.connections, s.slots = map[*connection]struct{}{}, make(chan struct{}, maxUnadmittedStreams)
+		s.pacer = rate.NewLimiter(rate.Limit(s.Limits.UnauthenticatedStreamRate), s.Limits.UnauthenticatedStreamRate)
 	}
 	c := newConnection(s, conn, input, handler)
 	defer c.close()

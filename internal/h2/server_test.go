@@ -25,7 +25,11 @@ var testLimits = Limits{
 	ResponseTimeout:    3 * time.Second,
 	WriteStallTimeout:  4 * time.Second,
 	IdleTimeout:        time.Minute,
+
+	UnauthenticatedStreamRate: 1000,
 }
+
+func hasToken(header http.Header) bool { return header.Get("Authorization") != "" }
 
 // testClient speaks raw frames. It must be used in a synctest bubble.
 type testClient struct {
@@ -46,9 +50,24 @@ type event struct {
 }
 
 func startClient(t *testing.T, handler http.HandlerFunc, settings ...http2.Setting) *testClient {
+	server := &Server{Limits: testLimits, HasValidToken: hasToken}
+	return connectClient(t, startServer(t, server), handler, settings...)
+}
+
+// startServer drains server at the end of the test, after its clients have closed.
+func startServer(t *testing.T, server *Server) *Server {
+	t.Cleanup(func() {
+		server.Drain(t.Context())
+		synctest.Wait()
+		require.Empty(t, server.slots)
+	})
+	return server
+}
+
+func connectClient(t *testing.T, server *Server, handler http.HandlerFunc, settings ...http2.Setting) *testClient {
 	local, remote := net.Pipe()
 	c := &testClient{
-		Framer: http2.NewFramer(local, local), t: t, server: &Server{Limits: testLimits},
+		Framer: http2.NewFramer(local, local), t: t, server: server,
 		events: make(chan event, 1000), done: make(chan struct{}),
 	}
 	c.ReadMetaHeaders, c.AllowIllegalWrites = hpack.NewDecoder(headerTableBytes, nil), true
@@ -60,9 +79,6 @@ func startClient(t *testing.T, handler http.HandlerFunc, settings ...http2.Setti
 	t.Cleanup(func() {
 		_ = local.Close()
 		<-c.done
-		c.server.Drain(t.Context())
-		synctest.Wait()
-		require.Empty(t, c.server.slots)
 	})
 	_, err := io.WriteString(local, http2.ClientPreface)
 	require.NoError(t, err)
@@ -304,7 +320,7 @@ func TestUnusedConnectionsClose(t *testing.T) {
 		require.NoError(t, http2.NewFramer(input, nil).WriteSettings())
 		go func() { _, _ = local.Read(make([]byte, readBufferBytes)) }()
 		startTime := time.Now()
-		(&Server{Limits: testLimits}).ServeConn(remote, input, nil)
+		(&Server{Limits: testLimits, HasValidToken: hasToken}).ServeConn(remote, input, nil)
 		require.Equal(t, testLimits.WriteStallTimeout, time.Since(startTime))
 	})
 }
@@ -328,7 +344,7 @@ func FuzzFrames(f *testing.F) {
 			go func() {
 				_, _ = io.WriteString(local, http2.ClientPreface+"\x00\x00\x00\x04\x00\x00\x00\x00\x00"+string(frames))
 			}()
-			server := &Server{Limits: testLimits}
+			server := &Server{Limits: testLimits, HasValidToken: hasToken}
 			server.ServeConn(remote, remote, http.HandlerFunc(echoBody))
 			server.Drain(t.Context())
 			synctest.Wait()

@@ -52,6 +52,12 @@ func (p Policy) authenticate(header http.Header) (*Principal, *txn.Error) {
 	return p.NewCredential(ParseBearerToken(header.Get("Authorization"))).GetPrincipal()
 }
 
+// hasValidToken is also true if p needs no token.
+func (p Policy) hasValidToken(header http.Header) bool {
+	_, err := p.authenticate(header)
+	return err == nil
+}
+
 // checkBrowserRequest refuses requests made by web pages. Browsers send Origin with every POST.
 // A page that rebinds its DNS name to a loopback address can omit it from a GET, but cannot change Host.
 func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {

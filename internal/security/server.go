@@ -22,6 +22,8 @@ const (
 	maxConnections       = 4096
 	maxHeaderBytes       = 16 << 10
 	maxConcurrentStreams = 1024
+	// unauthenticatedStreamRate, per second, keeps the calls without a token to a fraction of one core.
+	unauthenticatedStreamRate = 2048
 	// maxReceiveBufferBytes limits the request bytes that one HTTP/2 connection buffers unread.
 	maxReceiveBufferBytes = 512 << 10
 	headerTimeout         = 5 * time.Second
@@ -78,7 +80,9 @@ func (p Policy) startServer(listener net.Listener, handler http.Handler, connect
 		MaxStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, ReceiveWindowBytes: maxReceiveBufferBytes,
 		HandshakeTimeout: headerTimeout, RequestTimeout: requestTimeout, ResponseTimeout: responseTimeout,
 		WriteStallTimeout: writeStallTimeout, IdleTimeout: idleTimeout,
+		UnauthenticatedStreamRate: unauthenticatedStreamRate,
 	}
+	started.http2.HasValidToken = p.hasValidToken
 	server := &http.Server{
 		Handler: http.HandlerFunc(started.serveHTTP1),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -147,10 +151,7 @@ func (h *connHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // observeToken keeps the connection from being displaced once header has a valid token, or needs none.
 func (h *connHandler) observeToken(header http.Header) {
-	if h.isAuthenticated.Load() {
-		return
-	}
-	if _, err := h.server.policy.authenticate(header); err == nil {
+	if !h.isAuthenticated.Load() && h.server.policy.hasValidToken(header) {
 		h.isAuthenticated.Store(true)
 		h.server.limiter.markAuthenticated(h.conn)
 	}

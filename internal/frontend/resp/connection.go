@@ -37,6 +37,7 @@ type connection struct {
 	isQuitting      bool
 
 	reader commandReader
+	upload budget.Upload
 	// isCommandTimed tells whether the read deadline belongs to the command that is being parsed.
 	hasReadDeadline, isCommandTimed bool
 	// replies has the replies to ordered commands that output does not have yet.
@@ -128,13 +129,10 @@ func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
 	if c.isQuitting || c.server.isDraining.Load() {
 		return 0, net.ErrClosed
 	}
-	for _, charge := range [...]*budget.Charge{&c.reader.current.charge, &c.multi.charge, &c.watches.charge} {
-		charge.BeginWait(c.output.backlog.Abort)
-	}
+	// The wait of a command ends when it is complete, and the other two end with EXEC.
+	c.upload.Wait(c.output.backlog.Abort, &c.reader.current.charge, &c.multi.charge, &c.watches.charge)
 	count, err := c.output.raw.Read(buffer)
-	if !c.reader.current.charge.EndWait() || !c.multi.charge.EndWait() || !c.watches.charge.EndWait() {
-		return 0, net.ErrClosed
-	}
+	c.upload.ReceivedBytes += int64(count)
 	return count, err
 }
 

@@ -81,7 +81,8 @@ func (c *connection) serveExec([][]byte) error {
 	}
 	defer c.multi.reset()
 	defer c.watches.reset()
-	if c.multi.isFailed {
+	// An eviction closes the connection, but this command may have arrived before.
+	if c.multi.isFailed || !c.multi.charge.EndWait() || !c.watches.charge.EndWait() {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
 	e, err := execution{operations: c.multi.operations}, errWatchedKeyChanged

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"net"
 
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -166,6 +167,9 @@ func (r *commandReader) readCommand() (command, error) {
 		}
 		parsed := r.current
 		r.current = command{}
+		if err == nil && !parsed.charge.EndWait() {
+			err = net.ErrClosed
+		}
 		if err != nil || parsed.err != nil {
 			parsed.charge.Release()
 			return parsed, err
