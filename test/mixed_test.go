@@ -37,9 +37,17 @@ func TestFaultsInMixedCluster(t *testing.T) {
 	})
 }
 
+// laterFallback tells a lost verdict, which waits for the timer however long that is, from a machine that stalls.
+var laterFallback = sourcePatch{
+	"internal/node/commits.go", "minFallbackDelay = time.Second", "minFallbackDelay = 3 * time.Second",
+}
+
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
+	commit := getPreviousRelease(t)
+	getReleaseBinary(t, commit)
+	oldBinary, newBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit)), laterFallback.buildBinary(t, "..")
 	shuffle := func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
 		order := slices.Concat(c.Stores, c.Nodes)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
@@ -59,11 +67,16 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, random := startMixedLayout(t, releaseLayouts[test.layout](t)), rand.New(rand.NewPCG(*mixedSeed, 0))
+			c := startBinaries(t, oldBinary, newBinary, harness.Options{Options: releaseLayouts[test.layout](t)})
+			random := rand.New(rand.NewPCG(*mixedSeed, 0))
 			stop := startWorkload(t, c.Clients, 1)
 			// A restart resets the counter, so all are read before each.
 			requireNoFallbackLookup := func() {
 				require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
+				// Otherwise the next restart could make a node look up a lost verdict before the timer does.
+				for _, client := range c.Clients {
+					client.WaitForCalls()
+				}
 				for _, node := range c.Nodes {
 					require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)
 				}

@@ -3,12 +3,8 @@
 package test
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -140,28 +136,9 @@ var plantedBugs = []plantedBug{
 	},
 }
 
-func (b plantedBug) getSource(t *testing.T) (path, content string) {
-	path, err := filepath.Abs(filepath.Join("..", b.path))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), b.original), "occurrences of %q in %s; update plantedBugs",
-		b.original, b.path)
-	return path, string(source)
-}
+func (b plantedBug) getPatch() sourcePatch { return sourcePatch{b.path, b.original, b.replacement} }
 
-func (b plantedBug) buildBinary(t *testing.T) string {
-	path, content := b.getSource(t)
-	directory := t.TempDir()
-	patchedPath, overlayPath, binary :=
-		filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(content, b.original, b.replacement, 1)), 0o600))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	require.NoError(t, harness.BuildBinary("", harness.FaultBinaryPackage, binary, "-overlay", overlayPath))
-	return binary
-}
+func (b plantedBug) buildBinary(t *testing.T) string { return b.getPatch().buildBinary(t, "..") }
 
 // TestPlantedBugsMatchSource fails when a change removes the code that a planted bug replaces.
 func TestPlantedBugsMatchSource(t *testing.T) {
@@ -169,7 +146,7 @@ func TestPlantedBugsMatchSource(t *testing.T) {
 		t.Skip("-binary is set, so the source may be absent")
 	}
 	for _, bug := range plantedBugs {
-		bug.getSource(t)
+		bug.getPatch().getSource(t, "..")
 	}
 }
 

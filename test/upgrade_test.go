@@ -40,10 +40,13 @@ func getReleaseBinary(t *testing.T, commit string) string {
 	return path
 }
 
+// getReleaseDirectory returns the directory into which getReleaseBinary extracts the source of commit.
+func getReleaseDirectory(commit string) string { return filepath.Join(rootDirectory, "source-"+commit) }
+
 func buildRelease(commit string) (string, error) {
-	source, archive := "source-"+commit, filepath.Join(rootDirectory, commit+".tar")
+	source, archive := getReleaseDirectory(commit), filepath.Join(rootDirectory, commit+".tar")
 	for _, command := range [][]string{
-		{"git", "-C", "..", "archive", "--prefix", source + "/", "--output", archive, commit},
+		{"git", "-C", "..", "archive", "--prefix", filepath.Base(source) + "/", "--output", archive, commit},
 		{"tar", "-x", "-f", archive, "-C", rootDirectory},
 	} {
 		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
@@ -51,7 +54,7 @@ func buildRelease(commit string) (string, error) {
 		}
 	}
 	path := filepath.Join(rootDirectory, "seqkv-"+commit)
-	return path, harness.BuildBinary(filepath.Join(rootDirectory, source), harness.FaultBinaryPackage, path)
+	return path, harness.BuildBinary(source, harness.FaultBinaryPackage, path)
 }
 
 // mixedCluster is a cluster that started with an earlier release.
@@ -66,24 +69,31 @@ type mixedCluster struct {
 
 func startMixedCluster(t *testing.T) *mixedCluster { return startMixedLayout(t, devcluster.Options{}) }
 
-func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
+func getPreviousRelease(t *testing.T) string {
 	commit, err := os.ReadFile(previousReleaseFile)
 	require.NoError(t, err)
-	return startRelease(t, strings.TrimSpace(string(commit)), harness.Options{Options: options})
+	return strings.TrimSpace(string(commit))
+}
+
+func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
+	return startRelease(t, getPreviousRelease(t), harness.Options{Options: options})
 }
 
 func startRelease(t *testing.T, commit string, options harness.Options) *mixedCluster {
-	options.Binary = getReleaseBinary(t, commit)
-	cluster := startCluster(t, options)
+	return startBinaries(t, getReleaseBinary(t, commit), getBinary(t), options)
+}
+
+func startBinaries(t *testing.T, oldBinary, newBinary string, options harness.Options) *mixedCluster {
+	options.Binary = oldBinary
 	return &mixedCluster{
-		Cluster: cluster, t: t, oldBinary: options.Binary, newBinary: getBinary(t),
+		Cluster: startCluster(t, options), t: t, oldBinary: oldBinary, newBinary: newBinary,
 		decided: map[string]*history.Transaction{},
 	}
 }
 
 func (c *mixedCluster) swapBinary(binary string, processes ...*devcluster.Process) {
 	for _, process := range processes {
-		c.LogEvent("restart %s with %s", process.Name, filepath.Base(binary))
+		c.LogEvent("restart %s with %s", process.Name, binary)
 		process.Command[0] = binary
 		require.NoError(c.t, process.Restart(newTimeoutContext(c.t, harness.RecoveryTimeout)))
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,6 +33,8 @@ type Client struct {
 	DB       *seqkv.DB
 	execute  Executor
 	recorder *Recorder
+	// calls is read-locked by each call in progress.
+	calls sync.RWMutex
 }
 
 // NewClient returns a Client that calls db, which is the node name, and records in recorder.
@@ -58,11 +61,19 @@ func (c *Client) finishOperation(operation *history.Operation, err error) {
 func (c *Client) recordCall(
 	ctx context.Context, operation history.Operation, call func(context.Context, *seqkv.DB, *history.Operation) error,
 ) history.Operation {
+	c.calls.RLock()
+	defer c.calls.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	operation.Start = c.recorder.Now()
 	c.finishOperation(&operation, c.execute(func(db *seqkv.DB) error { return call(ctx, db, &operation) }))
 	return operation
+}
+
+// WaitForCalls returns when the calls that are in progress have ended.
+func (c *Client) WaitForCalls() {
+	c.calls.Lock()
+	defer c.calls.Unlock()
 }
 
 // Read reads keys at atVersion, or makes a fresh read if that is nil.
