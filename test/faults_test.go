@@ -89,6 +89,12 @@ var shardedOptions = devcluster.Options{
 	},
 }
 
+// elasticOptions let the workload open partitions, and a short feed retention lets closed ones be removed.
+var elasticOptions = devcluster.Options{
+	StoreCount: 6, SplitKeys: shardedOptions.SplitKeys,
+	StoreFlags: []string{"--partition-rate", "64KiB", "--balance-interval", "100ms", "--feed-retention", "5s"},
+}
+
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {
 	options.ServesRESP = true
 	return func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harness.Fault) {
@@ -138,6 +144,7 @@ var layouts = func() map[string]layout {
 		all["five"+suffix] = newBundledLayout(place(devcluster.Options{StoreCount: 5, Replicas: 5}))
 		all["short-log"+suffix] = newBundledLayout(place(devcluster.Options{StoreFlags: slowCopyFlags}))
 		all["sharded"+suffix] = newBundledLayout(place(shardedOptions), shardedFaults...)
+		all["elastic"+suffix] = newBundledLayout(place(elasticOptions), slices.Repeat([]harness.Fault{harness.SetPartitions}, 12)...)
 		all["automatic"+suffix] = newBundledLayout(place(automaticOptions))
 		all["postgres"+suffix] = func(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fault) {
 			database := pgtest.StartCluster(t)
@@ -242,7 +249,7 @@ func testSlowLinksToStoreLeader(t *testing.T, cluster *harness.Cluster) {
 func TestFaults(t *testing.T) {
 	t.Parallel()
 	for suffix := range placements {
-		for index, name := range []string{"five", "three", "short-log", "sharded", "postgres"} {
+		for index, name := range []string{"five", "three", "short-log", "sharded", "postgres", "elastic"} {
 			t.Run(name+suffix, func(t *testing.T) {
 				t.Parallel()
 				cluster, catalog := layouts[name+suffix](t)

@@ -45,7 +45,7 @@ func startLargeLayout(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fa
 func startLargeShardedLayout(t *testing.T, _ ...string) (*harness.Cluster, []harness.Fault) {
 	// About this many tenants are loaded.
 	const tenantCount = 2000
-	options := devcluster.Options{StoreCount: 4, SplitKeys: workload.GetTenantSplitKeys(tenantCount)}
+	options := devcluster.Options{StoreCount: 4, QueuePartitions: 4, SplitKeys: workload.GetTenantSplitKeys(tenantCount)}
 	return startLargeCluster(t, options), slices.Concat(harness.BundledFaults,
 		slices.Repeat(append([]harness.Fault{harness.SplitAndMove}, cacheListFaults...), 3))
 }

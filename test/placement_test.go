@@ -20,7 +20,8 @@ import (
 
 // automaticOptions make six stores in three zones split and move shards under the workload's few keys.
 var automaticOptions = devcluster.Options{
-	StoreCount: 6, ZoneCount: 3, StoreFlags: []string{"--balance-interval", "100ms", "--min-shard-size", "64KiB"},
+	StoreCount: 6, ZoneCount: 3, QueuePartitions: 6,
+	StoreFlags: []string{"--balance-interval", "100ms", "--min-shard-size", "64KiB"},
 }
 
 // waitForTopology returns the first topology for which check returns nil.

@@ -83,8 +83,12 @@ continue if the command is interrupted.`,
 			return err
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "set-partitions COUNT", Short: "Raise the number of queue partitions", Args: cobra.ExactArgs(1),
+			Use: "set-partitions COUNT|automatic", Short: "Fix the number of queue partitions, or let it follow the load",
+			Args: cobra.ExactArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
+			if request.HasDefaultPartitionCount = arguments[0] == "automatic"; request.HasDefaultPartitionCount {
+				return nil
+			}
 			request.PartitionCount, err = parseCount(arguments[0])
 			return err
 		}),

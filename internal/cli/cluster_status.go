@@ -76,8 +76,13 @@ func formatCluster(description *clusterpb.Description) string {
 	}
 	fmt.Fprint(table, "\nPARTITION\tLEADER\tSTORES\n")
 	for index, partition := range topology.Partitions {
-		fmt.Fprintf(table, "%d\t%s\t%s\n", index, formatBytes([]byte(leaders[uint32(index)])),
-			formatPlacement(partition.Placement))
+		stores := formatPlacement(partition.Placement)
+		if partition.IsClosed {
+			stores += " (closed)"
+		}
+		if partition.EndPosition == nil {
+			fmt.Fprintf(table, "%d\t%s\t%s\n", index, formatBytes([]byte(leaders[uint32(index)])), stores)
+		}
 	}
 	fmt.Fprint(table, "\nSHARD FROM\tSTORES\n")
 	for _, shard := range topology.Shards {

@@ -18,7 +18,7 @@ func init() { storeBackends["bundled"] = addBundledFlags }
 func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	config := bundled.Config{
 		LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate,
-		MinShardBytes: bundled.DefaultMinShardBytes,
+		MinShardBytes: bundled.DefaultMinShardBytes, PartitionRate: bundled.DefaultPartitionRate,
 	}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil,
@@ -37,6 +37,8 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		"time between two rounds of automatic splits, merges and moves")
 	flags.Var((*byteSize)(&config.MinShardBytes), "min-shard-size",
 		"size below which a shard is not split, unless it serves one key per second for each 16 KiB of it")
+	flags.Var((*byteSize)(&config.PartitionRate), "partition-rate",
+		"bytes of transactions per second for which the cluster keeps one queue partition open")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:

@@ -45,6 +45,10 @@ var (
 		c.runOperatorCommand("cluster", "set-partitions", "--no-wait", strconv.Itoa(c.layout.partitionCount))
 	})
 
+	setPartitions = newTopologyChange("set-partitions", func(c *Cluster) {
+		c.runOperatorCommand("cluster", "set-partitions", "--no-wait", pickOne(faultplan.PartitionCounts...))
+	})
+
 	setReplicas = newTopologyChange("set-replicas", func(c *Cluster) {
 		c.runOperatorCommand("cluster", "set-replicas", "--no-wait", pickOne("3", "5"))
 	})

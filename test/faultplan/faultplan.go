@@ -66,3 +66,6 @@ func PickFaults[InjectFunc any](
 	}
 	return faults
 }
+
+// PartitionCounts are the arguments of 'seqkv cluster set-partitions' from which a fault draws.
+var PartitionCounts = []string{"1", "1", "2", "4", "automatic"}

@@ -51,6 +51,11 @@ var (
 		return i.RunClusterCommand(ctx, "set-partitions", "--no-wait", strconv.Itoa(i.options.QueuePartitions))
 	})
 
+	// SetPartitions opens or closes partitions, or leaves that to the cluster.
+	SetPartitions = newLayoutChange("set-partitions", func(ctx context.Context, i *Injector) error {
+		return i.RunClusterCommand(ctx, "set-partitions", "--no-wait", pickElement(i.Random, faultplan.PartitionCounts))
+	})
+
 	// ChangeReplicaCount needs five stores, and a cluster that started with three replicas.
 	ChangeReplicaCount = newLayoutChange("set-replicas", func(ctx context.Context, i *Injector) error {
 		return i.RunClusterCommand(ctx, "set-replicas", "--no-wait", pickElement(i.Random, []string{"3", "5"}))

@@ -159,24 +159,6 @@ func TestDedicatedLogProcessesGetNothingElse(t *testing.T) {
 	w.checkAll()
 }
 
-func TestAddPartitions(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 1})
-	c.startWorkload().applyBatches(2)
-	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{PartitionCount: 3})
-	require.NoError(t, err)
-	c.waitUntilSettled(version)
-	for _, process := range c.processes {
-		c.waitUntil(func() error {
-			if process.cluster.GetView().GetLeader(2).Name == "" {
-				return membership.ErrNoLeader
-			}
-			return nil
-		})
-	}
-	require.Len(t, c.findLeader(2).cluster.GetTopology().Partitions, 3)
-}
-
 func TestInitializeIsExplicitAndIdempotent(t *testing.T) {
 	t.Parallel()
 	c := startEmptyCluster(t, defaultLayout)

@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -32,7 +33,23 @@ type clusterShape struct {
 	hasDedicatedLog              bool
 	// isAutomatic leaves placement to the controller. Otherwise only the test's own changes move shards.
 	isAutomatic bool
-	configure   func(*Config)
+	// hasElasticQueue lets the number of partitions follow the load.
+	hasElasticQueue bool
+	configure       func(*Config)
+}
+
+// getPartitionCount gives each store of a sharded cluster a partition by default, which exercises the most code.
+func (s clusterShape) getPartitionCount() uint32 {
+	count, replicaCount := uint32(s.processCount), cmp.Or(s.replicaCount, 3)
+	switch {
+	case s.partitionCount != 0 || s.hasElasticQueue || count <= replicaCount:
+		return s.partitionCount
+	case !s.hasDedicatedLog:
+		return count
+	case count <= 2*replicaCount:
+		return 2
+	}
+	return count - replicaCount + 1
 }
 
 var (
@@ -77,7 +94,7 @@ func startCluster(t *testing.T, shape clusterShape) *testCluster {
 	}
 	isNew, err := c.operator.Initialize(c.newContext(), &clusterpb.InitRequest{
 		ReplicaCount:    shape.replicaCount,
-		PartitionCount:  shape.partitionCount,
+		PartitionCount:  shape.getPartitionCount(),
 		SplitKeys:       splitKeys,
 		HasDedicatedLog: shape.hasDedicatedLog,
 		IsManual:        !shape.isAutomatic,

@@ -20,6 +20,7 @@ const (
 	DefaultScrubInterval     = 24 * time.Hour
 	DefaultBalanceInterval   = time.Second
 	DefaultMinShardBytes     = 32 << 20
+	DefaultPartitionRate     = 48 << 20
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
@@ -64,6 +65,8 @@ type Config struct {
 	BalanceInterval time.Duration
 	// MinShardBytes is the size below which a shard is not split for its size.
 	MinShardBytes int64
+	// PartitionRate is the enqueued bytes per second for which the cluster keeps one queue partition open.
+	PartitionRate int64
 
 	// minLogAge is the age below which records are never truncated, and truncationPointBytes the
 	// distance between possible truncation points.
@@ -88,6 +91,7 @@ func (c *Config) applyDefaults() {
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.BalanceInterval = cmp.Or(c.BalanceInterval, DefaultBalanceInterval)
+	c.PartitionRate = cmp.Or(c.PartitionRate, DefaultPartitionRate)
 	c.MinShardBytes = cmp.Or(c.MinShardBytes, DefaultMinShardBytes)
 	c.logIndexBytes = cmp.Or(c.logIndexBytes, c.MemoryBytes/8)
 	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)

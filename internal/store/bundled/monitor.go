@@ -43,6 +43,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
+		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(),
 	}
 	logProblem := b.replicas.AddToReport(report, layout, now)
 	b.router.AddToReport(report, now)

@@ -47,6 +47,8 @@ type ControllerConfig struct {
 	// BalanceInterval separates two rounds of the planner, and MinShardBytes is its smallest split size.
 	BalanceInterval time.Duration
 	MinShardBytes   int64
+	// PartitionRate is the enqueued bytes per second for which one partition suffices.
+	PartitionRate int64
 }
 
 // Controller commits new topologies: those that an Operator requests, and those that follow from reports.
@@ -95,7 +97,9 @@ func (c *Controller) commitTopology(ctx context.Context, layout *clusterpb.Topol
 		return err
 	}
 	c.config.Cluster.OfferTopology(layout)
-	slog.Info("committed topology", "version", layout.Version, "shard_count", len(layout.Shards))
+	slog.Info("committed topology", "version", layout.Version, "shard_count", len(layout.Shards),
+		"open_partition_count", topology.CountOpenPartitions(layout),
+		"partition_count", len(topology.GetPartitionPlacements(layout)))
 	return nil
 }
 
@@ -202,6 +206,11 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		next := c.config.Cluster.GetOfferedTopology().CloneVT()
 		if next == nil {
 			return membership.ErrNotInitialized
+		}
+		if count := int(request.PartitionCount); count > 0 && count < topology.CountOpenPartitions(next) &&
+			!c.canClosePartitions() {
+			return txn.ErrInvalidArgument.Withf("the number of queue partitions cannot be lowered before cluster " +
+				"version 5; run 'seqkv upgrade finalize'")
 		}
 		if err := topology.PlanChange(next, added, &request, c.config.Cluster.GetView().IsLive); err != nil {
 			return err

@@ -25,6 +25,9 @@ type leaderState struct {
 	// versions has one sample per pass. The first is the latest that is older than txn.SnapshotAge.
 	versions []versionSample
 	planner  *topology.Planner
+	// queueSizer had its last round at lastSizing.
+	queueSizer *topology.QueueSizer
+	lastSizing time.Time
 	// usages is not nil while they are being fetched.
 	usages    chan map[string]*clusterpb.Usage
 	lastFetch time.Time
@@ -33,7 +36,7 @@ type leaderState struct {
 func (c *Controller) newLeaderState(tasks *sync.WaitGroup) *leaderState {
 	return &leaderState{
 		Controller: c, tasks: tasks, lastSeen: make(map[string]time.Time), versions: []versionSample{{}},
-		planner: topology.NewPlanner(c.config.MinShardBytes),
+		planner: topology.NewPlanner(c.config.MinShardBytes), queueSizer: topology.NewQueueSizer(c.config.PartitionRate),
 	}
 }
 
@@ -56,6 +59,13 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	topology.PlanProgress(next, view.Reports, l.versions[0].version)
 	isLost := func(name string) bool { return now.Sub(l.lastSeen[name]) > l.config.RebuildDelay }
 	topology.AssignMembers(next, view.IsLive, isLost, l.planner.GetSizes())
+	if state := l.config.Cluster.GetState(); state != nil {
+		topology.RemoveReleasedPartitions(next, view.Reports, state)
+	}
+	if now.Sub(l.lastSizing) >= l.config.BalanceInterval {
+		l.lastSizing = now
+		l.queueSizer.PlanRound(next, view.Reports, now, l.canClosePartitions())
+	}
 	select {
 	case usages := <-l.usages:
 		l.usages = nil
@@ -72,4 +82,8 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 
 func (c *Controller) isVersion4() bool {
 	return c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion4
+}
+
+func (c *Controller) canClosePartitions() bool {
+	return c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion5
 }

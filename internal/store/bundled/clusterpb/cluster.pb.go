@@ -335,7 +335,12 @@ type Partition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Placement *Placement             `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
 	// False until the group has been bootstrapped.
-	IsCreated     bool `protobuf:"varint,2,opt,name=is_created,json=isCreated,proto3" json:"is_created,omitempty"`
+	IsCreated bool `protobuf:"varint,2,opt,name=is_created,json=isCreated,proto3" json:"is_created,omitempty"`
+	// The partition gets no new entries, and can be opened again. It needs cluster version 5.
+	IsClosed bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// Set once a closed partition is removed: the number of entries that batches had consumed. It then has no members,
+	// and its index is never used again.
+	EndPosition   *uint64 `protobuf:"varint,4,opt,name=end_position,json=endPosition,proto3,oneof" json:"end_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +387,20 @@ func (x *Partition) GetIsCreated() bool {
 		return x.IsCreated
 	}
 	return false
+}
+
+func (x *Partition) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Partition) GetEndPosition() uint64 {
+	if x != nil && x.EndPosition != nil {
+		return *x.EndPosition
+	}
+	return 0
 }
 
 // Extent is a range of keys together with a range of outcome slots.
@@ -547,7 +566,7 @@ type Topology struct {
 	Shards []*Shard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Only an operator splits shards and moves the copies of running processes.
 	IsManual bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
-	// The number of partitions follows the number of processes.
+	// The number of open partitions follows the bytes that are enqueued.
 	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
@@ -1043,6 +1062,8 @@ type ReplicaReport struct {
 	QueueDepth uint64 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
 	QueueBytes uint64 `protobuf:"varint,7,opt,name=queue_bytes,json=queueBytes,proto3" json:"queue_bytes,omitempty"`
 	LogBytes   uint64 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	// Set for a closed partition if no copy and no change feed needs any of its entries: their number.
+	ReleasedCount *uint64 `protobuf:"varint,30,opt,name=released_count,json=releasedCount,proto3,oneof" json:"released_count,omitempty"`
 	// The replica has recovered, and the voters that it reaches are no quorum.
 	LacksQuorum bool `protobuf:"varint,20,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	// The replica cannot recover, because a quorum of the voters has empty directories.
@@ -1135,6 +1156,13 @@ func (x *ReplicaReport) GetQueueBytes() uint64 {
 func (x *ReplicaReport) GetLogBytes() uint64 {
 	if x != nil {
 		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetReleasedCount() uint64 {
+	if x != nil && x.ReleasedCount != nil {
+		return *x.ReleasedCount
 	}
 	return 0
 }
@@ -1264,6 +1292,8 @@ type Report struct {
 	StoredBytes uint64 `protobuf:"varint,61,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Sum of ShardUsage.read_load and write_load.
 	Load uint64 `protobuf:"varint,62,opt,name=load,proto3" json:"load,omitempty"`
+	// Size of the entries that the sender has enqueued since its start, before compression.
+	EnqueuedBytes uint64 `protobuf:"varint,65,opt,name=enqueued_bytes,json=enqueuedBytes,proto3" json:"enqueued_bytes,omitempty"`
 	// Mean duration in microseconds of the recent reads of the sender's nodes, or zero if there were none.
 	ReadLatency int64 `protobuf:"varint,63,opt,name=read_latency,json=readLatency,proto3" json:"read_latency,omitempty"`
 	// The standing wait of goroutines for a CPU, and of cache misses for the tables, in microseconds.
@@ -1519,6 +1549,13 @@ func (x *Report) GetStoredBytes() uint64 {
 func (x *Report) GetLoad() uint64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *Report) GetEnqueuedBytes() uint64 {
+	if x != nil {
+		return x.EnqueuedBytes
 	}
 	return 0
 }
@@ -2675,9 +2712,11 @@ type ChangeRequest struct {
 	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	Rebalance      bool   `protobuf:"varint,6,opt,name=rebalance,proto3" json:"rebalance,omitempty"`
 	// Absent keeps Topology.is_manual.
-	IsManual      *bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3,oneof" json:"is_manual,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsManual *bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3,oneof" json:"is_manual,omitempty"`
+	// Sets Topology.has_default_partition_count, which a partition_count clears.
+	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -2759,6 +2798,13 @@ func (x *ChangeRequest) GetIsManual() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetHasDefaultPartitionCount() bool {
+	if x != nil {
+		return x.HasDefaultPartitionCount
+	}
+	return false
+}
+
 // Description is one process's view of the cluster.
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2830,11 +2876,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"read_group\x18\x06 \x01(\rR\treadGroup\"?\n" +
 	"\tPlacement\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
-	"\aleaving\x18\x02 \x03(\tR\aleaving\"e\n" +
+	"\aleaving\x18\x02 \x03(\tR\aleaving\"\xbb\x01\n" +
 	"\tPartition\x129\n" +
 	"\tplacement\x18\x01 \x01(\v2\x1b.seqkv.cluster.v1.PlacementR\tplacement\x12\x1d\n" +
 	"\n" +
-	"is_created\x18\x02 \x01(\bR\tisCreated\"\xb2\x01\n" +
+	"is_created\x18\x02 \x01(\bR\tisCreated\x12\x1b\n" +
+	"\tis_closed\x18\x03 \x01(\bR\bisClosed\x12&\n" +
+	"\fend_position\x18\x04 \x01(\x04H\x00R\vendPosition\x88\x01\x01B\x0f\n" +
+	"\r_end_position\"\xb2\x01\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -2887,7 +2936,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xe8\x02\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xa7\x03\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2900,13 +2949,15 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"queueDepth\x12\x1f\n" +
 	"\vqueue_bytes\x18\a \x01(\x04R\n" +
 	"queueBytes\x12\x1b\n" +
-	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12!\n" +
+	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12*\n" +
+	"\x0ereleased_count\x18\x1e \x01(\x04H\x00R\rreleasedCount\x88\x01\x01\x12!\n" +
 	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12'\n" +
-	"\x0fdemoted_members\x18\x16 \x03(\tR\x0edemotedMembers\"c\n" +
+	"\x0fdemoted_members\x18\x16 \x03(\tR\x0edemotedMembersB\x11\n" +
+	"\x0f_released_count\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\x90\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb7\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2943,7 +2994,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\x12\n" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
-	"\x04load\x18> \x01(\x04R\x04load\x12!\n" +
+	"\x04load\x18> \x01(\x04R\x04load\x12%\n" +
+	"\x0eenqueued_bytes\x18A \x01(\x04R\renqueuedBytes\x12!\n" +
 	"\fread_latency\x18? \x01(\x03R\vreadLatency\x12\x1b\n" +
 	"\tcpu_delay\x18F \x01(\x03R\bcpuDelay\x12\x1d\n" +
 	"\n" +
@@ -3040,7 +3092,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tis_manual\x18\x06 \x01(\bR\bisManual\"#\n" +
 	"\n" +
 	"InitResult\x12\x15\n" +
-	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\x92\x02\n" +
+	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\xd1\x02\n" +
 	"\rChangeRequest\x12#\n" +
 	"\radd_addresses\x18\x01 \x03(\tR\faddAddresses\x12!\n" +
 	"\fremove_names\x18\x02 \x03(\tR\vremoveNames\x12\x1d\n" +
@@ -3049,7 +3101,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12'\n" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x1c\n" +
 	"\trebalance\x18\x06 \x01(\bR\trebalance\x12 \n" +
-	"\tis_manual\x18\a \x01(\bH\x00R\bisManual\x88\x01\x01B\f\n" +
+	"\tis_manual\x18\a \x01(\bH\x00R\bisManual\x88\x01\x01\x12=\n" +
+	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCountB\f\n" +
 	"\n" +
 	"_is_manual\"y\n" +
 	"\vDescription\x126\n" +
@@ -3178,7 +3231,9 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	if File_seqkv_cluster_v1_cluster_proto != nil {
 		return
 	}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}

@@ -77,6 +77,11 @@ func (m *Partition) CloneVT() *Partition {
 	r := new(Partition)
 	r.Placement = m.Placement.CloneVT()
 	r.IsCreated = m.IsCreated
+	r.IsClosed = m.IsClosed
+	if rhs := m.EndPosition; rhs != nil {
+		tmpVal := *rhs
+		r.EndPosition = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +356,10 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LogBytes = m.LogBytes
 	r.LacksQuorum = m.LacksQuorum
 	r.HasEmptyQuorum = m.HasEmptyQuorum
+	if rhs := m.ReleasedCount; rhs != nil {
+		tmpVal := *rhs
+		r.ReleasedCount = &tmpVal
+	}
 	if rhs := m.DemotedMembers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -418,6 +427,7 @@ func (m *Report) CloneVT() *Report {
 	r.Zone = m.Zone
 	r.StoredBytes = m.StoredBytes
 	r.Load = m.Load
+	r.EnqueuedBytes = m.EnqueuedBytes
 	r.ReadLatency = m.ReadLatency
 	r.CpuDelay = m.CpuDelay
 	r.MissDelay = m.MissDelay
@@ -940,6 +950,7 @@ func (m *ChangeRequest) CloneVT() *ChangeRequest {
 	r.ReplicaCount = m.ReplicaCount
 	r.PartitionCount = m.PartitionCount
 	r.Rebalance = m.Rebalance
+	r.HasDefaultPartitionCount = m.HasDefaultPartitionCount
 	if rhs := m.AddAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1076,6 +1087,12 @@ func (this *Partition) EqualVT(that *Partition) bool {
 		return false
 	}
 	if this.IsCreated != that.IsCreated {
+		return false
+	}
+	if this.IsClosed != that.IsClosed {
+		return false
+	}
+	if p, q := this.EndPosition, that.EndPosition; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1490,6 +1507,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 			return false
 		}
 	}
+	if p, q := this.ReleasedCount, that.ReleasedCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1665,6 +1685,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.ReadLatency != that.ReadLatency {
+		return false
+	}
+	if this.EnqueuedBytes != that.EnqueuedBytes {
 		return false
 	}
 	if this.CpuDelay != that.CpuDelay {
@@ -2334,6 +2357,9 @@ func (this *ChangeRequest) EqualVT(that *ChangeRequest) bool {
 	if p, q := this.IsManual, that.IsManual; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.HasDefaultPartitionCount != that.HasDefaultPartitionCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2539,6 +2565,21 @@ func (m *Partition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndPosition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EndPosition))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsClosed {
+		i--
+		if m.IsClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsCreated {
 		i--
@@ -3213,6 +3254,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReleasedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.DemotedMembers) > 0 {
 		for iNdEx := len(m.DemotedMembers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DemotedMembers[iNdEx])
@@ -3413,6 +3461,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.EnqueuedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnqueuedBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ReadLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadLatency))
@@ -4793,6 +4848,16 @@ func (m *ChangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDefaultPartitionCount {
+		i--
+		if m.HasDefaultPartitionCount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsManual != nil {
 		i--
 		if *m.IsManual {
@@ -4973,6 +5038,12 @@ func (m *Partition) SizeVT() (n int) {
 	}
 	if m.IsCreated {
 		n += 2
+	}
+	if m.IsClosed {
+		n += 2
+	}
+	if m.EndPosition != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EndPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5265,6 +5336,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReleasedCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReleasedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5408,6 +5482,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.ReadLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadLatency))
+	}
+	if m.EnqueuedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnqueuedBytes))
 	}
 	if m.CpuDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuDelay))
@@ -5881,6 +5958,9 @@ func (m *ChangeRequest) SizeVT() (n int) {
 	if m.IsManual != nil {
 		n += 2
 	}
+	if m.HasDefaultPartitionCount {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6311,6 +6391,46 @@ func (m *Partition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCreated = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8136,6 +8256,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DemotedMembers = append(m.DemotedMembers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasedCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9070,6 +9210,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnqueuedBytes", wireType)
+			}
+			m.EnqueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnqueuedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11755,6 +11914,26 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsManual = &b
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultPartitionCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDefaultPartitionCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12324,6 +12503,46 @@ func (m *Partition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCreated = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14153,6 +14372,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DemotedMembers = append(m.DemotedMembers, stringValue)
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasedCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15107,6 +15346,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnqueuedBytes", wireType)
+			}
+			m.EnqueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnqueuedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17779,6 +18037,26 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsManual = &b
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultPartitionCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDefaultPartitionCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

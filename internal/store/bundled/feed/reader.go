@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -65,6 +66,9 @@ func (f *Feed) newReader(request *clusterpb.StreamRequest) *Reader {
 // if no reachable replica has the next position.
 func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 	for ctx.Err() == nil && r.feed.ctx.Err() == nil {
+		if group := topology.FindPartition(r.feed.cluster.GetTopology(), r.request.Partition); topology.IsRemoved(group) {
+			return nil, r.awaitRemovedEntry(ctx, group.GetEndPosition())
+		}
 		var chunk *pb.Chunk
 		var err error
 		sourceName := r.feed.endpoint.Name
@@ -114,6 +118,21 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		return nil, txn.AsError(ctx.Err())
 	}
 	return nil, waitlist.ErrClosed
+}
+
+// awaitRemovedEntry returns the error of a read from a partition that was removed at endPosition. No entry follows
+// that, so a reader that has all of them waits until ctx ends.
+func (r *Reader) awaitRemovedEntry(ctx context.Context, endPosition uint64) error {
+	r.Close()
+	if r.request.Start < endPosition {
+		return txn.ErrTruncated.Withf("partition %d was removed, with position %d", r.request.Partition, r.request.Start)
+	}
+	select {
+	case <-ctx.Done():
+		return txn.AsError(ctx.Err())
+	case <-r.feed.ctx.Done():
+		return waitlist.ErrClosed
+	}
 }
 
 // selectSource returns the local replica if it is the best source. Otherwise it sets r.source,

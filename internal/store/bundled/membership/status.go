@@ -31,7 +31,7 @@ func (v *View) DescribeMember(name, address string) *pb.Member {
 // GetWarnings describes the partitions without a leader and the shards that lack copies. It requires a topology.
 func (v *View) GetWarnings() (warnings []string) {
 	for _, leader := range v.Leaders {
-		if !v.IsLive(leader.Name) {
+		if !v.IsLive(leader.Name) && !topology.IsRemoved(v.Topology.Partitions[leader.Partition]) {
 			warnings = append(warnings, fmt.Sprintf("partition %d has no reachable leader", leader.Partition))
 		}
 	}

@@ -127,12 +127,16 @@ func (v *View) findLeader(partition uint32, known consensus.Leader) Leader {
 }
 
 // selectQueueLeader prefers a partition that this process leads, which saves a copy of each entry
-// on the network. The other processes are spread evenly over the partitions that have a live leader.
+// on the network. The other processes are spread evenly over the open partitions that have a live leader.
 func (v *View) selectQueueLeader() Leader {
 	var usable []Leader
+	openCount := 0
 	for index, candidate := range v.Leaders {
-		report := v.Reports[candidate.Name]
-		if report != nil && !report.IsDiskFull && v.Topology.Partitions[index].IsCreated &&
+		if partition := v.Topology.Partitions[index]; !partition.IsCreated || partition.IsClosed {
+			continue
+		}
+		openCount++
+		if report := v.Reports[candidate.Name]; report != nil && !report.IsDiskFull &&
 			!topology.FindProcess(v.Topology, candidate.Name).GetIsLogOnly() {
 			if candidate.IsLocal {
 				return candidate
@@ -142,7 +146,7 @@ func (v *View) selectQueueLeader() Leader {
 	}
 	if len(usable) == 0 {
 		// With a dedicated log, entries wait for another partition to get a leader.
-		if len(v.Leaders) > 1 && slices.ContainsFunc(v.Topology.Processes, (*clusterpb.Process).GetIsLogOnly) {
+		if openCount > 1 && slices.ContainsFunc(v.Topology.Processes, (*clusterpb.Process).GetIsLogOnly) {
 			return Leader{}
 		}
 		return v.Leaders[0]

@@ -48,6 +48,7 @@ type Enqueuer struct {
 	endpoint                *wire.Endpoint
 	maxPendingBytes         int
 	admission               atomic.Pointer[Admission]
+	enqueuedBytes           atomic.Uint64
 
 	mutex sync.Mutex
 	// waiting are the blocks that are not sent yet. All but the last are full.
@@ -94,6 +95,9 @@ func (e *Enqueuer) UpdateAdmission(view *membership.View) {
 
 // GetAdmission returns the current decision. It is never nil.
 func (e *Enqueuer) GetAdmission() *Admission { return e.admission.Load() }
+
+// GetEnqueuedBytes returns the field of this process's report.
+func (e *Enqueuer) GetEnqueuedBytes() uint64 { return e.enqueuedBytes.Load() }
 
 // GetQueueDelays returns the delays of the cluster's resources and of this store's wait for the log.
 func (e *Enqueuer) GetQueueDelays() flow.Delays {
@@ -225,6 +229,7 @@ func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 	if e.endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
 		data = data.compress()
 	}
+	e.enqueuedBytes.Add(uint64(len(next.data)))
 	entryBytes.Add(float64(len(next.data)))
 	compressedEntryBytes.Add(float64(len(data)))
 	p.add(data, next.deadline, func(_ *pb.State, err error) {

@@ -28,14 +28,14 @@ func (r *Replica) manageGroup(ctx context.Context) {
 	policy := newLeaderPolicy(r.partition, time.Now())
 	for wakeup.Sleep(ctx, membership.TickInterval) {
 		view := r.config.Cluster.GetView()
-		if int(r.partition) >= len(view.Topology.GetPartitions()) || r.config.Cluster.IsStopping() {
+		group := topology.FindPartition(view.Topology, r.partition)
+		if group == nil || topology.IsRemoved(group) || r.config.Cluster.IsStopping() {
 			continue
 		}
 		// Storage needs the entries that batches have consumed, even if this partition has no leader.
 		if records := r.config.Cluster.GetState().GetCommittedRecords(); int(r.partition) < len(records) {
 			r.Log.ObserveCommitted(records[r.partition].Index, records[r.partition].Term)
 		}
-		group := view.Topology.Partitions[r.partition]
 		firstMember, status := group.Placement.Members[0], r.Log.GetStatus()
 		decision := policy.selectSuccessor(view, isSettled(status, group.Placement), time.Now())
 		if decision.Successor == "" && decision.Reason != "" {

@@ -60,6 +60,9 @@ type Replica struct {
 	// not updated once it has been current.
 	lastReplay atomic.Pointer[time.Time]
 
+	// releasedCount is the number of entries, if the last truncation found that nothing needs any of them.
+	releasedCount atomic.Pointer[uint64]
+
 	expansions expansionCache
 	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
 	window     lane.Window
@@ -191,6 +194,9 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 	r.logBytes += uint64(len(data)) + recordOverheadBytes
 	switch message := message.(type) {
 	case *pb.Batch:
+		if err := checkOpenSpans(r.topology, message); err != nil {
+			return nil, err
+		}
 		isApplied, err := store.ApplyBatch(r.state, message)
 		if isApplied {
 			r.batches.add(logIndex, data, r.time, r.state.Version)
@@ -200,7 +206,7 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 		err := store.ApplyUpdate(r.state, message)
 		return r.state.CloneVT(), err
 	case *clusterpb.Topology:
-		if message.Version == r.topology.GetVersion()+1 {
+		if message.Version == r.topology.GetVersion()+1 && endsAtCursors(message, r.state) {
 			r.topology = message
 		} else if !message.EqualVT(r.topology) {
 			return nil, ErrTopologyChanged

@@ -59,6 +59,9 @@ func (s *Set) reportReplica(
 		return ""
 	}
 	placement := layout.Partitions[local.partition].Placement
+	if layout.Partitions[local.partition].IsClosed && readyErr == nil {
+		replicaReport.ReleasedCount = local.releasedCount.Load()
+	}
 	// This lets a removed member delete its replica, whose vote the others need until they know of the removal.
 	replicaReport.IsSettled = status.Role == consensus.RoleLeader && readyErr == nil && !status.IsChangingVoters &&
 		isSettled(status, placement)

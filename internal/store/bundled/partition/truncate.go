@@ -125,8 +125,13 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 		if index := findMark(marks, all, maxTime); index >= 0 {
 			allDurable, marks = marks[index].state, marks[min(index, holdIndex):]
 		}
+		feedReleased := hold.released
+		if feeds.Duration == 0 {
+			feedReleased = state
+		}
 		var totalRequired logSize
 		for _, local := range replicas {
+			local.updateReleasedCount(allDurable, feedReleased)
 			required, err := local.truncate(allDurable, majorityDurable, limit.divide(len(replicas)), hold)
 			totalRequired = totalRequired.add(required)
 			if err != nil {

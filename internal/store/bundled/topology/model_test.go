@@ -77,7 +77,7 @@ func newZonedProcesses(first, count, zoneCount int) []*clusterpb.Process {
 }
 
 func newModel(t *testing.T, processCount, zoneCount int, splitKeys ...[]byte) *model {
-	request := &clusterpb.InitRequest{SplitKeys: splitKeys}
+	request := &clusterpb.InitRequest{SplitKeys: splitKeys, PartitionCount: uint32(processCount)}
 	layout, err := topology.PlanCluster("id", newZonedProcesses(0, processCount, zoneCount), request)
 	require.NoError(t, err)
 	m := &model{
@@ -507,7 +507,7 @@ func TestLostProcessIsRebuiltByManyAndNewOnesAreFilled(t *testing.T) {
 	m.loadSequentially(320e9, 25, 400)
 	m.runTrades(200, 0)
 	m.lost["s7"] = true
-	request := &clusterpb.ChangeRequest{}
+	request := &clusterpb.ChangeRequest{PartitionCount: 39}
 	isLive := func(name string) bool { return !m.lost[name] }
 	require.NoError(t, topology.PlanChange(m.layout, newZonedProcesses(32, 8, 3), request, isLive))
 	roundCount := 0

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -33,7 +32,7 @@ func PlanCluster(
 	for _, process := range processes[:logOnlyCount] {
 		process.IsLogOnly = true
 	}
-	change.PartitionCount = cmp.Or(request.PartitionCount, getDefaultPartitionCount(processes, change.ReplicaCount))
+	change.PartitionCount = cmp.Or(request.PartitionCount, 1)
 	if err := applyLayout(topology, processes, change); err != nil {
 		return nil, err
 	}
@@ -58,20 +57,6 @@ func PlanCluster(
 		shard.Extent.SlotEnd = uint64(index+1) * slotCount / shardCount
 	}
 	return topology, nil
-}
-
-// getDefaultPartitionCount returns one while every process has every entry anyway. Beyond that,
-// each process leads a partition, which saves a network hop and a copy of each entry. A dedicated
-// log adds one.
-func getDefaultPartitionCount(processes []*clusterpb.Process, replicaCount uint32) uint32 {
-	count := len(getShardProcesses(processes))
-	if count <= int(replicaCount) {
-		count = 1
-	}
-	if slices.ContainsFunc(processes, (*clusterpb.Process).GetIsLogOnly) {
-		count++
-	}
-	return uint32(min(count, store.MaxPartitions))
 }
 
 // getShardProcesses returns the elements of processes that may get copies of shards.
@@ -113,7 +98,9 @@ func PlanChange(
 	if request.IsManual != nil {
 		topology.IsManual = *request.IsManual
 	}
-	topology.HasDefaultPartitionCount = topology.HasDefaultPartitionCount && request.PartitionCount == 0
+	if request.HasDefaultPartitionCount || request.PartitionCount != 0 {
+		topology.HasDefaultPartitionCount = request.PartitionCount == 0
+	}
 	if hasStoredGroups(topology) || hasZones(topology) {
 		AssignReadGroups(topology)
 	}
@@ -161,7 +148,7 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 		clearReadGroups(topology)
 	}
 	topology.ReplicaCount = cmp.Or(request.ReplicaCount, topology.ReplicaCount)
-	partitionCount := cmp.Or(int(request.PartitionCount), len(topology.Partitions))
+	partitionCount := cmp.Or(int(request.PartitionCount), CountOpenPartitions(topology))
 	remainingCount := len(getShardProcesses(topology.Processes))
 	switch {
 	case !slices.Contains([]uint32{1, 3, 5}, topology.ReplicaCount):
@@ -174,26 +161,15 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 			topology.ReplicaCount,
 			MaxProcesses,
 		)
-	case partitionCount < len(topology.Partitions) || partitionCount > store.MaxPartitions:
-		return txn.ErrInvalidArgument.Withf(
-			"queue partition count is %d, expected %d to %d",
-			partitionCount,
-			max(len(topology.Partitions), 1),
-			store.MaxPartitions,
-		)
+	case partitionCount > getMaxPartitionCount(topology):
+		return txn.ErrInvalidArgument.Withf("queue partition count is %d, expected 1 to %d", partitionCount,
+			getMaxPartitionCount(topology))
 	case len(topology.Shards) > MaxShards:
 		return txn.ErrInvalidArgument.Withf("the cluster would have %d shards, limit is %d",
 			len(topology.Shards), MaxShards)
 	}
-	addPartitions(topology, partitionCount)
+	setOpenPartitionCount(topology, partitionCount)
 	return nil
-}
-
-// addPartitions adds partitions without members until there are count.
-func addPartitions(topology *clusterpb.Topology, count int) {
-	for len(topology.Partitions) < count {
-		topology.Partitions = append(topology.Partitions, &clusterpb.Partition{Placement: &clusterpb.Placement{}})
-	}
 }
 
 // splitShard returns the shard that starts at key, which it creates if there is none. Both halves keep

@@ -132,7 +132,7 @@ func (p *Planner) PlanRound(
 	}
 }
 
-// planPartitions adds partitions and evens out their copies and their leaders, while none is moving.
+// planPartitions evens out the copies and the leaders of the partitions, while none is moving.
 func planPartitions(topology *clusterpb.Topology, isAvailable func(string) bool) {
 	for _, partition := range topology.Partitions {
 		if !partition.IsCreated || len(partition.Placement.Leaving) > 0 ||
@@ -140,23 +140,14 @@ func planPartitions(topology *clusterpb.Topology, isAvailable func(string) bool)
 			return
 		}
 	}
-	next := topology.CloneVT()
-	if next.HasDefaultPartitionCount {
-		available := slices.DeleteFunc(slices.Clone(next.Processes), func(process *clusterpb.Process) bool {
-			return !isAvailable(process.Name)
-		})
-		addPartitions(next, int(getDefaultPartitionCount(available, next.ReplicaCount)))
-	}
-	if len(next.Partitions) > len(topology.Partitions) {
-		AssignMembers(next, isAvailable, isNeverLost, nil)
-		// A zone may have no available process.
-		if len(next.Partitions[len(next.Partitions)-1].Placement.Members) == int(next.ReplicaCount) {
-			topology.Partitions = next.Partitions
-		}
-		return
-	}
 	newPartitionBalancer(topology, isAvailable).rebalance(1, maxPartitionMoves)
-	spreadLeaders(GetPartitionPlacements(topology))
+	var open []*clusterpb.Placement
+	for _, partition := range topology.Partitions {
+		if !partition.IsClosed {
+			open = append(open, partition.Placement)
+		}
+	}
+	spreadLeaders(open)
 }
 
 // spreadLeaders evens out the number of partitions of which a process is the first member, and therefore the leader.

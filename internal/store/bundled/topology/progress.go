@@ -42,6 +42,9 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 		progress.CopiedBytes += report.Import.GetCopiedBytes()
 	}
 	for index, partition := range description.Topology.Partitions {
+		if IsRemoved(partition) {
+			continue
+		}
 		subject = fmt.Sprint("partition ", index)
 		isSettled := func(name string) bool {
 			return reports[name].GetTopologyVersion() == description.Topology.Version &&

@@ -48,9 +48,12 @@ func IsHolder(placement *clusterpb.Placement, name string) bool {
 	return IsMember(placement, name) || slices.Contains(placement.Leaving, name)
 }
 
+// GetPartitionPlacements omits the partitions that were removed.
 func GetPartitionPlacements(topology *clusterpb.Topology) (placements []*clusterpb.Placement) {
 	for _, partition := range topology.Partitions {
-		placements = append(placements, partition.GetPlacement())
+		if !IsRemoved(partition) {
+			placements = append(placements, partition.GetPlacement())
+		}
 	}
 	return placements
 }
@@ -73,6 +76,11 @@ func Validate(topology *clusterpb.Topology) error {
 		len(topology.Shards) == 0 {
 		return txn.ErrMalformed.Withf("topology has cluster ID %q, %d partitions and %d shards",
 			topology.GetClusterId(), len(topology.GetPartitions()), len(topology.GetShards()))
+	}
+	if topology.Partitions[0].GetIsClosed() || slices.ContainsFunc(topology.Partitions, func(p *clusterpb.Partition) bool {
+		return IsRemoved(p) && (!p.IsClosed || p.Placement == nil || len(GetHolders(p.Placement)) > 0)
+	}) {
+		return txn.ErrMalformed.Withf("topology closes partition 0, or has a removed partition that is still in use")
 	}
 	for _, placement := range GetPlacements(topology) {
 		isUnknown := func(name string) bool { return FindProcess(topology, name) == nil }
