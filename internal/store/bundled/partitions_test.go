@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -57,7 +58,7 @@ func (c *testCluster) checkpointAll() {
 // some batches. Each process has a shard.
 func startClosedPartition(t *testing.T, prepare func(*testCluster)) (*testCluster, *workload) {
 	c := startCluster(t, withConfig(clusterShape{processCount: 6, partitionCount: 2, splitKeys: []string{"m"}},
-		func(config *Config) { config.minLogAge = partition.TruncationInterval }))
+		func(config *Config) { config.minLogAge = timing.MaintenanceInterval }))
 	w := c.startWorkload()
 	w.applyBatches(2)
 	prepare(c)
@@ -74,7 +75,7 @@ func TestClosedPartitionIsRemovedOnceNoCopyNeedsIt(t *testing.T) {
 	w.applyBatches(1)
 	cursor := w.State.Cursors[1]
 	require.NotZero(t, cursor)
-	for start := time.Now(); time.Since(start) < 8*partition.TruncationInterval; {
+	for start := time.Now(); time.Since(start) < 8*timing.MaintenanceInterval; {
 		w.applyBatches(1)
 		c.checkpointAll()
 	}
@@ -143,7 +144,7 @@ func TestPartitionsFollowTheEnqueuedBytes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, withConfig(clusterShape{processCount: 4, hasElasticQueue: true}, func(config *Config) {
 		config.PartitionRate, config.BalanceInterval = 1, time.Millisecond
-		config.minLogAge = partition.TruncationInterval
+		config.minLogAge = timing.MaintenanceInterval
 	}))
 	require.NoError(t, c.checkPartitions(1, 1))
 	w := c.startWorkload()
