@@ -20,7 +20,7 @@ const (
 	DefaultScrubInterval     = 24 * time.Hour
 	DefaultBalanceInterval   = time.Second
 	DefaultMinShardBytes     = 32 << 20
-	DefaultPartitionRate     = 48 << 20
+	DefaultPartitionRate     = 80 << 20
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
