@@ -38,9 +38,7 @@ func TestFaultsInMixedCluster(t *testing.T) {
 }
 
 // laterFallback tells a lost verdict, which waits for the timer however long that is, from a machine that stalls.
-var laterFallback = sourcePatch{
-	"internal/node/commits.go", "minFallbackDelay = time.Second", "minFallbackDelay = 3 * time.Second",
-}
+var laterFallback = sourcePatch{"internal/node/commits.go", "fallbackDelay := ", "fallbackDelay := 2*time.Second + "}
 
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
