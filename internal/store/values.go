@@ -38,7 +38,8 @@ var ErrLargeResult = &txn.Error{
 	Code: txn.CodeOutOfRange, Reason: "LARGE_RESULT", Message: "result exceeds max_bytes",
 }
 
-// ErrCacheMiss answers a read with is_memory_only that needs the disk. It never reaches a node.
+// ErrCacheMiss answers a read with is_memory_only that needs the disk, or a shard whose copies are behind.
+// It never reaches a node.
 var ErrCacheMiss = &txn.Error{Code: txn.CodeFailedPrecondition, Reason: "CACHE_MISS", Message: "rows are not in memory"}
 
 // ErrReadExpired answers a read whose node no longer waits, so no other copy is asked.

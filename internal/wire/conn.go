@@ -111,9 +111,10 @@ func (c *Conn) unwrapFrame(outer Frame) (frame Frame, isComplete bool, err error
 		frame, err = decompressFrame(outer.Body)
 		return frame, true, err
 	case TypeFragment:
-		c.reader.largeProgress.Store(new(time.Now()))
 		c.Send(Frame{Type: TypeAcknowledgement}, nil)
-		return c.large.receiveFragment(outer.Body)
+		frame, isComplete, err = c.large.receiveFragment(outer.Body)
+		c.reader.recordLargeProgress(!isComplete)
+		return frame, isComplete, err
 	case TypeAcknowledgement:
 		err = c.large.receiveAcknowledgement()
 	case TypeReserve:
@@ -135,6 +136,11 @@ func (c *Conn) HasBufferedInput() bool {
 func (c *Conn) HasLargeInputSince(instant time.Time) bool {
 	progress := c.reader.largeProgress.Load()
 	return progress != nil && progress.After(instant)
+}
+
+// IsReceivingLargeFrame reports whether a large frame is incomplete and has not stalled for timing.StallTimeout.
+func (c *Conn) IsReceivingLargeFrame() bool {
+	return c.reader.isLargePartial.Load() && c.HasLargeInputSince(time.Now().Add(-timing.StallTimeout))
 }
 
 // Write copies frame, and message if it is not nil, to the write buffer. Flush sends it.

@@ -115,8 +115,15 @@ type frameReader struct {
 	length, idCount int
 	// largeProgress is when a fragment, or a part of a frame of more than allocationStep, last arrived, or nil.
 	largeProgress atomic.Pointer[time.Time]
+	// isLargePartial says that the frame of largeProgress is incomplete.
+	isLargePartial atomic.Bool
 	// onPartialRead, if not nil, is called when bytes of a frame have arrived and more are awaited.
 	onPartialRead func()
+}
+
+func (r *frameReader) recordLargeProgress(isPartial bool) {
+	r.largeProgress.Store(new(time.Now()))
+	r.isLargePartial.Store(isPartial)
 }
 
 // ReadFrame reads one frame of at most maxBytes. The caller owns its IDs and Body.
@@ -191,7 +198,7 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 		}
 		count, err := r.Read((*payload)[start:cap(*payload)])
 		if count > 0 && r.length > allocationStep {
-			r.largeProgress.Store(new(time.Now()))
+			r.recordLargeProgress(start+count < r.length)
 		}
 		*payload = (*payload)[:start+count]
 		if err != nil && len(*payload) < r.length {

@@ -50,7 +50,6 @@ type Client struct {
 	lastError atomic.Pointer[error]
 	// readLatency covers reads and heartbeats.
 	readLatency Estimator
-	backoff     timeoutBackoff
 	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after
 	// two attempts.
 	commitFailures *failureTimes

@@ -150,17 +150,16 @@ func (c *Client) maintainPrimary() {
 				current = c.primary.Load()
 			}
 		}
-		if !current.HasLargeInputSince(time.Now().Add(-timing.StallTimeout)) {
-			c.backoff.expire()
-		}
 		start := time.Now()
 		primary, view, err := c.findPrimary(c.ctx, current)
 		if err != nil {
 			return
 		}
 		// After an election every process passes at about the same time. Staying avoids resends.
-		// So does staying on a link whose heartbeat waits behind a large reply.
-		isBusy := current.HasLargeInputSince(start) && current.Context().Err() == nil && !current.isLeaving.Load()
+		// So does staying on a link whose heartbeat waits behind a large reply. If short stalls ended that reply, it
+		// would start again on each next link.
+		isBusy := (current.HasLargeInputSince(start) || current.IsReceivingLargeFrame()) &&
+			current.Context().Err() == nil && !current.isLeaving.Load()
 		if primary != current &&
 			(isBusy || (current.GetIdleTime() < time.Since(start) && c.verifyLink(current) != nil)) {
 			primary.Close()
@@ -173,9 +172,6 @@ func (c *Client) maintainPrimary() {
 		} else if current.isLeaving.Load() {
 			go current.retire()
 		} else {
-			if current.Context().Err() == nil && current.HasLargeInputSince(start.Add(-timing.StallTimeout)) {
-				c.backoff.recordMove()
-			}
 			// Closing makes every pending request start again on the new link.
 			current.Close()
 		}

@@ -39,7 +39,7 @@ func (r Request) ReportLate() {
 
 // GetLinkTimeout returns the time after which a healthy store process would have answered a read.
 func (c *Client) GetLinkTimeout() time.Duration {
-	return min(c.readLatency.GetTimeout(timing.StallTimeout)<<c.backoff.doublingCount.Load(), timing.StallTimeout)
+	return c.readLatency.GetTimeout(timing.StallTimeout)
 }
 
 func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done func(wire.Frame, error)) Request {

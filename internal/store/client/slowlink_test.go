@@ -83,12 +83,10 @@ func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
 		for _, test := range []struct {
 			name                            string
 			heartbeatLatency, stallDuration time.Duration
-			maxReadCount                    int32
 		}{
-			{name: "steady", maxReadCount: 1},
-			{name: "late heartbeats", heartbeatLatency: 10 * timing.MinResponseTimeout, maxReadCount: 1},
-			// A stall looks like a failure until the link timeout has grown.
-			{name: "stalls", stallDuration: 5 * timing.MinResponseTimeout, maxReadCount: 3},
+			{name: "steady"},
+			{name: "late heartbeats", heartbeatLatency: 10 * timing.MinResponseTimeout},
+			{name: "stalls", stallDuration: 5 * timing.MinResponseTimeout},
 		} {
 			t.Run(fmt.Sprintf("protocol version %d, %s", version, test.name), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
@@ -105,9 +103,36 @@ func TestLargeReplyOnSlowLinkIsNotTakenForFailure(t *testing.T) {
 					result, err := client.Read(t.Context(), &pb.ReadRequest{})
 					require.NoError(t, err)
 					require.Len(t, result.Values, slowReplyBytes)
-					require.LessOrEqual(t, stores.readCount.Load(), test.maxReadCount)
+					require.EqualValues(t, 1, stores.readCount.Load())
 				})
 			})
 		}
 	}
+}
+
+func TestStoreThatStallsWithinLargeReplyIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		paused, healthy := &slowStores{version: wire.MaxVersion, stallDuration: time.Minute},
+			&slowStores{version: wire.MaxVersion}
+		var dialCount atomic.Int32
+		client, err := Open(t.Context(), Config{
+			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b"},
+			dial: func(ctx context.Context, address, service string) (*wire.Conn, error) {
+				if dialCount.Add(1) == 1 {
+					return paused.dial(ctx, address, service)
+				}
+				return healthy.dial(ctx, address, service)
+			},
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		start := time.Now()
+		go func() { _, _ = client.Read(t.Context(), &pb.ReadRequest{}) }()
+		for healthy.readCount.Load() == 0 && time.Since(start) < timing.CallTimeout {
+			time.Sleep(time.Millisecond)
+		}
+		require.EqualValues(t, 1, paused.readCount.Load())
+		require.Less(t, time.Since(start), stallInterval+2*timing.StallTimeout)
+	})
 }

@@ -72,8 +72,8 @@ type lookup struct {
 	outcomes  []outcomeLookup
 	page      *page
 	expiries  *expiryPage
-	// valueBytes is the size of the fetched values. Those beyond txn.MaxReadBytes are not stored.
-	valueBytes int
+	// valueBytes is the size of the fetched values. Those beyond maxValueBytes are not stored.
+	valueBytes, maxValueBytes int
 	// hasTooManyOutcomeBytes says that outcomes were not fetched because of their size.
 	hasTooManyOutcomeBytes bool
 }
@@ -228,7 +228,7 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 					value = store.AppendPackedSummary(nil, version, value)
 				}
 				current.owner.valueBytes += len(value)
-				if current.owner.valueBytes <= txn.MaxReadBytes {
+				if current.owner.valueBytes <= current.owner.maxValueBytes {
 					*current.destination = cell{values.clone(value), version}
 				}
 			}

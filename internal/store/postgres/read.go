@@ -137,6 +137,7 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 	}
 	r.cells, r.outcomes = make([]cell, len(r.request.Keys)), make([][]byte, len(r.request.OutcomeIds))
 	r.lookup.keys, r.lookup.summarize = make([]keyLookup, 0, len(r.cells)), r.request.Summarize
+	r.lookup.maxValueBytes = store.GetByteLimit(r.request, txn.MaxReadBytes)
 	r.snapshot.mutex.RLock()
 	defer r.snapshot.mutex.RUnlock()
 	for index, key := range r.request.Keys {
@@ -192,8 +193,8 @@ func (r *read) buildResult() *pb.ReadResult {
 	for _, outcome := range r.outcomes {
 		outcomeBytes += len(outcome)
 	}
-	if max(valueBytes, r.lookup.valueBytes) > txn.MaxReadBytes || outcomeBytes > store.MaxOutcomeBytes ||
-		r.lookup.hasTooManyOutcomeBytes {
+	if max(valueBytes, r.lookup.valueBytes) > r.lookup.maxValueBytes ||
+		outcomeBytes > store.MaxOutcomeBytes || r.lookup.hasTooManyOutcomeBytes {
 		return store.NewFailedResult(store.ErrReadTooLarge)
 	}
 	state := r.snapshot.state

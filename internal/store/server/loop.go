@@ -6,10 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -20,9 +18,6 @@ const (
 	maxSharedReads = 32
 	// maxSharedGroups limits the groups in progress. Further reads use the queue of their connection.
 	maxSharedGroups = 64
-	// isolationDuration is how long reads are not shared after one has found no copy of its shard.
-	// Such a read waits for a timeout, and would delay the other nodes in its group.
-	isolationDuration = time.Second
 )
 
 // receiveLoop receives from many nodes. The small reads of one round form a group, which shares a
@@ -35,8 +30,6 @@ type receiveLoop struct {
 	// groups passes each group to a worker, and has room for all that can be in progress.
 	groups     chan *readGroup
 	groupCount atomic.Int32
-	// isolationEnd is the time since Server.start until which reads are not shared.
-	isolationEnd atomic.Int64
 }
 
 // readGroup has reads of several connections.
@@ -80,7 +73,7 @@ func (l *receiveLoop) run(ctx context.Context) {
 // node, which only the workers of that connection may do.
 func (l *receiveLoop) add(s *session, requestID uint64, request *pb.ReadRequest) bool {
 	cost := getCost(request)
-	if s.sharedCost.Load()+cost > s.reads.groupCost.Load() || s.conn.GetBacklogBytes() > 0 {
+	if s.sharedCost.Load()+cost > maxGroupCost || s.conn.GetBacklogBytes() > 0 {
 		return false
 	}
 	if l.open == nil {
@@ -105,7 +98,7 @@ func (l *receiveLoop) canOpenGroup() bool {
 		backend.PrefersSeparateReads() {
 		return false
 	}
-	return l.groupCount.Load() < maxSharedGroups && time.Since(l.server.start) >= time.Duration(l.isolationEnd.Load())
+	return l.groupCount.Load() < maxSharedGroups
 }
 
 func (l *receiveLoop) dispatch() {
@@ -117,25 +110,14 @@ func (l *receiveLoop) dispatch() {
 
 func (l *receiveLoop) serveGroup(ctx context.Context, group *readGroup) {
 	results := l.server.readGroup(ctx, group.requests)
-	var cost, byteCount int64
-	unavailableCount := 0
 	for index, result := range results {
 		s := group.sessions[index]
-		byteCount += s.writeResult(group.requestIDs[index], group.requests[index], result)
-		cost += getCost(group.requests[index])
+		s.writeResult(group.requestIDs[index], group.requests[index], result)
+		s.sharedCost.Add(-getCost(group.requests[index]))
 		// The reads of one connection are consecutive.
 		if index == len(results)-1 || group.sessions[index+1] != s {
 			s.conn.Flush()
-			s.reads.observeReplies(cost, byteCount)
-			s.sharedCost.Add(-cost)
-			cost, byteCount = 0, 0
 		}
-		if result.Error.GetCode() == uint32(txn.CodeUnavailable) {
-			unavailableCount++
-		}
-	}
-	if unavailableCount > 0 && unavailableCount < len(results) {
-		l.isolationEnd.Store(int64(time.Since(l.server.start) + isolationDuration))
 	}
 	clear(group.requests)
 	clear(group.sessions)

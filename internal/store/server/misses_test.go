@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -23,8 +24,9 @@ type slowDiskBackend struct {
 func (slowDiskBackend) Watch(_ context.Context, emit func(*pb.View)) {
 	emit(&pb.View{State: &pb.State{}})
 }
-func (slowDiskBackend) CheckReady() error { return nil }
-func (slowDiskBackend) Now() int64        { return 1 }
+func (slowDiskBackend) MeasureQueues() flow.Delays { return flow.Delays{} }
+func (slowDiskBackend) CheckReady() error          { return nil }
+func (slowDiskBackend) Now() int64                 { return 1 }
 
 func (b slowDiskBackend) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {

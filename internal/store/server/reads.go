@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -21,12 +20,11 @@ const (
 	maxQueuedReads = 16384
 	// maxSessionMisses limits the reads of one connection that wait for the disk apart from their group.
 	maxSessionMisses = 512
-	// The cost of a read is its size limit in units of txn.MaxValueBytes. One backend call takes
-	// reads up to the cost at which the previous call would have returned targetGroupBytes.
-	targetGroupBytes = 4 << 20
-	initialGroupCost = 64
-	maxGroupCost     = 1024
-	scanCost         = txn.MaxScanBytes / txn.MaxValueBytes
+	// One backend call takes reads up to maxGroupCost. A read costs its number of keys, but at least minReadCost,
+	// so that the replies of a group have at most 4 MiB.
+	maxGroupCost = 1024
+	minReadCost  = maxGroupCost * lane.MaxSmallBytes / (4 << 20)
+	scanCost     = 16
 	// typicalKeyCount is the capacity reserved for the keys of a request.
 	typicalKeyCount = 20
 	// flushBytes is the size of buffered replies at which a worker waits for the peer.
@@ -37,8 +35,7 @@ var errRestoring = txn.ErrUnavailable.Withf("the cluster is being restored from 
 
 // readQueue groups the reads of one connection, so that they share a freshness barrier and a write.
 type readQueue struct {
-	session   *session
-	groupCost atomic.Int64
+	session *session
 
 	mutex                  sync.Mutex
 	available              sync.Cond
@@ -91,15 +88,18 @@ func validateRead(request *pb.ReadRequest) error {
 
 func (q *readQueue) initialize(session *session) {
 	q.session, q.available.L = session, &q.mutex
-	q.groupCost.Store(initialGroupCost)
 }
 
 func getCost(request *pb.ReadRequest) int64 {
-	cost := int64(1 + len(request.Keys) + len(request.OutcomeIds))
+	if request.MaxBytes == 0 || len(request.OutcomeIds) > 0 {
+		// The backend may produce megabytes for it.
+		return maxGroupCost
+	}
+	cost := int64(1 + len(request.Keys))
 	if request.Scan != nil {
 		cost += scanCost
 	}
-	return cost
+	return max(cost, minReadCost)
 }
 
 func (q *readQueue) add(requestID uint64, request *pb.ReadRequest) error {
@@ -143,7 +143,7 @@ func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb
 		q.idleCount--
 	}
 	count := 0
-	for budget := q.groupCost.Load(); !q.isClosed && count < len(q.requests) && budget > 0; count++ {
+	for budget := int64(maxGroupCost); !q.isClosed && count < len(q.requests) && budget > 0; count++ {
 		budget -= getCost(q.requests[count])
 	}
 	requests, requestIDs = append(requests, q.requests[:count]...), append(requestIDs, q.requestIDs[:count]...)
@@ -152,11 +152,6 @@ func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb
 		q.available.Signal()
 	}
 	return requests, requestIDs
-}
-
-// observeReplies adapts groupCost to the size of the replies to reads of the given cost.
-func (q *readQueue) observeReplies(cost, byteCount int64) {
-	q.groupCost.Store(min(1+cost*targetGroupBytes/(byteCount+1), maxGroupCost))
 }
 
 // readGroup is read, but answers store.ErrCacheMiss for a read that would make the others wait for the disk. The
@@ -202,11 +197,9 @@ func (q *readQueue) serveReads() {
 			return
 		}
 		results := server.readGroup(conn.Context(), requests)
-		var bufferedBytes, totalBytes, totalCost int64
+		var bufferedBytes int64
 		for index, result := range results {
-			size := q.session.writeResult(requestIDs[index], requests[index], result)
-			totalBytes, totalCost = totalBytes+size, totalCost+getCost(requests[index])
-			bufferedBytes += size
+			bufferedBytes += q.session.writeResult(requestIDs[index], requests[index], result)
 			if bufferedBytes >= flushBytes || index == len(results)-1 {
 				conn.Flush()
 				bufferedBytes = 0
@@ -215,7 +208,6 @@ func (q *readQueue) serveReads() {
 				}
 			}
 		}
-		q.observeReplies(totalCost, totalBytes)
 		clear(requests)
 	}
 }

@@ -179,6 +179,12 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		if part.isDone {
 			continue
 		}
+		if part.request.IsMemoryOnly && e.table.isBehind[part.shard] {
+			// The other reads of its group would wait with it.
+			part.result = store.NewFailedResult(store.ErrCacheMiss)
+			e.finishPart(part)
+			continue
+		}
 		if part.triedCopies != 0 {
 			hedgedReads.Inc()
 		}

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -46,4 +48,25 @@ func TestHedgesOfBusyCopiesAreAShareOfAllParts(t *testing.T) {
 		}
 	}
 	require.InDelta(t, maxSavedHedges+partCount/partsPerHedge, hedgeCount, 1)
+}
+
+func TestSharedReadDoesNotWaitForShardWhoseCopiesAreBehind(t *testing.T) {
+	for _, test := range []struct {
+		lag          time.Duration
+		isMemoryOnly bool
+		expected     *txn.Error
+	}{
+		{lag: 2 * timing.AttemptTimeout, isMemoryOnly: true, expected: store.ErrCacheMiss},
+		{lag: 2 * timing.AttemptTimeout, expected: engine.ErrCorrupt},
+		{lag: timing.AttemptTimeout / 2, isMemoryOnly: true, expected: engine.ErrCorrupt},
+	} {
+		table, assignment := newTestTable()
+		assignment.Placement.Members, table.Local.Lag = []string{table.Local.Name}, test.lag.Microseconds()
+		table.Topology.Shards = []*clusterpb.Shard{assignment}
+		delete(table.Peers, table.Local.Name)
+		part := &readPart{request: &pb.ReadRequest{IsMemoryOnly: test.isMemoryOnly}}
+		router := &Router{config: Config{Shards: damagedShards{}}}
+		router.executeParts(t.Context(), newRoutingTable(table.View, nil), []*readPart{part})
+		require.ErrorIs(t, wire.DecodeError(part.result.Error), test.expected, "%+v", test)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // MaxReadLag is the lag, beyond twice that of the best copy, at which reads avoid a copy.
@@ -19,6 +20,8 @@ type routingTable struct {
 	shards topology.ExtentSet
 	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
 	copies [][]*membership.Peer
+	// isBehind has the indexes of the shards whose copies all lag by more than a read waits.
+	isBehind map[int]bool
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
 	// isCoalescing reports that some shard is read from a peer whose requests share frames.
@@ -39,9 +42,12 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	if view.Topology == nil {
 		return r
 	}
-	r.isLocal = true
+	r.isLocal, r.isBehind = true, map[int]bool{}
 	missingCount := 0
-	for _, assignment := range view.Topology.Shards {
+	for index, assignment := range view.Topology.Shards {
+		if r.getBestLag(assignment) > timing.AttemptTimeout.Microseconds() {
+			r.isBehind[index] = true
+		}
 		copies := r.orderCopies(assignment)
 		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
@@ -54,6 +60,14 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	return r
 }
 
+func (r *routingTable) getBestLag(assignment *clusterpb.Shard) int64 {
+	bestLag := int64(membership.LagReplaying)
+	for _, report := range r.FindCopies(topology.GetHolders(assignment.Placement), assignment.Extent) {
+		bestLag = min(bestLag, report.Lag)
+	}
+	return bestLag
+}
+
 // orderCopies puts this process first and then the copy in its read group. Copies that are
 // cold, behind or incomplete, or whose process is stopping or slow, go last.
 func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
@@ -61,10 +75,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 		topology.GetHolders(assignment.Placement),
 		func(name string) bool { return !r.IsLive(name) },
 	)
-	bestLag := int64(membership.LagReplaying)
-	for _, report := range r.FindCopies(names, assignment.Extent) {
-		bestLag = min(bestLag, report.Lag)
-	}
+	bestLag := r.getBestLag(assignment)
 	getRank := func(name string) int {
 		switch report := r.Reports[name]; {
 		case topology.FindExtent(report.Extents, assignment.Extent) == nil:
