@@ -20,6 +20,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Wake-ups and run queues with 400 node processes](wake-ups.md)
 - [Congestion collapse, and admission control](congestion.md)
 - [Flow control by queueing delays](flow-control.md)
+- [Fewer controllers and time constants](fewer-controllers.md)
 - [Lanes for large messages](lanes.md)
 - [Compression of entries](compression.md)
 - [Large outcomes in one read](large-outcomes.md)
