@@ -77,8 +77,10 @@ type footprint struct {
 type footprintMemory struct {
 	readRanges [2]txn.Range
 	readHashes [20]uint64
-	writes     [10]write
+	writes     [12]write
 	keyBytes   [320]byte
+	waiters    [4]*Reservation
+	readNodes  [20]hashNode
 }
 
 func (m *footprintMemory) getFootprint() footprint {

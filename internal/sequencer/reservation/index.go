@@ -17,12 +17,28 @@ type hashNode struct {
 }
 
 // hashIndex has chains of nodes, newest first. The zero value is empty.
-type hashIndex [indexSlots]*hashNode
+type hashIndex struct {
+	// used has a bit for each slot that may have a chain. Unlike heads, it stays in the CPU cache.
+	used  [indexSlots / 64]uint64
+	heads [indexSlots]*hashNode
+}
 
-func (x *hashIndex) getChain(hash uint64) *hashNode { return x[hash%indexSlots] }
+func (x *hashIndex) getChain(hash uint64) *hashNode {
+	slot := hash % indexSlots
+	word, bit := &x.used[slot/64], uint64(1)<<(slot%64)
+	if *word&bit == 0 {
+		return nil
+	}
+	if x.heads[slot] == nil {
+		*word &^= bit
+	}
+	return x.heads[slot]
+}
 
 func (x *hashIndex) add(node *hashNode) {
-	node.link = &x[node.hash%indexSlots]
+	slot := node.hash % indexSlots
+	x.used[slot/64] |= 1 << (slot % 64)
+	node.link = &x.heads[slot]
 	node.next, *node.link = *node.link, node
 	if node.next != nil {
 		node.next.link = &node.next

@@ -23,7 +23,7 @@ type readRange struct {
 
 func (x *readIndex) add(r *Reservation) {
 	x.ownerCount++
-	r.readNodes = make([]hashNode, len(r.readHashes))
+	r.readNodes = slices.Grow(r.memory.readNodes[:0], len(r.readHashes))[:len(r.readHashes)]
 	for index, hash := range r.readHashes {
 		r.readNodes[index] = hashNode{hash: hash, owner: r}
 		x.byHash.add(&r.readNodes[index])

@@ -459,7 +459,7 @@ func (t *Table) activate(r *Reservation, now time.Duration) {
 		t.exclusiveReads.add(r)
 	}
 	t.setState(r, stateActive, now+min(timeout, MaxDelay))
-	t.activeCount++
+	t.activeCount, r.waiters = t.activeCount+1, r.memory.waiters[:0]
 	t.activeWrites.add(r)
 	r.linkSignatures(&t.activeSignatures)
 }

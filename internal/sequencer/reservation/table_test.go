@@ -133,8 +133,9 @@ func TestTableIsBoundedAndEmptiesItself(t *testing.T) {
 	finishBatch(&table, MaxDelay)
 	finishBatch(&table, 2*MaxDelay)
 	require.Zero(t, len(table.all)+table.activeCount+table.activeWrites.count+table.size)
-	require.True(t, table.activeSignatures == hashIndex{} && table.inactiveSignatures == hashIndex{} &&
-		table.activeWrites.byHash == hashIndex{}, "an index still has nodes")
+	for _, index := range []*hashIndex{&table.activeSignatures, &table.inactiveSignatures, &table.activeWrites.byHash} {
+		require.True(t, index.heads == hashIndex{}.heads, "an index still has nodes")
+	}
 }
 
 // BenchmarkLoss measures one loss and its retry in an overload, where the limit of active reservations is reached.

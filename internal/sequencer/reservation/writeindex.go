@@ -48,24 +48,33 @@ func (x *writeIndex) remove(r *Reservation) {
 }
 
 func (x *writeIndex) compact() {
-	if len(x.removedSlots) > 0 {
-		for _, slot := range x.removedSlots {
-			x.owners[slot] = nil
-		}
-		isRemoved := func(w sortedWrite) bool { return x.owners[w.slot] == nil }
-		x.sorted, x.recent = slices.DeleteFunc(x.sorted, isRemoved), slices.DeleteFunc(x.recent, isRemoved)
-		x.unsortedSlots = slices.DeleteFunc(x.unsortedSlots, func(slot int32) bool { return x.owners[slot] == nil })
-		x.freeSlots, x.removedSlots = append(x.freeSlots, x.removedSlots...), x.removedSlots[:0]
-	}
-	if len(x.recent) == 0 {
+	if len(x.removedSlots)+len(x.recent) == 0 {
 		return
 	}
-	merged, rest := x.merged[:0], x.sorted
-	for _, w := range x.recent {
-		count := x.countBelow(rest, &orderedKey{w.prefix, x.getKey(w)})
-		merged, rest = append(append(merged, rest[:count]...), w), rest[count:]
+	for _, slot := range x.removedSlots {
+		x.owners[slot] = nil
 	}
-	x.sorted, x.merged, x.recent = append(merged, rest...), x.sorted, x.recent[:0]
+	x.unsortedSlots = slices.DeleteFunc(x.unsortedSlots, func(slot int32) bool { return x.owners[slot] == nil })
+	x.freeSlots, x.removedSlots = append(x.freeSlots, x.removedSlots...), x.removedSlots[:0]
+	merged := x.merged[:0]
+	recent := slices.DeleteFunc(x.recent, func(w sortedWrite) bool { return x.owners[w.slot] == nil })
+	for _, w := range x.sorted {
+		if x.owners[w.slot] == nil {
+			continue
+		}
+		for ; len(recent) > 0 && x.precedes(&recent[0], &w); recent = recent[1:] {
+			merged = append(merged, recent[0])
+		}
+		merged = append(merged, w)
+	}
+	x.sorted, x.merged, x.recent = append(merged, recent...), x.sorted, x.recent[:0]
+}
+
+func (x *writeIndex) precedes(first, second *sortedWrite) bool {
+	if first.prefix != second.prefix {
+		return first.prefix.isBelow(second.prefix)
+	}
+	return bytes.Compare(x.getKey(*first), x.getKey(*second)) < 0
 }
 
 func (x *writeIndex) getKey(w sortedWrite) []byte { return x.owners[w.slot].writes[w.index].key }
