@@ -32,10 +32,11 @@ var busySeconds = metrics.Factory.NewCounter(prometheus.CounterOpts{
 
 // driver runs one machine.Machine. It implements machine.Environment.
 type driver struct {
-	config Config
-	log    Log
-	ctx    context.Context
-	cancel context.CancelFunc
+	config  Config
+	log     Log
+	machine *machine.Machine
+	ctx     context.Context
+	cancel  context.CancelFunc
 	// requests counts the goroutines that are calling log.
 	requests sync.WaitGroup
 	// done is closed when the driver has made its last call to a function of config.
@@ -99,6 +100,7 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 		Handover: handover, Start: start, Boot: boot,
 	}
 	m := machine.New(config, d, view, getTime())
+	d.machine = m
 	timer := time.NewTimer(time.Hour)
 	var events []machine.Event
 	var timerDeadline, nextHotKeyCopy time.Duration
@@ -227,7 +229,7 @@ func (d *driver) ReportPhase(phase machine.Phase, epoch uint64, cause error) {
 func (d *driver) Drain(request *pb.DrainRequest) machine.Stream {
 	return d.startStream(func(s *stream) error {
 		return d.log.Drain(s.ctx, request, func(chunk *pb.Chunk) error {
-			return machine.DeliverChunk(s, chunk, s.deliver)
+			return d.machine.DeliverChunk(s, chunk, s.deliver)
 		})
 	})
 }

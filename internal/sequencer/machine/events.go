@@ -62,14 +62,15 @@ func getBatchBytes(batch *pb.Batch) int {
 }
 
 // DeliverChunk decodes chunk, a message of stream, and passes each resulting event to deliver with
-// its size for flow control. It runs outside the Machine and is safe for concurrent use.
-func DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size int) error) error {
+// its size for flow control. It runs outside the serial stage and is safe for concurrent use, also with Step.
+func (m *Machine) DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(event Event, size int) error) error {
 	if len(chunk.Times) != len(chunk.Entries) {
 		return txn.ErrMalformed.Withf("chunk of partition %d has %d entries and %d times", chunk.Partition,
 			len(chunk.Entries), len(chunk.Times))
 	}
 	for index := 0; index < len(chunk.Entries); {
 		segment := resolver.DecodeSegment(chunk.Entries[index:], chunk.Times[index:])
+		segment.HashPrefixes(m.prefixRules.Load())
 		event := segmentEvent{
 			stream: stream, start: chunk.Start + uint64(index), segment: segment,
 			guard: chunk.Guard, committed: chunk.Committed,

@@ -9,6 +9,7 @@ package machine
 import (
 	"cmp"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/health"
@@ -80,6 +81,8 @@ type Machine struct {
 	// resolver is nil before the claim, during a restore and after a failed replay.
 	resolver *resolver.Resolver
 	queue    queue
+	// prefixRules are those of resolver after the last Step, for DeliverChunk.
+	prefixRules atomic.Pointer[resolver.PrefixRules]
 
 	lease
 	follower
@@ -124,6 +127,9 @@ func (m *Machine) Step(now resolver.Time, events []Event) time.Duration {
 	}
 	if m.phase != phase {
 		m.requestStep()
+	}
+	if m.resolver != nil {
+		m.prefixRules.Store(m.resolver.GetPrefixRules())
 	}
 	return m.deadline
 }

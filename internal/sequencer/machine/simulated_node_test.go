@@ -265,7 +265,7 @@ func (s *session) Drain(request *pb.DrainRequest) machine.Stream {
 			return false
 		}
 		position += uint64(len(chunk.Entries))
-		s.fail(machine.DeliverChunk(stream, chunk, stream.deliver))
+		s.fail(s.machine.DeliverChunk(stream, chunk, stream.deliver))
 		return true
 	})
 }

@@ -89,8 +89,8 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 	}
 	batch, decodeStart := r.resolver.NewBatch(), time.Now()
 	for batch.Len() < r.batchEntries {
-		for segment := resolver.DecodeSegment(r.chunk.Entries[batch.Len():],
-			r.chunk.Times[batch.Len():]); segment.Len() > 0; {
+		segment := resolver.DecodeSegment(r.chunk.Entries[batch.Len():], r.chunk.Times[batch.Len():])
+		for segment.HashPrefixes(r.resolver.GetPrefixRules()); segment.Len() > 0; {
 			batch.Add(segment)
 		}
 	}

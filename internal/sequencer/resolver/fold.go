@@ -24,7 +24,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		}
 		operandIndex++
 	}
-	readHashes, mutationHashes := it.getHashes()
+	readHashes, _ := it.getHashes()
 	r.window.searchSteps = max(r.window.searchSteps, r.limits.SearchSteps/r.limits.BatchEntries)
 	if r.window.findConflict(t, readHashes, outcome.Conflict) {
 		outcome.Status = txn.StatusConflict
@@ -64,7 +64,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	}
 	outcome.Status = txn.StatusCommitted
 	r.write.AddExpiries = append(r.write.AddExpiries, r.addExpiries...)
-	r.window.commit(t, mutationHashes, outcome.AddResults, r.write, &r.addExpiries)
+	r.window.commit(it, outcome.AddResults, r.write, &r.addExpiries)
 	if it.hasExpiry {
 		r.trackDeadlines(t)
 	}

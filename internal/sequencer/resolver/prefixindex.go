@@ -87,13 +87,76 @@ func selectRule(prefix []byte, isWhole bool) prefixRule {
 	return prefixRule{byteCount: len(prefix)}
 }
 
-// prefixChains links the writes of the window whose keys start with stem, by the hash of the prefix that rule
-// selects. It stores no key, so a write costs one cache miss, and so does a range that nobody has written since.
-type prefixChains struct {
+// prefixSelector selects the prefix of rule from the keys that start with stem. It is immutable.
+type prefixSelector struct {
 	rule prefixRule
 	stem []byte
 	// remainder is the part of rule that follows stem.
 	remainder prefixRule
+}
+
+// newPrefixSelector requires that the prefix of rule includes stem.
+func newPrefixSelector(rule prefixRule, stem []byte) prefixSelector {
+	s := prefixSelector{rule: rule, stem: stem, remainder: rule}
+	for _, character := range stem {
+		if s.remainder.count == 0 {
+			s.remainder.byteCount--
+		} else if character == rule.delimiter {
+			s.remainder.count--
+		}
+	}
+	return s
+}
+
+// cutPrefix returns nil if key has no such prefix.
+func (s *prefixSelector) cutPrefix(key []byte) []byte {
+	// Most keys of another family fail without a call.
+	if len(key) < len(s.stem) || (len(s.stem) > 0 && key[0] != s.stem[0]) || !bytes.HasPrefix(key, s.stem) {
+		return nil
+	}
+	return s.remainder.cutPrefix(key, len(s.stem))
+}
+
+// hashPrefix returns 0 only for a nil prefix.
+func hashPrefix(prefix []byte) uint32 {
+	if prefix == nil {
+		return 0
+	}
+	return uint32(hashKey(prefix)) | 1<<31
+}
+
+// PrefixRules says which prefixes a Resolver indexes at some time. It is immutable, and nil has none.
+type PrefixRules struct{ selectors []prefixSelector }
+
+// hashPrefixes sets the prefixHashes of it, unless it has those of p, and returns buffer with them.
+func (p *PrefixRules) hashPrefixes(it *item, buffer []uint32) []uint32 {
+	if it.prefixRules == p {
+		return buffer
+	}
+	start, t := len(buffer), &it.transaction
+	if p != nil {
+		for index := range t.Mutations {
+			buffer = p.appendHashes(buffer, t.Mutations[index].Key)
+		}
+		for _, keyRange := range t.ReadRanges {
+			buffer = p.appendHashes(buffer, keyRange.Start)
+		}
+	}
+	it.prefixRules, it.prefixHashes = p, buffer[start:]
+	return buffer
+}
+
+func (p *PrefixRules) appendHashes(hashes []uint32, key []byte) []uint32 {
+	for index := range p.selectors {
+		hashes = append(hashes, hashPrefix(p.selectors[index].cutPrefix(key)))
+	}
+	return hashes
+}
+
+// prefixChains links the writes of the window by the hash of their prefix. It stores no key, so a write costs one
+// cache miss, and so does a range that nobody has written since.
+type prefixChains struct {
+	prefixSelector
 	// heads has two slots per hash: the position and the number of the newest write.
 	heads table
 	// links has, for the most recent numbers, the distances to the previous write of the chain: of the position in
@@ -106,34 +169,16 @@ type prefixChains struct {
 	lastUse uint64
 }
 
-// setStem makes c index the keys with stem from the position windowEnd. The prefix of rule must include stem.
-func (c *prefixChains) setStem(stem []byte, windowEnd uint64) {
-	c.stem, c.coveredFrom, c.remainder = stem, windowEnd, c.rule
-	for _, character := range stem {
-		if c.remainder.count == 0 {
-			c.remainder.byteCount--
-		} else if character == c.rule.delimiter {
-			c.remainder.count--
-		}
-	}
-}
-
-// cutPrefix returns nil if c does not index key.
-func (c *prefixChains) cutPrefix(key []byte) []byte {
-	// Most keys of another family fail without a call.
-	if len(key) < len(c.stem) || (len(c.stem) > 0 && key[0] != c.stem[0]) || !bytes.HasPrefix(key, c.stem) {
-		return nil
-	}
-	return c.remainder.cutPrefix(key, len(c.stem))
-}
-
-func (c *prefixChains) getHead(prefix []byte) (position, number *uint64) {
-	index := 2 * hashKey(prefix)
+func (c *prefixChains) getHead(prefixHash uint32) (position, number *uint64) {
+	index := 2 * uint64(prefixHash)
 	return c.heads.getSlot(index), c.heads.getSlot(index + 1)
 }
 
-func (c *prefixChains) add(prefix []byte, position uint64) {
-	headPosition, headNumber := c.getHead(prefix)
+func (c *prefixChains) add(prefixHash uint32, position uint64) {
+	if prefixHash == 0 {
+		return
+	}
+	headPosition, headNumber := c.getHead(prefixHash)
 	c.lastNumber++
 	*c.links.getSlot(c.lastNumber) =
 		min(position-*headPosition, math.MaxUint32)<<32 | (c.lastNumber-*headNumber)&math.MaxUint32
@@ -143,7 +188,7 @@ func (c *prefixChains) add(prefix []byte, position uint64) {
 // findWrite returns the position of the last put or delete that matches q, 0 or positionUnknown. Every key of q
 // has prefix, and q.from is at least c.coveredFrom.
 func (c *prefixChains) findWrite(prefix []byte, q *query) (position uint64, stepCount int) {
-	headPosition, headNumber := c.getHead(prefix)
+	headPosition, headNumber := c.getHead(hashPrefix(prefix))
 	for position, number := *headPosition, *headNumber; position >= q.from; stepCount++ {
 		if key := q.log.getRecord(position).getKey(); bytes.Compare(key, q.start) >= 0 && q.isBeforeEnd(key) {
 			return position, stepCount
@@ -168,6 +213,8 @@ func (c *prefixChains) free() {
 type prefixIndex struct {
 	bucketBits int
 	chains     []*prefixChains
+	// rules has the selectors of chains, and is nil without any.
+	rules *PrefixRules
 	// candidate leads the other rules by candidateCount votes, whose prefixes start with candidateStem.
 	candidate      prefixRule
 	candidateStem  []byte
@@ -177,33 +224,37 @@ type prefixIndex struct {
 // add records the write of key at position.
 func (x *prefixIndex) add(key []byte, position uint64) {
 	for _, c := range x.chains {
-		if prefix := c.cutPrefix(key); prefix != nil {
-			c.add(prefix, position)
-		}
+		c.add(hashPrefix(c.cutPrefix(key)), position)
 	}
 }
 
-// appendHeads appends the heads that the writes and the range reads of t use.
-func (x *prefixIndex) appendHeads(heads []*uint64, t *txn.Transaction) []*uint64 {
-	for _, c := range x.chains {
-		var previous []byte
-		appendHead := func(key []byte) {
-			if previous != nil && bytes.HasPrefix(key, previous) {
-				return
-			}
-			if prefix := c.cutPrefix(key); prefix != nil {
-				head, _ := c.getHead(prefix)
-				heads, previous = append(heads, head), prefix
-			}
-		}
-		for _, keyRange := range t.ReadRanges {
-			appendHead(keyRange.Start)
-		}
-		for index := range t.Mutations {
-			appendHead(t.Mutations[index].Key)
+// addMutation is add for the mutation at index of it, whose prefixHashes are those of x.rules.
+func (x *prefixIndex) addMutation(it *item, index int, position uint64) {
+	for chainIndex, c := range x.chains {
+		c.add(it.prefixHashes[index*len(x.chains)+chainIndex], position)
+	}
+}
+
+// loadHeads brings the heads of prefixHashes into the CPU cache, and returns their sum.
+func (x *prefixIndex) loadHeads(prefixHashes []uint32) (sum uint64) {
+	for chainIndex, c := range x.chains {
+		for index := chainIndex; index < len(prefixHashes); index += len(x.chains) {
+			head, _ := c.getHead(prefixHashes[index])
+			sum += *head
 		}
 	}
-	return heads
+	return sum
+}
+
+// updateRules follows each change of x.chains.
+func (x *prefixIndex) updateRules() {
+	x.rules = nil
+	if len(x.chains) > 0 {
+		x.rules = &PrefixRules{}
+	}
+	for _, c := range x.chains {
+		x.rules.selectors = append(x.rules.selectors, c.prefixSelector)
+	}
 }
 
 // observeRange notes a read of keyRange when the window ends at windowEnd. It returns a prefix of every key
@@ -266,26 +317,30 @@ func (x *prefixIndex) addVote(rule prefixRule, shared []byte, windowEnd uint64) 
 	x.candidateCount = 0
 	if index := slices.IndexFunc(x.chains, func(c *prefixChains) bool { return c.rule == rule }); index >= 0 {
 		if c := x.chains[index]; !bytes.HasPrefix(x.candidateStem, c.stem) {
-			c.setStem(getSharedStem(c.stem, x.candidateStem), windowEnd)
+			c.prefixSelector, c.coveredFrom = newPrefixSelector(rule, getSharedStem(c.stem, x.candidateStem)), windowEnd
+			x.updateRules()
 		}
 	} else if len(x.chains) < maxPrefixRules {
-		c := &prefixChains{
-			rule: rule, lastUse: windowEnd,
+		x.chains = append(x.chains, &prefixChains{
+			prefixSelector: newPrefixSelector(rule, x.candidateStem), coveredFrom: windowEnd, lastUse: windowEnd,
 			heads: allocateTable(max(x.bucketBits-prefixBucketShift, 0) + 1), links: allocateTable(x.bucketBits + 1),
-		}
-		c.setStem(x.candidateStem, windowEnd)
-		x.chains = append(x.chains, c)
+		})
+		x.updateRules()
 	}
 }
 
 // truncate discards the chains that no read has used since the position windowStart.
 func (x *prefixIndex) truncate(windowStart uint64) {
+	chainCount := len(x.chains)
 	x.chains = slices.DeleteFunc(x.chains, func(c *prefixChains) bool {
 		if c.lastUse < windowStart {
 			c.free()
 		}
 		return c.lastUse < windowStart
 	})
+	if len(x.chains) < chainCount {
+		x.updateRules()
+	}
 }
 
 func (x *prefixIndex) free() { x.truncate(math.MaxUint64) }

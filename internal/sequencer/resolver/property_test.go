@@ -69,7 +69,10 @@ func (r *propertyRun) prepare() error {
 	b := &pipelinedBatch{Batch: r.holder.NewBatch(), chunk: r.store.GetChunk(0, r.cursor, r.limits.BatchEntries)}
 	for index, entry := range b.chunk.GetEntries() {
 		if !b.IsFull() {
-			addEntry(b.Batch, entry, b.chunk.Times[index])
+			// The rules may change before the batch is resolved. The standby's entries have none.
+			segment := resolver.DecodeSegment([][]byte{entry}, b.chunk.Times[index:])
+			segment.HashPrefixes(r.holder.GetPrefixRules())
+			b.Add(segment)
 		}
 	}
 	r.cursor += uint64(b.Len())

@@ -50,8 +50,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		if !r.readAddResults(&it.transaction, detail) {
 			return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", it.transaction.ID)
 		}
-		_, mutationHashes := it.getHashes()
-		r.window.commit(&it.transaction, mutationHashes, r.outcome.AddResults, write, &addExpiries)
+		r.window.commit(it, r.outcome.AddResults, write, &addExpiries)
 	}
 	if results.Failed() || results.Len() > 0 || r.window.version != write.LastVersion {
 		return txn.ErrMalformed.Withf("results of batch %d do not match %d entries and last version %d",

@@ -119,7 +119,6 @@ type Resolver struct {
 	// loadSink keeps the compiler from removing loads that only warm the CPU cache.
 	loadSink      uint64
 	attempts      []*reservation.Attempt
-	prefixHeads   []*uint64
 	operandHashes []uint64
 }
 
@@ -164,6 +163,9 @@ func (r *Resolver) GetSequence() uint64 { return r.sequence }
 
 // GetWindowBytes returns the size of the writes in the conflict window.
 func (r *Resolver) GetWindowBytes() uint64 { return r.window.end - r.window.start }
+
+// GetPrefixRules returns the argument for Segment.HashPrefixes.
+func (r *Resolver) GetPrefixRules() *PrefixRules { return r.window.prefixes.rules }
 
 // NewBatch returns an empty batch, which must be passed to Prepare.
 func (r *Resolver) NewBatch() *Batch {
@@ -279,13 +281,12 @@ func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 			sum += *heads.getSlot(hash)
 		}
 	}
-	r.prefixHeads, r.attempts = r.prefixHeads[:0], r.attempts[:0]
+	r.attempts = r.attempts[:0]
 	for _, it := range items {
-		r.prefixHeads = r.window.prefixes.appendHeads(r.prefixHeads, &it.transaction)
+		if it.prefixRules == r.window.prefixes.rules {
+			sum += r.window.prefixes.loadHeads(it.prefixHashes)
+		}
 		r.attempts = append(r.attempts, &it.attempt)
-	}
-	for _, head := range r.prefixHeads {
-		sum += *head
 	}
 	r.loadSink += sum + r.reservations.LoadSignatures(r.attempts)
 }

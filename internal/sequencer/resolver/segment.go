@@ -23,8 +23,11 @@ const (
 // item is one decoded queue entry.
 type item struct {
 	// hashes has the hashKey of each read key and then of each mutation.
-	hashes  []uint64
-	attempt reservation.Attempt
+	hashes []uint64
+	// prefixHashes has, for each mutation and then each read range, the hashPrefix of each of prefixRules.
+	prefixHashes []uint32
+	prefixRules  *PrefixRules
+	attempt      reservation.Attempt
 	// entry is nil if its header is malformed.
 	entry       txn.Entry
 	enqueueTime int64
@@ -63,10 +66,11 @@ func isOverdue(enqueueTime, clusterTime int64) bool {
 // Segment is consecutive queue entries in decoded form. Decoding needs no Resolver, so it runs
 // outside the serial stage.
 type Segment struct {
-	decoder txn.Decoder
-	items   []item
-	hashes  []uint64
-	size    int
+	decoder      txn.Decoder
+	items        []item
+	hashes       []uint64
+	prefixHashes []uint32
+	size         int
 	// takenCount is the number of items that batches have taken.
 	takenCount int
 	pool       *sync.Pool
@@ -100,6 +104,13 @@ func DecodeSegment(entries [][]byte, enqueueTimes []int64) *Segment {
 	return s
 }
 
+// HashPrefixes saves the serial stage that work, unless rules, a result of GetPrefixRules, is outdated by then.
+func (s *Segment) HashPrefixes(rules *PrefixRules) {
+	for index := range s.items {
+		s.prefixHashes = rules.hashPrefixes(&s.items[index], s.prefixHashes)
+	}
+}
+
 // Len returns the number of entries that no batch has taken.
 func (s *Segment) Len() int { return len(s.items) - s.takenCount }
 
@@ -113,7 +124,7 @@ func (s *Segment) release() {
 	// Clearing drops the references to the entries, which share the memory of whole frames.
 	clear(s.items)
 	s.decoder.Reset()
-	s.items, s.hashes, s.size, s.takenCount = s.items[:0], s.hashes[:0], 0, 0
+	s.items, s.hashes, s.prefixHashes, s.size, s.takenCount = s.items[:0], s.hashes[:0], s.prefixHashes[:0], 0, 0
 	s.pool.Put(s)
 }
 

@@ -142,7 +142,7 @@ func (r *serialRun) drainEntries() error {
 	}
 	r.position, r.entryCount = r.position+uint64(len(*arrivals)), r.entryCount+len(*arrivals)
 	*arrivals = (*arrivals)[:0]
-	return machine.DeliverChunk(r, chunk, func(event machine.Event, _ int) error {
+	return r.machine.DeliverChunk(r, chunk, func(event machine.Event, _ int) error {
 		r.events = append(r.events, event)
 		return nil
 	})

@@ -25,6 +25,8 @@ type window struct {
 	// points and prefixes index the puts and deletes for range reads.
 	points   rangeIndex
 	prefixes prefixIndex
+	// prefixHashes is the buffer of commit.
+	prefixHashes []uint32
 	// ends has, for each version from floor to version, the position after its last write.
 	ends table
 	// winners has the transaction ID of each of those versions, in two slots.
@@ -62,12 +64,11 @@ func (w *window) getPositionAfter(version uint64) uint64 {
 	return *w.ends.getSlot(min(version, w.version))
 }
 
-// commit gives t the next version and appends its writes. hashes has the hashKey of each mutation,
-// and addResults the result of each add. write is the batch of t.
-func (w *window) commit(
-	t *txn.Transaction, hashes []uint64, addResults []txn.AddResult, write *pb.Batch, addExpiries *store.AddExpiries,
-) {
-	version := w.version + 1
+// commit gives the transaction of it the next version and appends its writes. addResults has the result of each
+// add, and write is its batch.
+func (w *window) commit(it *item, addResults []txn.AddResult, write *pb.Batch, addExpiries *store.AddExpiries) {
+	t, hashes, version := &it.transaction, it.attempt.MutationHashes, w.version+1
+	w.prefixHashes = w.prefixes.rules.hashPrefixes(it, w.prefixHashes[:0])
 	var buffer [maxSummaryBytes]byte
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
@@ -77,7 +78,8 @@ func (w *window) commit(
 			expireTime = addExpiries.TakeExpireTime(version, index)
 		}
 		if position := w.appendMutation(mutation, hashes[index], summary, version, expireTime); position != 0 {
-			w.indexPoint(mutation.Key, position)
+			w.points.add(&w.recordLog, position)
+			w.prefixes.addMutation(it, index, position)
 		}
 	}
 	if key := t.IdempotencyKey; len(key) > 0 {
