@@ -59,7 +59,20 @@ incomplete shard (`TestReplayedRowsAreNoEvidenceOfCompleteCopy`).
 | Refuse a replay from a later start | Not built. Complete copies would stay unavailable for good. |
 | **A file beside the rows with the lowest version above which a replay wrote** | Chosen. Only rows up to that version count as old. The previous release ignores the file. |
 
-One case is left to the digests: a replay that is interrupted, and then repeated from a later start, can leave a row at an older value.
+## An interrupted replay
+
+A replay in log order takes a row back to an older value until it reaches the row's last write. If the longest log is lost in
+between, the next replay starts after that write, and the row stays stale. One lost disk interrupts all members alike.
+`TestInterruptedReplayLeavesNoStaleRow` saw such a row in 4 of 4 runs, and in two the shard then stayed unavailable.
+
+| Option | Verdict |
+|---|---|
+| Record an incomplete replay, and refuse a later start | Not built. No wrong answer, but the replay would have destroyed the only copies. |
+| Start where every replica has the log | Not built. It needs the record too, for a replica that is down, and gives up batches that a stale member needs. |
+| Skip a write if the row has a higher version | Not built. An absent key has no version, so a deleted row would return. |
+| **Reduce the log to the last writes of a key range, and apply those atomically** | Chosen. It stores and reports nothing. |
+
+The cost is one more pass over the log for each 16 to 32 MiB of distinct rows that it has for the shards, or less on a store with under 1 GiB.
 
 ## Comparisons under load
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // waitForEach waits until check returns nil for every running process.
@@ -226,21 +228,67 @@ func TestIncompleteRowsAreNotRecovered(t *testing.T) {
 func TestReplayedRowsAreNoEvidenceOfCompleteCopy(t *testing.T) {
 	t.Parallel()
 	c, w := startWithTruncatedLog(t)
-	retaining := c.processes[2]
-	c.stop(retaining)
-	retaining.config.minLogAge = time.Hour
-	c.start(retaining)
-	w.applyUntil(retaining.CheckReady)
-	sequence := w.Apply(w.NewWinner(storetest.Put("only-in-the-longest-log", "1"))).Sequence
-	w.applyUntil(func() error {
-		return errors.Join(checkTruncated(c.processes[0], sequence), checkTruncated(c.processes[1], sequence))
-	})
+	retaining := c.retainLog(w)
+	w.truncateOtherLogs(w.Apply(w.NewWinner(storetest.Put("only-in-the-longest-log", "1"))).Sequence)
 	c.restartAll(c.removeStorage)
 	c.requireFirstShardUnserved()
 	c.waitForEach(func(process *testProcess) error { return process.Checkpoint(c.newContext()) })
 	retaining.config.FS = vfs.NewMem()
 	c.restartAll(func(*testProcess) {})
 	c.requireFirstShardUnserved()
+}
+
+// Only store-3 has the batch with the first value of a key. It loses its disk as soon as another member has that value
+// again, or has recovered the shard. The next replay starts after the batch with the second value.
+func TestInterruptedReplayLeavesNoStaleRow(t *testing.T) {
+	t.Parallel()
+	const key = "a~stale"
+	c, w := startWithTruncatedLog(t)
+	retaining := c.retainLog(w)
+	w.Apply(w.NewWinner(storetest.Put(key, "first")))
+	// These batches exceed one group of the replay.
+	for index := range 40 {
+		w.Apply(w.NewWinner(storetest.Put(fmt.Sprint("b~", index%2), strings.Repeat("v", txn.MaxValueBytes))))
+	}
+	w.truncateOtherLogs(w.Apply(w.NewWinner(storetest.Put(key, "second"))).Sequence)
+	first := c.getTopology().Shards[0].Extent
+	c.checkpointExtents()
+	c.restartAll(func(process *testProcess) { c.stopServingFirstShard(process, false) })
+	for isDue, ctx := false, c.newContext(); !isDue; time.Sleep(100 * time.Microsecond) {
+		require.NoError(t, ctx.Err())
+		for _, process := range c.processes[:2] {
+			data := process.shards.GetStore()
+			page, err := data.GetEngine().ReadRowPage(txn.Range{Start: []byte(key)}, 1)
+			require.NoError(t, err)
+			if string(page.Rows[0].Value) == "first" {
+				t.Errorf("%s has a stale row, which an interruption would keep", process.name)
+			}
+			isDue = isDue || t.Failed() || topology.FindExtent(data.GetExtents(), first) != nil
+		}
+	}
+	c.stop(retaining)
+	retaining.config.FS = vfs.NewMem()
+	c.start(retaining)
+	w.applyUntilSettled(1)
+	w.checkAll()
+}
+
+// retainLog restarts store-3 so that it does not truncate its log, and returns it.
+func (c *testCluster) retainLog(w *workload) *testProcess {
+	retaining := c.processes[2]
+	c.stop(retaining)
+	retaining.config.minLogAge = time.Hour
+	c.start(retaining)
+	w.applyUntil(retaining.CheckReady)
+	return retaining
+}
+
+// truncateOtherLogs applies batches until only store-3 has the batch with sequence.
+func (w *workload) truncateOtherLogs(sequence uint64) {
+	processes := w.cluster.processes
+	w.applyUntil(func() error {
+		return errors.Join(checkTruncated(processes[0], sequence), checkTruncated(processes[1], sequence))
+	})
 }
 
 func (c *testCluster) removeStorage(process *testProcess) {
