@@ -92,5 +92,9 @@ The first guess, from a dump of the goroutines, was that the scans were slow. A 
 The snapshot is that of an export, so it holds no memory during a long scan. A member that no longer has the chosen
 snapshot reports a later one, and the others follow. Nobody scans before all have the same.
 
+At a load average of 200 the test then still timed out once, because each member began again whenever another missed its
+liveness timeout. Now only a change of the shards or a source does that. The checkpoints that a large log forces pause
+meanwhile: they can shorten no log, and each one passes the snapshots that a member may have to pin.
+
 The first member to serve the shard at first withdrew its digest. A slower member with the same rows then missed the agreement and imported
 the shard. Now the digest stays until no other member compares.

@@ -312,7 +312,6 @@ func (c *testCluster) requireFirstShardUnserved() {
 		seen := map[**clusterpb.ReplayReport]bool{}
 		c.waitUntil(func() error {
 			require.Nil(c.t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
-			// The replay starts again if a member misses its liveness timeout.
 			if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 && replays[0].Digest != nil {
 				seen[&replays[0]] = true
 			}

@@ -120,13 +120,24 @@ func (d *Store) replayAndCompare(
 	endTime := time.Now().Add(d.config.SourceTimeout)
 	for isLast := false; !isLast && wakeup.Sleep(d.ctx, membership.TickInterval); {
 		// A member that has begun to serve a shard still reports its digest, so one more pass can save an import.
-		isLast = !slices.EqualFunc(shards, d.findUnservedShards(), (*clusterpb.Shard).EqualVT) ||
+		isLast = d.isRecoveryObsolete(shards) ||
 			(time.Now().After(endTime) && (cluster.GetTopology() != layout || d.isCopyBlocking(nil)))
 		if agreed, err = d.compareRows(comparisons); len(agreed) > 0 || err != nil {
 			return agreed, err
 		}
 	}
 	return nil, nil
+}
+
+// isRecoveryObsolete reports whether one of shards has changed or has a source, or whether another one is unserved. A
+// member that is silent for a while is no reason to repeat the replay and the digests.
+func (d *Store) isRecoveryObsolete(shards []*clusterpb.Shard) bool {
+	return slices.ContainsFunc(shards, func(shard *clusterpb.Shard) bool {
+		return !slices.ContainsFunc(d.config.Cluster.GetTopology().Shards, shard.EqualVT) ||
+			len(d.config.findSources(shard.Extent)) > 0
+	}) || slices.ContainsFunc(d.findUnservedShards(), func(shard *clusterpb.Shard) bool {
+		return !slices.ContainsFunc(shards, shard.EqualVT)
+	})
 }
 
 // isComparedElsewhere reports whether another process compares one of extents and does not serve it.

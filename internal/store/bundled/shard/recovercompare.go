@@ -58,9 +58,9 @@ func (d *Store) compareRows(comparisons []comparison) (agreed topology.ExtentSet
 	return agreed, nil
 }
 
-// findOtherReplays returns what the other members report of the shard.
+// findOtherReplays returns what the other members last reported of the shard. A digest stays true if its sender fails.
 func (c *comparison) findOtherReplays() (replays []*clusterpb.ReplayReport) {
-	reports := c.config.Cluster.GetView().Reports
+	reports := c.config.Cluster.GetView().LastReports
 	for _, member := range c.shard.Placement.Members {
 		for _, replay := range reports[member].GetReplays() {
 			if member != c.config.Name && replay.Extent.EqualVT(c.shard.Extent) {

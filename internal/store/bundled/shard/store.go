@@ -224,6 +224,8 @@ func (d *Store) forceCheckpoints() error {
 			isLogLarge = isLogLarge ||
 				(report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
 		}
+		// While a shard is unserved, a checkpoint shortens no log, and it passes snapshots that the members must pin.
+		isLogLarge = isLogLarge && d.replays.Load() == nil
 		if isAwaited || (durableSequence < appliedSequence && (isLogLarge || d.config.isSpaceLow())) {
 			lastTime = time.Now()
 			if err := d.makeCheckpoint(); err != nil {
