@@ -13,13 +13,9 @@ import (
 // flight. The excess of a flood then waits here, where smaller entries pass it, and not on the links and in
 // the log, where nothing does. See journal/lanes.md.
 
-const (
-	// toleratedLogDelay is the time to commit a block up to which the window does not shrink.
-	toleratedLogDelay = 20 * time.Millisecond
-	// Bulk entries may always be minBulkPercent of the bytes in blocks. An overload of mixed entries, which the
-	// nodes limit, would otherwise starve them.
-	minBulkPercent = 60
-)
+// Bulk entries may always be minBulkPercent of the bytes in blocks. An overload of mixed entries, which the
+// nodes limit, would otherwise starve them.
+const minBulkPercent = 60
 
 var errBulkTimeout = txn.ErrOverloaded.Withf(
 	"log had no capacity for an entry of more than %d bytes within %s; the request was not enqueued",
@@ -59,7 +55,8 @@ func (e *Enqueuer) releaseBulkEntries() {
 	for q := &e.bulk; len(q.waiting) > 0; {
 		byteCount := len(q.waiting[0].entry)
 		minBytes := (e.pendingBytes + byteCount) * minBulkPercent / 100
-		fragment, isReserved := q.window.TryReserve(byteCount, minBytes, toleratedLogDelay)
+		// The window does not shrink while a block commits as fast as on an idle log.
+		fragment, isReserved := q.window.TryReserve(byteCount, minBytes, timing.MinResponseTimeout)
 		if !isReserved {
 			return
 		}

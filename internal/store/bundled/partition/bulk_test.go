@@ -104,7 +104,7 @@ func TestBulkWindowHoldsTheToleratedDelayOfAFlood(t *testing.T) {
 		for log := newSharedLog(e); time.Since(start) < 5*time.Second; {
 			log.commitOldestRecord()
 		}
-		require.Less(t, longest, 2*toleratedLogDelay)
+		require.Less(t, longest, 2*timing.MinResponseTimeout)
 	})
 }
 
@@ -130,7 +130,7 @@ func TestBulkWindowsOfThreeStoresLimitTheDelayOfAFlood(t *testing.T) {
 		commitFor(2*time.Second, 0)
 		longest = 0
 		commitFor(3*time.Second, 0)
-		require.Less(t, longest, 5*toleratedLogDelay/2)
+		require.Less(t, longest, 5*timing.MinResponseTimeout/2)
 	})
 }
 

@@ -5,13 +5,10 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
-const (
-	latencyWindow = 500 * time.Millisecond
-	// maxLatencySample keeps one pause from dominating a window, but tells a slow process from busy ones.
-	maxLatencySample = 400 * time.Millisecond
-)
+const latencyWindow = 500 * time.Millisecond
 
 // latencyMeter measures the mean duration of the reads in each window.
 type latencyMeter struct {
@@ -22,7 +19,8 @@ type latencyMeter struct {
 }
 
 func (m *latencyMeter) addSince(start time.Time) {
-	m.microseconds.Add(min(time.Since(start), maxLatencySample).Microseconds())
+	// The limit keeps one pause from dominating a window, but tells a slow process from busy ones.
+	m.microseconds.Add(min(time.Since(start), timing.StallTimeout).Microseconds())
 	m.count.Add(1)
 }
 
