@@ -37,7 +37,7 @@ type Config struct {
 	// Insecure has no effect, because a node does not listen.
 	Insecure bool
 
-	// AdmissionTimeout is how long the first read of a transaction waits in an overloaded cluster
+	// AdmissionTimeout is how long a transaction waits in an overloaded cluster
 	// before it fails with [ErrOverloaded]. The default and maximum is 2 s. With a shorter one, callers
 	// should back off before they retry.
 	AdmissionTimeout time.Duration

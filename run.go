@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -103,10 +104,15 @@ func (db *DB) RunTransaction(
 	if err := db.checkOpen(); err != nil {
 		return nil, err
 	}
+	reservation, err := db.reserveAdmission(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
 	var firstLossTime time.Time
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
-		tx.isRetry, tx.request.IdempotencyTTL = attempt > 1, settings.idempotencyTTL
+		tx.isRetry, tx.reservation, tx.request.IdempotencyTTL = attempt > 1, reservation, settings.idempotencyTTL
 		outcome, err := tx.runAttempt(ctx, function)
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
 		if outcome != nil {
@@ -128,6 +134,15 @@ func (db *DB) RunTransaction(
 			return outcome, fmt.Errorf("%w after %w", ctx.Err(), err)
 		}
 	}
+}
+
+// reserveAdmission waits for admission before the transaction has a deep stack and buffers, because an overload
+// has thousands of waiters. The result is nil if there was no wait.
+func (db *DB) reserveAdmission(ctx context.Context) (*flow.Reservation, error) {
+	if db.node == nil {
+		return nil, nil
+	}
+	return db.node.ReserveAdmission(ctx)
 }
 
 // getBackoff returns the random delay whose bound has doubled doublingCount times.
@@ -188,7 +203,7 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 	}
 	request.ID = tx.ID()
 	tx.compactReadKeys()
-	outcome, err := tx.db.sendCommit(ctx, request)
+	outcome, err := tx.db.sendCommit(tx.markContext(ctx), request)
 	if err == nil || !errors.Is(err, ErrOutcomeUnknown) {
 		return outcome, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/overlay"
 )
 
@@ -34,6 +35,8 @@ type Txn struct {
 	writes                 *overlay.Index
 	isIdempotencyKeyUnread bool
 	isRetry                bool
+	// reservation is nil unless the transaction has waited for admission.
+	reservation *flow.Reservation
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.
 	mayBeInUse bool
 	// activeReadCount is above 0 at the end of the transaction function only if that left a goroutine reading.

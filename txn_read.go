@@ -95,10 +95,11 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	return slices.Clip(response.Entries[:len(keys)]), nil
 }
 
-// markContext keeps a retry from waiting for admission, while the sequencer reserves its keys.
+// markContext keeps the first request from waiting for admission if the transaction has already waited, or if it is
+// a retry, whose keys the sequencer reserves.
 func (tx *Txn) markContext(ctx context.Context) context.Context {
-	if tx.isRetry {
-		return node.MarkContinuation(ctx)
+	if !tx.request.HasReadVersion && (tx.isRetry || tx.reservation != nil) {
+		return node.MarkReserved(ctx, tx.reservation)
 	}
 	return ctx
 }

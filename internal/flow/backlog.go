@@ -2,12 +2,23 @@ package flow
 
 import (
 	"container/list"
+	"math"
 	"time"
 )
 
 // maxOverloadWait is the wait after which a request is not admitted in an overload. The backlog keeps the cluster
 // saturated for that long after the overload has ended.
 const maxOverloadWait = 500 * time.Millisecond
+
+const (
+	// In a surge, arrivals exceed surgeFactor times the recent and the usual rate of admissions. An excess of
+	// minSurgeCount is no longer random.
+	surgeFactor   = 1.5
+	minSurgeCount = 32
+	// A recent rate is a mean over recentSpan, and a usual rate over usualSpan.
+	recentSpan = 4 * Interval
+	usualSpan  = 100 * recentSpan
+)
 
 // waiter is a request that waits for a window.
 type waiter struct {
@@ -20,13 +31,45 @@ type waiter struct {
 	done      chan struct{}
 }
 
-// backlog is the state machine that orders the waiters of a window. They are admitted in arrival order for as long
-// as that refuses none, so a stall or a burst is waited out. From the first refusal until the backlog is empty, the
-// newest go first, so that those admitted are fast.
+// backlog is the state machine that orders the waiters of a window. They are admitted in arrival order, which waits
+// out a stall or a loss of capacity with the fewest refusals. The newest go first, so that those admitted are fast,
+// in a surge of arrivals and from the first refusal until the backlog is empty.
 type backlog struct {
 	// waiters is in arrival order. Each one is a blocked call, and stays for at most the timeout.
 	waiters      list.List
 	isOverloaded bool
+	isSurging    bool
+	// excessCount is the cumulative sum of the arrivals above the rate of a surge.
+	excessCount float64
+	// The counts are of the requests that begin a transaction, since lastUpdate. The rates are per second.
+	arrivalCount, admissionCount      int
+	admissionRate, usualAdmissionRate float64
+	lastUpdate                        time.Duration
+}
+
+// observeArrival records a request that begins a transaction. isAdmitted says that it does not wait.
+func (b *backlog) observeArrival(now time.Duration, isAdmitted bool) {
+	b.updateRates(now)
+	if b.arrivalCount++; isAdmitted {
+		b.admissionCount++
+	}
+}
+
+func (b *backlog) updateRates(now time.Duration) {
+	elapsed := now - b.lastUpdate
+	if elapsed < Interval {
+		return
+	}
+	update := func(rate *float64, count int, span time.Duration) {
+		*rate -= (float64(count)/elapsed.Seconds() - *rate) * math.Expm1(-float64(elapsed)/float64(span))
+	}
+	update(&b.admissionRate, b.admissionCount, recentSpan)
+	update(&b.usualAdmissionRate, b.admissionCount, min(usualSpan, now))
+	rate := max(b.admissionRate, b.usualAdmissionRate)
+	surgeCount := minSurgeCount + rate*Interval.Seconds()
+	b.excessCount = min(max(b.excessCount+float64(b.arrivalCount)-surgeFactor*rate*elapsed.Seconds(), 0), 2*surgeCount)
+	b.isSurging = b.excessCount > surgeCount
+	b.arrivalCount, b.admissionCount, b.lastUpdate = 0, 0, now
 }
 
 func (b *backlog) add(added *waiter) { added.element = b.waiters.PushBack(added) }
@@ -42,12 +85,15 @@ func (b *backlog) takeAdmitted(now time.Duration, w *window) *waiter {
 	if b.waiters.Len() == 0 || !w.hasCapacity() {
 		return nil
 	}
+	b.updateRates(now)
 	next := b.waiters.Front().Value.(*waiter)
-	if b.isOverloaded {
-		if next = b.waiters.Back().Value.(*waiter); now-next.arrival > maxOverloadWait {
-			return nil
-		}
+	if b.isOverloaded || b.isSurging {
+		next = b.waiters.Back().Value.(*waiter)
 	}
+	if b.isOverloaded && now-next.arrival > maxOverloadWait {
+		return nil
+	}
+	b.admissionCount++
 	next.sentBytes = w.addCharge(next.chargedBytes)
 	return b.remove(next)
 }

@@ -35,6 +35,8 @@ const (
 	StoreCPU
 	// NodeCPU is the sum of a request's scheduling delays in the node's process.
 	NodeCPU
+	// Link is the wait of frames on the node's connection to its store, in both directions.
+	Link
 	// Unreported is any other queue, which shows only in answers that approach the timeout of a call.
 	Unreported
 	resourceCount
@@ -55,8 +57,10 @@ var resources = [resourceCount]struct {
 	Tables:     {"tables", 40 * time.Millisecond},
 	ClusterCPU: {"cluster_cpu", 25 * time.Millisecond},
 	// The load of a single busy store is mostly not that of its own nodes, and they can leave it.
-	StoreCPU:   {"store_cpu", 100 * time.Millisecond},
-	NodeCPU:    {"node_cpu", 15 * time.Millisecond},
+	StoreCPU: {"store_cpu", 100 * time.Millisecond},
+	NodeCPU:  {"node_cpu", 15 * time.Millisecond},
+	// A route that becomes longer by a round trip of 100 ms is no queue.
+	Link:       {"link", 150 * time.Millisecond},
 	Unreported: {"unreported", 1500 * time.Millisecond},
 }
 

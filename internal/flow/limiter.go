@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
@@ -31,9 +32,10 @@ const (
 type Limiter struct {
 	// timeout is the wait that precedes every refusal.
 	timeout   time.Duration
-	getReport func() Delays
+	getReport func(latency time.Duration) Delays
 	start     time.Time
-	cpu       CPUMeter
+	// Wakeups is for the node to record each answer.
+	Wakeups WakeupMeter
 
 	mutex    sync.Mutex
 	windows  [classCount]window
@@ -51,9 +53,9 @@ type Ticket struct {
 	WaitTime time.Duration
 }
 
-// NewLimiter returns a Limiter that refuses a request after timeout. getReport returns the last report of the
-// node's store, and must not block.
-func NewLimiter(timeout time.Duration, getReport func() Delays) *Limiter {
+// NewLimiter returns a Limiter that refuses a request after timeout. getReport returns the delays of the node's
+// store and link, given the latency of recent requests, and must not block.
+func NewLimiter(timeout time.Duration, getReport func(latency time.Duration) Delays) *Limiter {
 	l := &Limiter{timeout: timeout, getReport: getReport, start: time.Now()}
 	for class, limitBytes := range [classCount]int{maxWindowBytes, maxWindowBytes, largeWindowBytes} {
 		l.windows[class] = window{limitBytes: limitBytes, bottleneck: Unreported}
@@ -72,6 +74,9 @@ func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Tic
 	}
 	w := &l.windows[t.class]
 	l.mutex.Lock()
+	if !isContinuation {
+		l.backlogs[t.class].observeArrival(t.Start.Sub(l.start), w.hasCapacity())
+	}
 	if w.hasCapacity() || (isContinuation && t.class != classLarge && w.usedBytes < maxWindowBytes) {
 		t.sentBytes = w.addCharge(t.chargedBytes)
 		l.mutex.Unlock()
@@ -107,6 +112,38 @@ func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Tic
 			"%w while admission was limited by %s; the request was not enqueued", ctx.Err(), bottleneck)
 	}
 	return Ticket{}, refusals[bottleneck]
+}
+
+// Reservation is the charge of a transaction from its admission until its first request.
+type Reservation struct {
+	limiter    *Limiter
+	ticket     Ticket
+	isReleased atomic.Bool
+}
+
+// Reserve waits like Admit for a small request that is not yet known. It returns nil at once if that need not wait.
+// Otherwise the request is a continuation, and the caller releases the result once it is admitted.
+func (l *Limiter) Reserve(ctx context.Context) (*Reservation, error) {
+	l.mutex.Lock()
+	hasCapacity := l.windows[classSmall].hasCapacity()
+	l.mutex.Unlock()
+	if hasCapacity {
+		return nil, nil
+	}
+	ticket, err := l.Admit(ctx, 0, false)
+	if err != nil {
+		return nil, err
+	}
+	return &Reservation{limiter: l, ticket: ticket}, nil
+}
+
+// Release accepts a nil r, and reports whether r still had its charge.
+func (r *Reservation) Release() bool {
+	if r == nil || r.isReleased.Swap(true) {
+		return false
+	}
+	r.limiter.Release(r.ticket)
+	return true
 }
 
 // refusals has the error for each bottleneck, so that a refusal allocates nothing.
@@ -170,6 +207,11 @@ func (l *Limiter) ReleaseFailed(t Ticket, stage Stage, err error) {
 		l.Release(t)
 		return
 	}
+	if !isRefused {
+		l.mutex.Lock()
+		l.windows[t.class].observeTimeout(stage, t.Start.Sub(l.start))
+		l.mutex.Unlock()
+	}
 	latency := 2 * resources[Unreported].target
 	t.Start = time.Now().Add(-latency)
 	l.ReleaseAnswered(t, stage, latency)
@@ -177,15 +219,11 @@ func (l *Limiter) ReleaseFailed(t Ticket, stage Stage, err error) {
 
 // getDelays requires l.mutex.
 func (l *Limiter) getDelays(class sizeClass) Delays {
-	delays := l.getReport()
+	delays := l.getReport(l.windows[class].sumAnswers(Link).getLatency())
 	if class == classSmall {
 		delays[BulkLog] = 0
 	}
-	// No queue is longer than the latency, so a fast node needs no probe.
-	if l.windows[class].getLatency() > resources[NodeCPU].target {
-		delays[NodeCPU] = cpuWaitCount * l.cpu.GetDelay()
-		l.cpu.StartProbe()
-	}
+	delays[NodeCPU] = cpuWaitCount * l.Wakeups.takeSample()
 	return delays
 }
 

@@ -23,8 +23,9 @@ type testCluster struct {
 	serve [stageCount]func()
 	// requestCount counts the requests that reached a server.
 	requestCount atomic.Int64
-	// meter measures the server of limitRate. isSilent hides it, as a store of protocol version 4 does.
+	// meter measures the server of limitRate, which is resource. isSilent hides it, as a store of protocol version 4 does.
 	meter    QueueMeter
+	resource Resource
 	isSilent bool
 }
 
@@ -32,9 +33,9 @@ type testCluster struct {
 func newTestCluster() *testCluster {
 	serve := func() { time.Sleep(time.Millisecond) }
 	c := &testCluster{serve: [...]func(){serve, serve}}
-	c.Limiter = NewLimiter(txn.RefusalDelay, func() (delays Delays) {
+	c.Limiter = NewLimiter(txn.RefusalDelay, func(time.Duration) (delays Delays) {
 		if !c.isSilent {
-			delays[Sequencer] = c.meter.GetDelay()
+			delays[c.resource] = c.meter.GetDelay()
 		}
 		return delays
 	})
@@ -44,6 +45,7 @@ func newTestCluster() *testCluster {
 // limitRate makes the server of limited finish rate requests per second. Sending on the result stalls it.
 func (c *testCluster) limitRate(limited Stage, rate int) chan struct{} {
 	server := make(chan struct{}, 1)
+	c.resource = [...]Resource{StageRead: Tables, StageCommit: Sequencer}[limited]
 	var waiterCount atomic.Int64
 	c.serve[limited] = func() {
 		arrival := time.Now()
@@ -85,7 +87,7 @@ func (c *testCluster) offerLoad(ctx context.Context, rate int, duration time.Dur
 		isLast := remaining == 1
 		result.callers.Go(func() {
 			arrival := time.Now()
-			for time.Since(arrival) < 2*time.Second {
+			for time.Since(arrival) < 2*time.Second && ctx.Err() == nil {
 				if c.runTransaction(ctx) == nil {
 					result.commitCount.Add(1)
 					break
@@ -151,7 +153,7 @@ func TestAdmissionAcceptsOnlyLatencyThatLoadDoesNotCause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newTestCluster()
-				cluster.getReport = func() Delays { return Delays{Sequencer: test.queueDelay} }
+				cluster.getReport = func(time.Duration) Delays { return Delays{Sequencer: test.queueDelay} }
 				require.NoError(t, cluster.runTransaction(t.Context()))
 				cluster.serve[StageCommit] = func() { time.Sleep(700 * time.Millisecond) }
 				first := cluster.offerLoad(t.Context(), 1000, 5*time.Second)
@@ -205,7 +207,7 @@ func TestSlowBulkRequestsDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster()
 		require.NoError(t, cluster.runTransaction(t.Context()))
-		cluster.getReport = func() Delays { return Delays{BulkLog: time.Second} }
+		cluster.getReport = func(time.Duration) Delays { return Delays{BulkLog: time.Second} }
 		for _, size := range []int{0, lane.MaxSmallBytes} {
 			admitted, err := cluster.Admit(t.Context(), size, false)
 			require.NoError(t, err)
@@ -250,14 +252,67 @@ func TestOverloadOfSlowClusterCausesNoTimeouts(t *testing.T) {
 func TestTimeoutsNarrowTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster()
-		for range minLateCount {
+		admitted, err := cluster.Admit(t.Context(), 0, false)
+		require.NoError(t, err)
+		time.Sleep(callTimeout)
+		cluster.ReleaseFailed(admitted, StageRead, txn.ErrDeadlineExceeded)
+		require.Equal(t, minWindowBytes, cluster.windows[classSmall].limitBytes)
+	})
+}
+
+// The reads of one cold store time out in this way.
+func TestTimeoutAmongAnswersKeepsTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster()
+		admitted, err := cluster.Admit(t.Context(), 0, false)
+		require.NoError(t, err)
+		cluster.offerLoad(t.Context(), 10, callTimeout).callers.Wait()
+		time.Sleep(Interval)
+		cluster.ReleaseFailed(admitted, StageRead, txn.ErrDeadlineExceeded)
+		require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
+	})
+}
+
+func TestOnlyStandingWaitForCPUNarrowsTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster()
+		cluster.serve[StageRead] = func() {
+			receiveTime := time.Now()
+			time.Sleep(200 * time.Millisecond)
+			cluster.Wakeups.ObserveWakeup(receiveTime)
+		}
+		for range len(samples{}) {
 			require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
 			admitted, err := cluster.Admit(t.Context(), 0, false)
 			require.NoError(t, err)
-			time.Sleep(callTimeout)
-			cluster.ReleaseFailed(admitted, StageRead, txn.ErrDeadlineExceeded)
+			cluster.serve[StageRead]()
+			cluster.ReleaseAnswered(admitted, StageRead, time.Since(admitted.Start))
 		}
 		require.Equal(t, minWindowBytes, cluster.windows[classSmall].limitBytes)
+		require.Equal(t, NodeCPU, cluster.windows[classSmall].bottleneck)
+	})
+}
+
+func TestReservationHoldsTheWindowUntilItsFirstRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster()
+		w := &cluster.windows[classSmall]
+		w.limitBytes = requestBytes
+		reservation, err := cluster.Reserve(t.Context())
+		require.NoError(t, err)
+		require.False(t, reservation.Release(), "the window has capacity")
+
+		admitted, err := cluster.Admit(t.Context(), 0, false)
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() { cluster.Release(admitted) })
+		reservation, err = cluster.Reserve(t.Context())
+		require.NoError(t, err)
+		_, err = cluster.Reserve(t.Context())
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+
+		require.True(t, reservation.Release())
+		require.False(t, reservation.Release())
+		require.Zero(t, w.usedBytes)
 	})
 }
 

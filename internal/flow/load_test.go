@@ -55,8 +55,7 @@ func checkLatency(m *model, start, end time.Duration, percent int, maxLatency ti
 	return nil
 }
 
-// newOverloadCase offers factor times the capacity for 8 s. Until the first refusal the nodes admit in arrival order,
-// so maxLatency applies only to the second half.
+// newOverloadCase offers factor times the capacity for 8 s. maxLatency applies after the first second.
 func newOverloadCase(nodeCount int, normal conditions, factor float64, maxLatency time.Duration) loadCase {
 	const duration, end = 8 * time.Second, changeStart + 8*time.Second
 	normal.offeredRate = capacity / 2
@@ -72,24 +71,10 @@ func newOverloadCase(nodeCount int, normal conditions, factor float64, maxLatenc
 		}
 		normalLatency := m.sumBuckets(0, changeStart).getPercentile(99)
 		return errors.Join(
-			checkLatency(m, end-duration/2+bucketDuration, end-bucketDuration, 90, maxLatency),
-			checkLatency(m, end+time.Second+time.Duration(m.retryCount)*2*time.Second, m.duration, 99,
+			checkLatency(m, changeStart+time.Second, end-bucketDuration, 90, maxLatency),
+			checkLatency(m, end+time.Second+m.drainTime, m.duration, 99,
 				normalLatency*12/10+millisecond))
 	}}
-}
-
-// newDelayedOverloadCase is for a queue that takes half a second or more to show. The windows then oscillate, so
-// only the mean rate is checked.
-func newDelayedOverloadCase(nodeCount int, normal conditions) loadCase {
-	test := newOverloadCase(nodeCount, normal, 2, 0)
-	test.check = func(m *model) error {
-		count := m.sumBuckets(changeStart+time.Second, changeStart+8*time.Second).commitCount
-		if timeoutCount := m.sumBuckets(0, time.Hour).timeoutCount; count < 7*capacity*3/4 || timeoutCount > 0 {
-			return fmt.Errorf("%d commits in 7 s and %d timeouts, capacity is %d", count, timeoutCount, capacity)
-		}
-		return nil
-	}
-	return test
 }
 
 func listLoadCases() map[string]loadCase {
@@ -138,24 +123,27 @@ func listLoadCases() map[string]loadCase {
 		"overload of the sequencer, 1 node":    newOverloadCase(1, with(local, limitSequencer), 2, 200*millisecond),
 		"overload of five times the capacity":  newOverloadCase(16, with(local, limitSequencer), 5, 200*millisecond),
 		"overload on a slow network":           newOverloadCase(40, with(large, limitSequencer), 2, 200*millisecond),
-		"overload with a round trip of 100 ms": newDelayedOverloadCase(40, conditions{
+		"overload with a round trip of 100 ms": newOverloadCase(40, conditions{
 			readLatency: 200 * millisecond, commitLatency: 300 * millisecond, sequencerRate: capacity,
-		}),
+		}, 2, 1200*millisecond),
 		"overload of the stores' CPU": newOverloadCase(40, with(local, func(c *conditions) {
 			c.storeRate = capacity / modelStoreCount
 		}), 2, 200*millisecond),
 		"overload of the nodes' CPU": newOverloadCase(16, with(local, func(c *conditions) {
 			c.nodeRate = 2 * capacity / 16
 		}), 2, 200*millisecond),
-		"overload of the disks": newDelayedOverloadCase(40, with(large, func(c *conditions) {
-			c.missShare, c.diskRate = 0.2, 0.2*capacity/modelStoreCount
-		})),
-		"overload of the links, which report nothing": newDelayedOverloadCase(16, with(local, func(c *conditions) {
+		"overload of the links": newOverloadCase(16, with(local, func(c *conditions) {
 			c.linkRate = 2 * capacity / 16
-		})),
+		}), 2, 700*millisecond),
 	}
+	missing := newOverloadCase(40, with(large, func(c *conditions) {
+		c.missShare, c.diskRate = 0.2, 0.2*capacity/modelStoreCount
+	}), 2, 1400*millisecond)
+	// At half of the capacity, the target delay of the misses alone takes 0.8 s to drain, and longer in half of the stores.
+	missing.drainTime = 1500 * millisecond
+	cases["overload of the disks"] = missing
 	retrying := newOverloadCase(16, with(local, limitSequencer), 2, time.Hour)
-	retrying.retryCount, retrying.duration = 1, retrying.duration+2*time.Second
+	retrying.retryCount, retrying.drainTime, retrying.duration = 1, 2*time.Second, retrying.duration+2*time.Second
 	cases["overload with immediate retries"] = retrying
 	dependent := newOverloadCase(40, with(local, limitSequencer), 2, 200*millisecond)
 	dependent.readCount = 3
@@ -188,6 +176,9 @@ func TestLoadCasesFindPlantedBugs(t *testing.T) {
 		bugLatencyAsQueue: "five times the latency",
 		bugWorstStore:     "one store short of CPU",
 		bugOldestFirst:    "overload of the sequencer, 1 node",
+		bugNoPings:        "overload of the links",
+		bugNoSurge:        "overload of the sequencer, 16 nodes",
+		bugAlwaysSurge:    "two thirds of the needed capacity for 3 s",
 		bugNoRecovery:     "five times the latency after a shortage",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,16 +39,23 @@ func (m *QueueMeter) GetDelay() time.Duration {
 	return time.Duration(m.wait.Load())
 }
 
-// cpuSampleCount spans a garbage collection or a time slice of the kernel, which is no standing queue.
-const cpuSampleCount = 3
+// samples has the last measurements of a delay, newest first. They span a garbage collection, a time slice of the
+// kernel or a retransmission, which is no standing queue.
+type samples [3]time.Duration
+
+func (s *samples) add(delay time.Duration) {
+	copy(s[1:], s[:])
+	s[0] = delay
+}
+
+func (s *samples) getLowest() time.Duration { return slices.Min(s[:]) }
 
 // CPUMeter measures how long a goroutine of this process waits for a CPU. It has no timer, so an idle process pays
 // nothing. Its zero value is ready to use, also concurrently.
 type CPUMeter struct {
 	mutex     sync.Mutex
 	isProbing bool
-	// samples has the newest first.
-	samples [cpuSampleCount]time.Duration
+	samples   samples
 }
 
 // StartProbe takes another sample, unless the previous probe is still waiting.
@@ -65,8 +73,8 @@ func (m *CPUMeter) StartProbe() {
 		delay := time.Since(start)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		copy(m.samples[1:], m.samples[:])
-		m.samples[0], m.isProbing = delay, false
+		m.samples.add(delay)
+		m.isProbing = false
 	}()
 }
 
@@ -74,5 +82,55 @@ func (m *CPUMeter) StartProbe() {
 func (m *CPUMeter) GetDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Min(m.samples[:])
+	return m.samples.getLowest()
+}
+
+// WakeupMeter measures how long the callers of a node wait for a CPU once their answers have been received. Unlike
+// the probe of a CPUMeter, they wait in Go's local run queues, and their mean includes the kernel's time slices. Its
+// zero value is ready to use, also concurrently.
+type WakeupMeter struct {
+	// waitSum and waitCount cover the time since the last sample.
+	waitSum, waitCount atomic.Int64
+	samples            samples
+}
+
+// ObserveWakeup records that a caller has resumed whose answer was received at receiveTime. A nil m ignores it.
+func (m *WakeupMeter) ObserveWakeup(receiveTime time.Time) {
+	if m != nil {
+		m.waitSum.Add(int64(time.Since(receiveTime)))
+		m.waitCount.Add(1)
+	}
+}
+
+// takeSample returns the lowest of the recent mean waits. Only one goroutine at a time may call it.
+func (m *WakeupMeter) takeSample() time.Duration {
+	if count := m.waitCount.Swap(0); count > 0 {
+		m.samples.add(time.Duration(m.waitSum.Swap(0) / count))
+	}
+	return m.samples.getLowest()
+}
+
+// PingMeter measures the queue of a connection as the round trip of its pings above the shortest one. Its zero value
+// is ready to use, also concurrently.
+type PingMeter struct {
+	mutex sync.Mutex
+	// shortest is zero until a ping has been answered.
+	shortest time.Duration
+	samples  samples
+}
+
+// ObservePing records a round trip.
+func (m *PingMeter) ObservePing(roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.shortest = max(min(cmp.Or(m.shortest, roundTrip), roundTrip), 1)
+	m.samples.add(roundTrip)
+}
+
+// GetDelay also reports whether to send a ping. No queue is longer than the latency of the node's requests, so a fast
+// node sends none after the first.
+func (m *PingMeter) GetDelay(latency time.Duration) (delay time.Duration, needsPing bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return max(m.samples.getLowest()-m.shortest, 0), m.shortest == 0 || latency > m.shortest+resources[Link].target/2
 }

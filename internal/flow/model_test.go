@@ -43,6 +43,9 @@ const (
 	bugWorstStore
 	bugOldestFirst
 	bugNoRecovery
+	bugNoPings
+	bugNoSurge
+	bugAlwaysSurge
 )
 
 type scenario struct {
@@ -51,7 +54,9 @@ type scenario struct {
 	getConditions        func(now time.Duration) conditions
 	// retryCount is the number of times that a caller repeats a refused transaction at once.
 	retryCount int
-	bug        plantedBug
+	// drainTime is how much later than 1 s after an overload the latency is normal again.
+	drainTime time.Duration
+	bug       plantedBug
 }
 
 type event struct {
@@ -87,6 +92,7 @@ type modelNode struct {
 	// transactions has the transaction of each waiter.
 	transactions map[*waiter]*modelTransaction
 	cpu, link    server
+	pings        PingMeter
 	store        *modelStore
 	report       Delays
 }
@@ -225,7 +231,8 @@ func (m *model) startArrival() {
 }
 
 func (m *model) begin(tx *modelTransaction) {
-	if n := tx.node; n.window.hasCapacity() {
+	n := tx.node
+	if n.backlog.observeArrival(m.now, n.window.hasCapacity()); n.window.hasCapacity() {
 		m.send(tx, n.window.addCharge(requestBytes))
 	} else {
 		waiting := &waiter{chargedBytes: requestBytes, arrival: m.now}
@@ -278,12 +285,23 @@ func (m *model) receive(tx *modelTransaction, stage Stage, start time.Duration, 
 	if n.window.observeAnswer(stage, m.now-start, sentBytes); n.window.isAdjustmentDue(m.now) {
 		delays := n.report
 		delays[NodeCPU] = n.cpu.meter.GetDelay()
+		var needsPing bool
+		delays[Link], needsPing = n.pings.GetDelay(n.window.sumAnswers(Link).getLatency())
+		if needsPing && m.bug != bugNoPings {
+			// A read takes two round trips.
+			roundTrip := max(n.link.busyUntil-m.now, 0) + m.readLatency/2
+			m.schedule(roundTrip, func() { n.pings.ObservePing(roundTrip) })
+		}
 		if m.bug == bugNoRecovery {
 			n.window.lastNarrowing = m.now
 		}
 		n.window.adjust(m.now, &delays)
 	}
 	n.window.removeCharge(requestBytes)
+	if m.bug == bugNoSurge || m.bug == bugAlwaysSurge {
+		n.backlog.updateRates(m.now)
+		n.backlog.isSurging = m.bug == bugAlwaysSurge
+	}
 	for w := n.backlog.takeAdmitted(m.now, &n.window); w != nil; w = n.backlog.takeAdmitted(m.now, &n.window) {
 		m.send(n.transactions[w], w.sentBytes)
 		delete(n.transactions, w)

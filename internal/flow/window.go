@@ -36,6 +36,22 @@ const (
 	stageCount
 )
 
+// answerSums describes recent answers. It has decaying sums: of the latency in seconds, of its square, and of that
+// square times the use at which the request was sent.
+type answerSums struct{ latencySum, squareSum, sentSum float64 }
+
+func (a answerSums) add(other answerSums) answerSums {
+	return answerSums{a.latencySum + other.latencySum, a.squareSum + other.squareSum, a.sentSum + other.sentSum}
+}
+
+// getLatency returns the mean latency of the requests that occupy the window, which weights each by its latency.
+func (a answerSums) getLatency() time.Duration {
+	if a.latencySum == 0 {
+		return 0
+	}
+	return time.Duration(a.squareSum / a.latencySum * float64(time.Second))
+}
+
 // window is the state machine that limits the bytes of a node's requests in flight. It does no I/O and reads no
 // clock. Its times are durations since any fixed instant.
 type window struct {
@@ -43,10 +59,8 @@ type window struct {
 	// bottleneck is the resource that last narrowed the window, at lastNarrowing.
 	bottleneck                    Resource
 	lastNarrowing, lastAdjustment time.Duration
-	// These are decaying sums over the answers: of the latency in seconds, of its square, and of that square times
-	// the use at which the request was sent.
-	latencySum, squareSum, sentSum float64
-	lateCounts                     [stageCount]int
+	answers                       [stageCount]answerSums
+	lateCounts                    [stageCount]int
 	// These cover the time since lastAdjustment.
 	peakBytes       int
 	unreportedDelay time.Duration
@@ -66,8 +80,7 @@ func (w *window) removeCharge(chargedBytes int) { w.usedBytes -= chargedBytes }
 // observeAnswer records the latency of a request that was sent at a use of sentBytes.
 func (w *window) observeAnswer(stage Stage, latency time.Duration, sentBytes int) {
 	square := latency.Seconds() * latency.Seconds()
-	w.latencySum, w.squareSum = w.latencySum+latency.Seconds(), w.squareSum+square
-	w.sentSum += square * float64(sentBytes)
+	w.answers[stage] = w.answers[stage].add(answerSums{latency.Seconds(), square, square * float64(sentBytes)})
 	// If the latency is a queue, a new request waits longer by the factor by which the use has grown.
 	factor := min(float64(w.usedBytes)/float64(max(sentBytes, minWindowBytes)), maxPredictionFactor)
 	if predicted := time.Duration(float64(latency) * max(factor, 1)); predicted < resources[Unreported].target {
@@ -77,12 +90,24 @@ func (w *window) observeAnswer(stage Stage, latency time.Duration, sentBytes int
 	}
 }
 
-// getLatency returns the mean latency of the requests that occupy the window, which weights each by its latency.
-func (w *window) getLatency() time.Duration {
-	if w.latencySum == 0 {
-		return 0
+// observeTimeout precedes observeAnswer for a request that was sent at start and has timed out. If no other
+// request has been answered since then, one timeout is enough.
+func (w *window) observeTimeout(stage Stage, start time.Duration) {
+	if w.lastAdjustment <= start {
+		w.lateCounts[stage] = minLateCount
 	}
-	return time.Duration(w.squareSum / w.latencySum * float64(time.Second))
+}
+
+// sumAnswers returns the answers of the stages that can wait for resource.
+func (w *window) sumAnswers(resource Resource) answerSums {
+	switch resource {
+	case Sequencer, Log, BulkLog:
+		return w.answers[StageCommit]
+	case Misses, Tables:
+		return w.answers[StageRead]
+	default:
+		return w.answers[StageRead].add(w.answers[StageCommit])
+	}
 }
 
 // getTarget returns the delay at resource that this window accepts.
@@ -102,29 +127,41 @@ func (w *window) isAdjustmentDue(now time.Duration) bool { return now-w.lastAdju
 // adjust moves the limit toward the one at which the most congested resource has its target delay. Only an answer
 // leads to it, so a stall changes nothing.
 func (w *window) adjust(now time.Duration, delays *Delays) {
-	latency := w.getLatency()
+	all := w.sumAnswers(Unreported)
+	latency := all.getLatency()
 	delays[Unreported] = w.unreportedDelay
 	// A saturated resource has a constant rate, so its delay changes by the latency times the relative change of the
 	// windows. change is the relative change that reaches the target.
-	change, headroom, bottleneck := 1.0, 1.0, Unreported
+	change, headroom, ceiling, bottleneck := 1.0, 1.0, float64(maxWindowBytes), Unreported
 	for index, delay := range delays {
 		resource := Resource(index)
-		target := w.getTarget(resource)
+		target, waiting := w.getTarget(resource), w.sumAnswers(resource)
 		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply.
 		if resource != Unreported && resource != Apply {
-			delay = min(delay, latency)
+			delay = min(delay, waiting.getLatency())
+		}
+		// The hits pass a queue of misses, which shows late. So the use must stop growing before the target is reached.
+		if resource == Misses && delay >= target/4 && waiting.squareSum > 0 {
+			ceiling = waiting.sentSum / waiting.squareSum * math.Sqrt(float64(target)/float64(delay))
+			w.bottleneck = resource
 		}
 		headroom = min(headroom, 1-float64(delay)/float64(target))
-		if needed := float64(target-delay) / float64(max(latency, delay, target)); needed < change {
+		needed := float64(target-delay) / float64(max(waiting.getLatency(), delay, target))
+		if needed < 0 && resource != Unreported {
+			// The other stage keeps its part of the window. And a long queue is drained in small steps, because the
+			// pause in admissions that one large step causes would later leave the resource idle.
+			needed *= waiting.latencySum / all.latencySum * float64(feedbackDelay) / float64(latency+feedbackDelay)
+		}
+		if needed < change {
 			change, bottleneck = needed, resource
 		}
 	}
 	elapsed, limit := min(now-w.lastAdjustment, max(latency, 2*Interval)), float64(w.limitBytes)
 	if change < 0 {
 		// The delay is the result of the use at which the answered requests were sent, not of the current one.
-		goal := max((1+change)*w.sentSum/max(w.squareSum, math.SmallestNonzeroFloat64), minWindowBytes)
+		goal := max((1+change)*all.sentSum/max(all.squareSum, math.SmallestNonzeroFloat64), minWindowBytes)
 		limit = min(limit, float64(w.peakBytes))
-		limit *= math.Pow(min(goal/limit, 1), min(float64(elapsed)/float64(feedbackDelay), 1))
+		limit *= math.Pow(min(goal/limit, 1), min(float64(elapsed)/float64(feedbackDelay+latency/2), 1))
 		w.bottleneck, w.lastNarrowing = bottleneck, now
 	} else {
 		// The growth accelerates while no queue follows, up to a doubling in the time that a queue needs to show.
@@ -132,7 +169,10 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		acceleration := headroom * min(float64(now-w.lastNarrowing)/loopTime/4, math.Ln2)
 		limit *= math.Exp((change + acceleration) * float64(elapsed) / loopTime)
 	}
+	limit = min(limit, max(ceiling, float64(w.peakBytes)))
 	w.limitBytes = int(min(max(limit, minWindowBytes), maxWindowBytes))
-	w.latencySum, w.squareSum, w.sentSum = w.latencySum/2, w.squareSum/2, w.sentSum/2
+	for stage, a := range w.answers {
+		w.answers[stage] = answerSums{a.latencySum / 2, a.squareSum / 2, a.sentSum / 2}
+	}
 	w.lastAdjustment, w.peakBytes, w.unreportedDelay = now, w.usedBytes, 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
@@ -11,13 +12,30 @@ type continuationKey struct{}
 
 // MarkContinuation returns a context whose requests are admitted like those with a read version,
 // because their transaction has already begun.
-func MarkContinuation(ctx context.Context) context.Context {
-	return context.WithValue(ctx, continuationKey{}, true)
+func MarkContinuation(ctx context.Context) context.Context { return MarkReserved(ctx, nil) }
+
+// MarkReserved is MarkContinuation for a request that replaces reservation, which may be nil.
+func MarkReserved(ctx context.Context, reservation *flow.Reservation) context.Context {
+	return context.WithValue(ctx, continuationKey{}, reservation)
+}
+
+// ReserveAdmission is flow.Limiter.Reserve.
+func (n *Node) ReserveAdmission(ctx context.Context) (*flow.Reservation, error) {
+	return n.limiter.Reserve(ctx)
 }
 
 // admit returns a ticket for a request of size, which must be released, or txn.ErrOverloaded.
 func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.Ticket, error) {
-	return n.limiter.Admit(ctx, size, hasReadVersion || ctx.Value(continuationKey{}) != nil)
+	if hasReadVersion {
+		return n.limiter.Admit(ctx, size, true)
+	}
+	reservation, isContinuation := ctx.Value(continuationKey{}).(*flow.Reservation)
+	// A reservation is in the window of the small requests, so a larger one waits for its own.
+	if size > lane.MaxUnpacedBytes && reservation.Release() {
+		isContinuation = false
+	}
+	defer reservation.Release()
+	return n.limiter.Admit(ctx, size, isContinuation)
 }
 
 // limitContext makes the wait of ticket count toward the timeout of its call. Most requests do not wait

@@ -178,6 +178,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 		select {
 		case event := <-w.events:
 			if event.err == nil {
+				n.limiter.Wakeups.ObserveWakeup(event.receiveTime)
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				// The sequencer may have withheld a conflict.

@@ -72,11 +72,12 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
 		OpenLog: func() sequencer.Log { return n.store.OpenLog() }, OnSequencing: config.OnSequencing,
 	})
+	n.limiter = flow.NewLimiter(cmp.Or(config.AdmissionTimeout, txn.RefusalDelay),
+		func(latency time.Duration) flow.Delays { return n.store.MeasureQueues(latency) })
 	n.store = client.New(client.Config{
 		Endpoint: endpoint, Addresses: config.StoreAddresses, Verdicts: verdictHandler{n},
-		OnOffer: n.candidacy.AcceptOffer, OnView: n.candidacy.ObserveView,
+		OnOffer: n.candidacy.AcceptOffer, OnView: n.candidacy.ObserveView, Wakeups: &n.limiter.Wakeups,
 	})
-	n.limiter = flow.NewLimiter(cmp.Or(config.AdmissionTimeout, txn.RefusalDelay), n.store.GetQueueDelays)
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		return nil, err

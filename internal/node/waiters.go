@@ -16,6 +16,8 @@ import (
 type event struct {
 	result verdict.Result
 	err    error
+	// receiveTime is set with result.
+	receiveTime time.Time
 }
 
 // waiter is one call that waits for the outcome of an ID.
@@ -88,7 +90,7 @@ func (t *waiterTable) deliver(result verdict.Result) bool {
 	head := t.byID[result.Outcome.ID]
 	delete(t.byID, result.Outcome.ID)
 	for w := head; w != nil; w = w.next {
-		w.events <- event{result: result}
+		w.events <- event{result: result, receiveTime: time.Now()}
 	}
 	return head != nil
 }

@@ -79,6 +79,7 @@ type IntervalResult struct {
 	RefusedCount int64   `json:"refused"`
 	P50          float64 `json:"p50_ms"`
 	P99          float64 `json:"p99_ms"`
+	SuccessP99   float64 `json:"success_p99_ms"`
 	OnlineP99    float64 `json:"online_p99_ms,omitempty"`
 	Longest      float64 `json:"longest_stall_ms"`
 }
@@ -140,6 +141,7 @@ func (i *Interval) GetResult(index int) IntervalResult {
 		FailedCount:  i.Latencies.FailedCount,
 		RefusedCount: i.Latencies.RefusedCount,
 		OnlineP99:    i.GetOnlineP99(),
+		SuccessP99:   ToMilliseconds(i.Latencies.Successes.getQuantile(0.99)),
 		P50:          ToMilliseconds(i.Latencies.GetQuantile(0.5)),
 		P99:          ToMilliseconds(i.Latencies.GetQuantile(0.99)),
 		Longest:      ToMilliseconds(i.Latencies.Longest),

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -28,6 +29,8 @@ type Config struct {
 	// offer of the standby slot. They may be nil, must not block, and are first called after Start.
 	OnView  func(*pb.View)
 	OnOffer func()
+	// Wakeups, which may be nil, records the answers to reads.
+	Wakeups *flow.WakeupMeter
 	// dial, if not nil, replaces Endpoint.Dial for the primary link, so that tests can run on a simulated clock.
 	dial func(ctx context.Context, address, service string) (*wire.Conn, error)
 }

@@ -48,8 +48,11 @@ type link struct {
 	isLeaving atomic.Bool
 	// isRelaying says that the process gets the verdicts of the lease's holder.
 	isRelaying atomic.Bool
+	// hasFlusher says that a goroutine is about to flush the requests that have been written.
+	hasFlusher atomic.Bool
 	// queueDelays is nil until the process has reported a queue.
 	queueDelays atomic.Pointer[flow.Delays]
+	pings       flow.PingMeter
 }
 
 // retire closes l after timing.ResponseTimeout, or later if a large reply is still arriving and its call may still wait.
@@ -123,12 +126,28 @@ func (c *Client) handlePush(l *link, conn *wire.Conn, frame wire.Frame) {
 	}
 }
 
-// GetQueueDelays returns the last report of the store process on the primary link.
-func (c *Client) GetQueueDelays() flow.Delays {
-	if delays := c.primary.Load().queueDelays.Load(); delays != nil {
-		return *delays
+// MeasureQueues returns the last report of the store process on the primary link, and the delay of that link.
+// latency is that of the node's recent requests.
+func (c *Client) MeasureQueues(latency time.Duration) (delays flow.Delays) {
+	primary := c.primary.Load()
+	if report := primary.queueDelays.Load(); report != nil {
+		delays = *report
 	}
-	return flow.Delays{}
+	var needsPing bool
+	if delays[flow.Link], needsPing = primary.pings.GetDelay(latency); needsPing {
+		go primary.sendPing()
+	}
+	return delays
+}
+
+func (l *link) sendPing() {
+	start := time.Now()
+	l.Start(wire.Frame{Type: wire.TypePing}, nil, func(_ wire.Frame, err error) {
+		if err == nil {
+			l.pings.ObservePing(time.Since(start))
+		}
+	})
+	l.Flush()
 }
 
 func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }

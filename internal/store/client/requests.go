@@ -50,10 +50,14 @@ func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done
 	} else {
 		request.id = primary.Start(frame, message, done)
 	}
-	// In a busy node, other goroutines are probably about to send too. Letting them run first
-	// shares one system call among them. An idle node sends at once.
+	// In a busy node, other goroutines are probably about to send too. One of them lets the others run first,
+	// and then flushes for all. An idle node sends at once.
 	if now := int64(time.Since(c.start)); now-c.lastSend.Swap(now) < int64(busySendInterval) {
+		if primary.hasFlusher.Swap(true) {
+			return request
+		}
 		runtime.Gosched()
+		primary.hasFlusher.Store(false)
 	}
 	primary.Flush()
 	return request
@@ -103,8 +107,9 @@ func (c *Client) NewTimeoutError(ctx context.Context, lastErr error) *txn.Error 
 func (c *Client) IsClosed() bool { return c.ctx.Err() != nil }
 
 type reply struct {
-	frame wire.Frame
-	err   error
+	frame       wire.Frame
+	err         error
+	receiveTime time.Time
 }
 
 // pendingCall is the reusable state of one call.
@@ -116,7 +121,7 @@ type pendingCall struct {
 
 func newPendingCall() any {
 	call := &pendingCall{replies: make(chan reply, 1), timer: time.NewTimer(timing.CallTimeout)}
-	call.deliver = func(frame wire.Frame, err error) { call.replies <- reply{frame, err} }
+	call.deliver = func(frame wire.Frame, err error) { call.replies <- reply{frame, err, time.Now()} }
 	return call
 }
 
@@ -137,6 +142,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 	for {
 		select {
 		case answer := <-call.replies:
+			c.config.Wakeups.ObserveWakeup(answer.receiveTime)
 			result, err := parseReadResult(sent.link, answer)
 			if !isRetryable(err) {
 				// Only here is it certain that no callback is pending, so other exits drop the call.
