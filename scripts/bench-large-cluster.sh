@@ -4,36 +4,40 @@
 set -euo pipefail
 
 usage="usage: SEQKV=BINARY STORES=HOST,... SPARES=HOST,... LOAD_MACHINES=N DIRECTORY=D RESULTS=D $0 STEP
-  start-store HOST      on each store and spare: limit the page cache and start the store
-  init                  on any machine
-  load I                on load machine I, from 1
-  run-store HOST START  on each store and spare: inject its faults, from the Unix time START
-  run-load I START      on load machine I
-  report                with the files of all machines in RESULTS: print the table"
+  start-store HOST        on each store and spare: limit the page cache and start the store
+  init                    on any machine
+  run-store HOST [START]  on each store and spare: inject its faults, from the Unix time START or the end of the bulk load
+  run-load I [START]      on load machine I, from 1
+  load I                  on load machine I: the bulk load. With START, it comes before the previous two steps
+  report                  with the files of all machines in RESULTS: print the table"
 
 : "${SEQKV:?$usage}" "${STORES:?$usage}" "${LOAD_MACHINES:?$usage}" "${DIRECTORY:?$usage}" "${RESULTS:?$usage}"
 : "${SPARES:=}" "${PLAYERS:=60000000}" "${ONLINE_PLAYERS:=2000000}" "${LOGIN_RATE:=2000}" "${RATE:=60000}"
 : "${NODES:=400}" "${MEMORY_GIB:=4}" "${PAGE_CACHE_GIB:=3}" "${PORT:=7500}" "${ADMIN_PORT:=7600}"
-: "${STORM_PLAYERS:=200000}" "${RESTART_INTERVAL:=20}"
-# The rows of the table, in their order, with their seconds.
+: "${STORM_PLAYERS:=200000}" "${RESTART_INTERVAL:=20}" "${SEED:=1}"
+# The rows of the table, in their order, with their seconds. A name may be repeated.
 : "${ROWS:=cold:120 warm:600 restart-stores:330 restart-nodes:60 kill-store:70 login-storm:60 kill-all:100 lose-store:300 add-stores:240}"
 
 IFS=, read -ra store_hosts <<<"$STORES"
 # The first stores hold only the commit log.
 log_store_count=3
+# A fault comes this many seconds into its row. A transaction counts in the second of its arrival and is retried for 2 s,
+# so those that the fault interrupts would otherwise count in the previous row.
+fault_delay=3
 addresses=${STORES//,/:$PORT,}:$PORT
 
 sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
 
-# print_row_start NAME prints the second at which a row starts, or without a match the length of the run.
-print_row_start() {
+# print_rows prints the name, the first second and the end of each row.
+print_rows() {
   local row second=0
   for row in $ROWS; do
-    [ "${row%:*}" != "$1" ] || break
+    echo "${row%:*} $second $((second + ${row#*:}))"
     second=$((second + ${row#*:}))
   done
-  echo "$second"
 }
+mapfile -t rows < <(print_rows)
+run_seconds=${rows[-1]##* }
 
 # limit_page_cache fills the memory that neither the store nor PAGE_CACHE_GIB of page cache needs. It needs root,
 # unless PAGE_CACHE_GIB is "unlimited".
@@ -79,12 +83,15 @@ sample_metrics() {
 }
 
 run_store() {
-  local host=$1 start=$2 index row
+  local host=$1 start=${2:-} index row name first end
+  [ -n "$start" ] ||
+    start=$("$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --exclude-from-lease --print-start-time)
   for ((index = 0; index < ${#store_hosts[@]}; index++)); do [ "${store_hosts[index]}" != "$host" ] || break; done
-  sample_metrics "$host" $((start + $(print_row_start end) + 10)) &
-  for row in $ROWS; do
-    sleep_until $((start + $(print_row_start "${row%:*}")))
-    case ${row%:*}:$index in
+  sample_metrics "$host" $((start + run_seconds + 10)) &
+  for row in "${rows[@]}"; do
+    read -r name first end <<<"$row"
+    sleep_until $((start + first + fault_delay))
+    case $name:$index in
     restart-stores:*)
       ((index < ${#store_hosts[@]})) || continue
       sleep $((index * RESTART_INTERVAL))
@@ -108,16 +115,17 @@ run_store() {
 }
 
 run_load() {
-  local row event_flags=()
-  for row in $ROWS; do
-    case ${row%:*} in
-    login-storm | restart-nodes) event_flags+=("--${row%:*}-at=$(print_row_start "${row%:*}")s") ;;
+  local row name first end event_flags=()
+  for row in "${rows[@]}"; do
+    read -r name first end <<<"$row"
+    case $name in
+    login-storm | restart-nodes) event_flags+=("--$name-at=$((first + fault_delay))s") ;;
     esac
   done
   "$SEQKV" bench --insecure --stores "$addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
     --login-rate "$LOGIN_RATE" --nodes "$NODES" --rate "$RATE" --part "$1/$LOAD_MACHINES" --exclude-from-lease \
-    --warmup 0s --duration "$(print_row_start end)s" --start-at "$2" --skip-scan --output "$RESULTS/part-$1.json" \
-    --storm-players "$STORM_PLAYERS" "${event_flags[@]}"
+    --warmup 0s --duration "${run_seconds}s" --start-at "${2:-0}" --seed "${2:-$SEED}" --skip-scan \
+    --output "$RESULTS/part-$1.json" --storm-players "$STORM_PLAYERS" "${event_flags[@]}"
 }
 
 # print_reads_per_login FIRST END divides the stores' reads of table files between those seconds by the logins.
@@ -148,15 +156,18 @@ print_reads_per_login() {
 }
 
 print_report() {
-  local row first end=0 merge_flags=() warm_seconds=()
-  for row in $ROWS; do
-    first=$end end=$((end + ${row#*:}))
-    case ${row%:*} in
-    cold) first=$((first + 30)) ;;
-    kill-all) first=$((first + 20)) ;;
-    warm) merge_flags+=(--baseline warm) warm_seconds=("$first" "$end") ;;
+  local row name first end onset_seconds merge_flags=() warm_seconds=()
+  for row in "${rows[@]}"; do
+    read -r name first end <<<"$row"
+    # The onset is the time in which refusals are expected.
+    case $name in
+    cold) onset_seconds=30 ;;
+    kill-all) onset_seconds=$((fault_delay + 20)) ;;
+    *) onset_seconds=0 ;;
     esac
-    merge_flags+=(--rows "${row%:*}:$first:$end")
+    ((onset_seconds == 0)) || merge_flags+=(--rows "$name-onset:$first:$((first + onset_seconds))")
+    merge_flags+=(--rows "$name:$((first + onset_seconds)):$end")
+    [[ $name != warm || ${#warm_seconds[@]} != 0 ]] || merge_flags+=(--baseline warm) warm_seconds=("$first" "$end")
   done
   "$SEQKV" bench merge "${merge_flags[@]}" "$RESULTS"/part-*.json
   ((${#warm_seconds[@]} == 0 || LOGIN_RATE == 0)) || print_reads_per_login "${warm_seconds[@]}"
@@ -173,8 +184,8 @@ init:1)
   "$SEQKV" init --insecure --stores "$addresses" --dedicated-log --split-keys "$split_keys"
   ;;
 load:2) "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease ;;
-run-store:3) run_store "$2" "$3" ;;
-run-load:3) run_load "$2" "$3" ;;
+run-store:[23]) run_store "${@:2}" ;;
+run-load:[23]) run_load "${@:2}" ;;
 report:1) print_report ;;
 *)
   echo "$usage" >&2

@@ -295,6 +295,48 @@ func runParts(t *testing.T, flags ...string) (directory string, paths []string) 
 	return directory, paths
 }
 
+func TestPartsWithoutStartTimeBeginAfterLoad(t *testing.T) {
+	t.Parallel()
+	_, storesFlag := startStores(t)
+	directory := t.TempDir()
+	var paths []string
+	var group errgroup.Group
+	for _, number := range []string{"1", "2"} {
+		path, partDirectory := filepath.Join(directory, number+".json"), filepath.Join(directory, number)
+		paths = append(paths, path)
+		group.Go(func() error {
+			_, err := runCommand(t, slices.Concat(smallRun, []string{
+				storesFlag, "--seed=1", "--warmup=5s", "--part=" + number + "/2", "--output=" + path, "--dir=" + partDirectory,
+			})...)
+			return err
+		})
+		require.Eventually(t, func() bool {
+			timeline, _ := os.ReadFile(filepath.Join(partDirectory, "logs", "timeline.log"))
+			return bytes.Contains(timeline, []byte("waiting until 'seqkv load'"))
+		}, 2*time.Minute, 10*time.Millisecond)
+	}
+	for _, part := range []string{"1/2", "2/2"} {
+		_, err := runCommand(t, "load", storesFlag, "--players=500", "--part="+part)
+		require.NoError(t, err)
+	}
+	require.NoError(t, group.Wait())
+	output, err := runCommand(t, "load", storesFlag, "--players=500", "--print-start-time")
+	require.NoError(t, err)
+	var startSeconds int64
+	_, err = fmt.Sscan(string(output), &startSeconds)
+	require.NoError(t, err)
+	for _, path := range paths {
+		recording, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Contains(t, string(recording), fmt.Sprintf(`"start":%d000000000`, startSeconds+5), "after the warm-up")
+	}
+	_, err = runCommand(t, slices.Concat([]string{"bench", "merge"}, paths)...)
+	require.NoError(t, err)
+
+	_, err = runCommand(t, slices.Concat(smallRun, []string{storesFlag, "--seed=1", "--part=1/2"})...)
+	require.ErrorContains(t, err, "--part requires --start-at")
+}
+
 func TestInvalidFlagsAreNamed(t *testing.T) {
 	t.Parallel()
 	for flag, message := range map[string]string{

@@ -7,8 +7,10 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
 	"github.com/seqkv/seqkv/internal/bulk"
 )
@@ -18,7 +20,8 @@ const (
 	playerCountMarker = "players"
 	// renamedKey exists once the inventory workload has run.
 	renamedKey = "bench/renamed"
-	// loadedMarker is followed by the first player and the end of each range that is loaded.
+	// loadedMarker is followed by the first player and the end of each range that is loaded. Its value is the Unix
+	// time, in seconds, at which that load ended.
 	loadedMarker = "loaded/"
 	loadedFormat = loadedMarker + "%09d-%09d"
 
@@ -27,6 +30,8 @@ const (
 	// DefaultLoadConcurrency is the number of load transactions in flight.
 	DefaultLoadConcurrency = 16
 	MaxLoadConcurrency     = 256
+	// loadPollInterval separates two checks whether all parts are loaded.
+	loadPollInterval = 500 * time.Millisecond
 )
 
 // LoadOptions describes a bulk load.
@@ -54,7 +59,7 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		return err
 	}
 	first, end := options.Part.getRange(options.PlayerCount)
-	first, err := findUnloadedPlayer(ctx, db, dataset, first)
+	first, _, err := findUnloadedPlayer(ctx, db, dataset, first)
 	if err != nil {
 		return err
 	}
@@ -77,7 +82,31 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		return err
 	}
 	marker := fmt.Appendf(nil, dataset.MarkerPrefix+loadedFormat, first, end)
-	return bulk.CommitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker}})
+	endTime := strconv.AppendInt(nil, time.Now().Unix(), 10)
+	return bulk.CommitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker, Value: endTime}})
+}
+
+// WaitForStartTime returns, once all players are loaded, the time at which the parts of a run without a StartTime begin.
+func WaitForStartTime(ctx context.Context, options LoadOptions) (time.Time, error) {
+	db, err := options.Connection.open(ctx, "", nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	startTime, err := waitForLoad(ctx, db, options.Dataset, options.PlayerCount)
+	return startTime, errors.Join(err, db.Close())
+}
+
+// waitForLoad is WaitForStartTime for an open db.
+func waitForLoad(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, playerCount int) (time.Time, error) {
+	for {
+		player, endTime, err := findUnloadedPlayer(ctx, db, dataset, 0)
+		if err != nil || player >= playerCount {
+			return endTime.Add(stepGap), err
+		}
+		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(loadPollInterval)); err != nil {
+			return time.Time{}, err
+		}
+	}
 }
 
 // claimDataset writes playerCountMarker, unless the cluster has keys of dataset that a benchmark did not write.
@@ -136,24 +165,31 @@ func checkKeyNames(ctx context.Context, db *seqkv.DB, workloadName string) error
 	return err
 }
 
-// findUnloadedPlayer returns the first player from start on whom no finished load covers.
-func findUnloadedPlayer(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, start int) (int, error) {
+// findUnloadedPlayer returns the first player from start on whom no finished load covers, and the time at which the
+// last load ended.
+func findUnloadedPlayer(
+	ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, start int,
+) (player int, endTime time.Time, err error) {
 	page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) {
 		return db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte(dataset.MarkerPrefix + loadedMarker)})
 	})
 	if err != nil {
-		return 0, err
+		return 0, time.Time{}, err
 	}
+	var endSeconds int64
 	for _, item := range page.Entries {
 		var first, end int
 		if _, err := fmt.Sscanf(string(item.Key), dataset.MarkerPrefix+loadedFormat, &first, &end); err != nil {
-			return 0, fmt.Errorf("key %q is not a loaded range: %w", item.Key, err)
+			return 0, time.Time{}, fmt.Errorf("key %q is not a loaded range: %w", item.Key, err)
 		}
 		if first <= start {
 			start = max(start, end)
 		}
+		// The markers of an earlier release have no value.
+		seconds, _ := strconv.ParseInt(string(item.Value), 10, 64)
+		endSeconds = max(endSeconds, seconds)
 	}
-	return start, nil
+	return start, time.Unix(endSeconds, 0), nil
 }
 
 func retryTransient[T any](ctx context.Context, call func() (T, error)) (T, error) {

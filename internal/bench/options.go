@@ -85,7 +85,7 @@ type Options struct {
 	// RefusalRetryTimeout is the age up to which a refused transaction is retried at once.
 	RefusalRetryTimeout time.Duration
 
-	// Part and StartTime divide a run among machines.
+	// Part and StartTime divide a run among machines. Without a StartTime, parts begin as the load of the data set ends.
 	Part      Part
 	StartTime time.Time
 
@@ -126,6 +126,7 @@ func (o *Options) Normalize() error {
 		// Every part needs the same seed.
 		o.Workload.Seed = cmp.Or(o.Workload.Seed, uint64(o.StartTime.Unix()))
 	}
+	hasSharedSeed := o.Workload.Seed != 0
 	// 53 bits survive any JSON parser.
 	o.Workload.Seed = cmp.Or(o.Workload.Seed, rand.Uint64()>>11)
 	if err := o.Cluster.Normalize(); err != nil {
@@ -166,8 +167,8 @@ func (o *Options) Normalize() error {
 		return fmt.Errorf("--shards is %d, expected 1 to --players (%d)", o.ShardCount, o.Workload.PlayerCount)
 	case o.Search && len(o.Rates) > 1:
 		return fmt.Errorf("--rate has %d values, expected 1 with --search", len(o.Rates))
-	case o.Part.Count > 1 && (!o.isExternal() || o.StartTime.IsZero() || o.Search):
-		return errors.New("--part requires --stores with addresses and --start-at, and excludes --search")
+	case o.Part.Count > 1 && (!o.isExternal() || !hasSharedSeed || o.Search):
+		return errors.New("--part requires --stores with addresses and --start-at or --seed, and excludes --search")
 	case !o.StartTime.IsZero() && time.Now().After(o.StartTime):
 		return fmt.Errorf("--start-at is %d, expected a time after now (%d)", o.StartTime.Unix(), time.Now().Unix())
 	case o.isExternal() && o.UseTLS:

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// stepGap separates the steps of a run with a start time, and precedes its check. It is longer
+	// stepGap separates the steps of a run with a start time, follows the load and precedes the check. It is longer
 	// than any transaction on a healthy cluster.
 	stepGap = 10 * time.Second
 	// stableTimeout bounds the wait for a sequencer, a standby and ready stores.
@@ -85,8 +85,8 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		defer devcluster.SetAffinity(cpus)
 	}
 	for _, stage := range []func(context.Context) error{
-		r.startCluster, r.startPageCacheLimit, r.startNodes, r.prepareDataset, r.startWatches, r.runSteps,
-		r.gatherAuditData, r.finishWatches,
+		r.startCluster, r.startPageCacheLimit, r.startNodes, r.waitForStartTime, r.prepareDataset, r.startWatches,
+		r.runSteps, r.gatherAuditData, r.finishWatches,
 	} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -166,6 +166,20 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 	return err
 }
 
+// waitForStartTime gives a part without a StartTime the one that follows the load of the data set.
+func (r *runner) waitForStartTime(ctx context.Context) (err error) {
+	options := &r.options
+	if options.Part.Count == 1 || !options.StartTime.IsZero() {
+		return nil
+	}
+	r.logf("waiting until 'seqkv load' has loaded %d players", options.Workload.PlayerCount)
+	options.StartTime, err = waitForLoad(ctx, r.db, r.dataset, options.Workload.PlayerCount)
+	if err == nil && time.Now().After(options.StartTime) {
+		return fmt.Errorf("the load ended more than %s ago, so --part requires --start-at", stepGap)
+	}
+	return err
+}
+
 func (r *runner) prepareDataset(ctx context.Context) error {
 	status, err := r.waitUntilStable(ctx)
 	if err != nil {
@@ -174,7 +188,7 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 	r.recording.Settings.Backend, r.recording.Settings.StoreCount = status.GetBackend(), len(status.GetStores())
 	playerCount := r.options.Workload.PlayerCount
 	if r.options.Part.Count > 1 {
-		if player, err := findUnloadedPlayer(ctx, r.db, r.dataset, 0); err != nil || player != playerCount {
+		if player, _, err := findUnloadedPlayer(ctx, r.db, r.dataset, 0); err != nil || player != playerCount {
 			return cmp.Or(err, fmt.Errorf("--players is %d, but %d are loaded; with --part, run 'seqkv load' first",
 				playerCount, player))
 		}

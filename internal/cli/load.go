@@ -33,6 +33,8 @@ already is skipped, and a cluster with other keys in the players' range is refus
 	addMachineFlags(flags, &options.Connection, &options.Part)
 	shardCount := flags.Int("print-split-keys", 0,
 		"load nothing; print the --split-keys of 'seqkv init' for this many shards")
+	printsStartTime := flags.Bool("print-start-time", false,
+		"load nothing; wait for all parts, and print the Unix time at which 'seqkv bench --part' begins without --start-at")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		spec := workload.Spec{Name: *workloadName, PlayerCount: options.PlayerCount}
 		options.Dataset = workload.GetDataset(spec.Name)
@@ -52,6 +54,13 @@ already is skipped, and a cluster with other keys in the players' range is refus
 			return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, bench.MaxLoadConcurrency)
 		}
 		options.Connection.TLSDirectory, options.Connection.Insecure = app.tlsDirectory, app.insecure
+		if *printsStartTime {
+			startTime, err := bench.WaitForStartTime(command.Context(), options)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), startTime.Unix())
+			}
+			return err
+		}
 		options.Progress = command.ErrOrStderr()
 		debug.SetGCPercent(bulkGCPercent)
 		return bench.Load(command.Context(), options)
