@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/store/bundled/admin"
-	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
@@ -84,13 +82,10 @@ func (c *Cluster) prepareMerges() {
 }
 
 func (c *Cluster) listShardStarts() (starts []string) {
-	operator := admin.NewOperator(&wire.Endpoint{Name: "operator"}, c.listStoreAddresses())
-	c.waitUntil("a store describes the cluster", func(ctx context.Context) error {
-		description, err := operator.Describe(ctx)
-		for _, shard := range description.GetTopology().GetShards() {
-			starts = append(starts, string(shard.Extent.Start))
-		}
-		return err
-	})
+	description := c.waitForCluster(recoveryTimeout, "a store describes the cluster",
+		func(*clusterpb.Description) bool { return true })
+	for _, shard := range description.GetTopology().GetShards() {
+		starts = append(starts, string(shard.Extent.Start))
+	}
 	return starts
 }

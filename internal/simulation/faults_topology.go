@@ -2,14 +2,23 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/workload"
 )
+
+// removalTimeout adds the 30 s between two checkpoints, for which the removal of a partition waits.
+const removalTimeout = recoveryTimeout + 30*time.Second
 
 // Changes of the topology. Each begins its round, so that the other faults hit while it is in
 // progress, and must be complete after the recovery.
@@ -49,6 +58,18 @@ var (
 		c.runOperatorCommand("cluster", "set-partitions", "--no-wait", pickOne(faultplan.PartitionCounts...))
 	})
 
+	// removePartitions returns as the first replica finds its entries unneeded, so the other faults hit the removal.
+	removePartitions = newTopologyChange("remove-partitions", func(c *Cluster) {
+		c.runOperatorCommand("cluster", "set-partitions", "2")
+		c.runOperatorCommand("cluster", "set-partitions", "--no-wait", "1")
+		c.waitForCluster(removalTimeout, "a closed partition is released", func(description *clusterpb.Description) bool {
+			return hasOnePartition(description) || slices.ContainsFunc(description.Reports, hasReleasedReplica)
+		})
+		c.afterRecovery = append(c.afterRecovery, func() {
+			c.waitForCluster(removalTimeout, "the closed partitions are removed", hasOnePartition)
+		})
+	})
+
 	setReplicas = newTopologyChange("set-replicas", func(c *Cluster) {
 		c.runOperatorCommand("cluster", "set-replicas", "--no-wait", pickOne("3", "5"))
 	})
@@ -67,6 +88,30 @@ func newTopologyChange(name string, change func(*Cluster)) Fault {
 			c.afterRecovery = append(c.afterRecovery, func() { c.runOperatorCommand("cluster", "rebalance") })
 			return nil
 		}}
+}
+
+func hasOnePartition(description *clusterpb.Description) bool {
+	return len(topology.GetPartitionPlacements(description.Topology)) == 1
+}
+
+func hasReleasedReplica(report *clusterpb.Report) bool {
+	return slices.ContainsFunc(report.Replicas, func(replica *clusterpb.ReplicaReport) bool {
+		return replica.ReleasedCount != nil
+	})
+}
+
+// waitForCluster returns the first description, with a topology, that satisfies isExpected.
+func (c *Cluster) waitForCluster(
+	timeout time.Duration, condition string, isExpected func(*clusterpb.Description) bool,
+) (description *clusterpb.Description) {
+	operator := admin.NewOperator(&wire.Endpoint{Name: "operator"}, c.listStoreAddresses())
+	c.waitWithin(timeout, condition, func(ctx context.Context) (err error) {
+		if description, err = operator.Describe(ctx); err == nil && (description.Topology == nil || !isExpected(description)) {
+			err = fmt.Errorf("topology is %v", description.Topology)
+		}
+		return err
+	})
+	return description
 }
 
 // replaceStore puts a new store in the position of old, in c.stores and in the cluster.

@@ -30,7 +30,11 @@ var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: tru
 
 // waitUntil polls condition until it returns nil, and fails the run after recoveryTimeout.
 func (c *Cluster) waitUntil(expectation string, condition func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	c.waitWithin(recoveryTimeout, expectation, condition)
+}
+
+func (c *Cluster) waitWithin(timeout time.Duration, expectation string, condition func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var lastError error
 	for {
@@ -42,7 +46,7 @@ func (c *Cluster) waitUntil(expectation string, condition func(context.Context) 
 			lastError = err
 		}
 		if !wakeup.Sleep(ctx, pollInterval) {
-			c.failf("progress: expected that %s within %s: %v", expectation, recoveryTimeout, lastError)
+			c.failf("progress: expected that %s within %s: %v", expectation, timeout, lastError)
 		}
 	}
 }
