@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 
@@ -86,8 +85,6 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 			TableIngested: func(pebble.TableIngestInfo) { wakeup.Notify(e.metricsSignal) },
 		},
 	}
-	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.NoReadahead)
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.SpanPolicyFunc = e.getSpanPolicy
 	for level := range options.Levels {

@@ -19,7 +19,7 @@ const (
 	warmWindowRows  = 512
 	warmWindowBytes = 256 << 10
 	// maxWarmers limits the key ranges that are loaded at once.
-	maxWarmers = 32
+	maxWarmers = 8
 )
 
 var errCacheFull = errors.New("the cache is full")
@@ -35,7 +35,7 @@ func (e *Engine) warmCache() {
 	defer e.shrinkBlockCache()()
 	start, pages := time.Now(), e.readCacheList()
 	var group errgroup.Group
-	group.SetLimit(min(4*runtime.GOMAXPROCS(0), maxWarmers))
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
 	for _, page := range pages {
 		group.Go(func() error { return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, true) })
 	}
