@@ -190,6 +190,8 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		if e.lifetime.Err() != nil {
 			return ErrClosed
 		}
+		// The next attempt may need their space.
+		_ = e.discardSavedRows()
 		return e.reportError(err)
 	}
 	e.durableStamp = s.stamp

@@ -119,13 +119,21 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		return err
 	}
 	e.pebbleOptions = options
-	if err = e.fs.RemoveAll(e.getStagingDirectory()); err == nil {
-		err = e.fs.MkdirAll(e.getStagingDirectory(), 0o700)
-	}
-	if err != nil {
-		return errors.Join(err, e.db.Close())
-	}
 	return nil
+}
+
+// clearStagingDirectory creates that directory, or removes all of its entries except keptName.
+func (e *Engine) clearStagingDirectory(keptName string) error {
+	if err := e.fs.MkdirAll(e.getStagingDirectory(), 0o700); err != nil {
+		return err
+	}
+	names, err := e.fs.List(e.getStagingDirectory())
+	for _, name := range names {
+		if name != keptName {
+			err = errors.Join(err, e.fs.RemoveAll(e.fs.PathJoin(e.getStagingDirectory(), name)))
+		}
+	}
+	return err
 }
 
 // shrinkBlockCache limits the block cache to warmingBlockCacheBytes until restore is called.

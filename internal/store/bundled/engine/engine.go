@@ -59,6 +59,8 @@ type Options struct {
 	isUnpaced bool
 	// hasAllFilters gives the small tables of tests a prefix filter.
 	hasAllFilters bool
+	// hasAllImages makes every checkpoint of a test save rows.
+	hasAllImages bool
 }
 
 func (o *Options) getTableBytes() uint64 { return cmp.Or(o.tableBytes, defaultTableBytes) }
@@ -92,6 +94,7 @@ type Engine struct {
 	loadedRanges  chan txn.Range
 	// cacheListMutex is held while the cache list is saved.
 	cacheListMutex sync.Mutex
+	savedRows      savedRows
 	missQueue      missQueue
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
@@ -172,6 +175,9 @@ func (e *Engine) open() error {
 		return err
 	}
 	position, hasCheckpoint, err := e.readPosition()
+	if err == nil {
+		err = e.openSavedRows(position)
+	}
 	if err != nil {
 		return errors.Join(err, e.db.Close())
 	}
@@ -184,17 +190,17 @@ func (e *Engine) open() error {
 	e.base.Store(&baseSnapshot{sequence: position.Sequence, data: e.db.NewSnapshot()})
 	budgetGauge.Set(float64(e.poolBytes))
 	e.isOpen.Store(true)
+	if saved, base := e.savedRows.catalog, e.base.Load(); hasCheckpoint {
+		warmingGauge.Inc()
+		e.isWarming.Store(true)
+		e.users.Go(func() { e.warmCache(saved, base) })
+	}
 	e.users.Go(e.runCheckpoints)
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
 	e.users.Go(e.runForcedCompactions)
 	e.users.Go(e.runTombstoneMerges)
 	openEngines.Store(e, nil)
-	if hasCheckpoint {
-		warmingGauge.Inc()
-		e.isWarming.Store(true)
-		e.users.Go(e.warmCache)
-	}
 	e.users.Go(e.runCacheListSaves)
 	return nil
 }

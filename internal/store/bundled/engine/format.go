@@ -18,10 +18,12 @@ const (
 	deadlineKeyspace keyspace = 'd'
 	// outcomeKeyspace maps a transaction ID to the rest of its txn.Record.
 	outcomeKeyspace keyspace = 'o'
-	// positionKeyspace has one key, whose value is the Position of the checkpoint.
+	// positionKeyspace has the Position of the checkpoint at the empty key, and may have catalogKey.
 	positionKeyspace keyspace = 'p'
 	// rowKeyspace maps a user key to its version and value, in the form of store.PackValue.
 	rowKeyspace keyspace = 'r'
+	// imagePageKeyspace has the ranges of an image, and does not occur in Pebble.
+	imagePageKeyspace keyspace = 's'
 )
 
 const idBytes = len(txn.ID{})

@@ -101,6 +101,9 @@ func (t *importedTables) ingest() {
 	defer t.files.removeFiles()
 	if t.err = cmp.Or(t.err, t.files.finishFile()); t.err == nil && len(t.files.paths) > 0 {
 		e := t.files.engine
+		if t.err = e.discardSavedRows(); t.err != nil {
+			return
+		}
 		if t.err = e.db.Ingest(e.lifetime, t.files.paths); t.err == nil {
 			importTableCounter.Add(float64(len(t.files.paths)))
 		}

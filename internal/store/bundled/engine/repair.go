@@ -58,7 +58,10 @@ func Repair(ctx context.Context, options Options, cause error, recordLoss LossRe
 	if err := e.openDatabase(e.configureRepair); err != nil {
 		return classifyError(err)
 	}
-	err := e.repairTables(cause, recordLoss)
+	err := e.clearStagingDirectory("")
+	if err == nil {
+		err = e.repairTables(cause, recordLoss)
+	}
 	return errors.Join(classifyError(err), e.db.Close())
 }
 

@@ -157,7 +157,9 @@ func generateStore(b *testing.B, options Options, playerCount int) {
 func evictTables(b *testing.B, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*"+tableFileSuffix))
 	require.NoError(b, err)
-	for _, path := range paths {
+	savedPaths, err := filepath.Glob(filepath.Join(directory, "staging", "*", "*"))
+	require.NoError(b, err)
+	for _, path := range append(paths, savedPaths...) {
 		file, err := os.Open(path)
 		if os.IsNotExist(err) {
 			continue // A compaction has deleted it.

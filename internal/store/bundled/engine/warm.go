@@ -20,6 +20,9 @@ const (
 	warmWindowBytes = 256 << 10
 	// maxWarmers limits the key ranges that are loaded at once.
 	maxWarmers = 8
+	// A page of the cache list is left to misses if images have supplied minSavedPercent of its ranges. Loading the
+	// rest would read nearly as much as loading all, while one miss serves all copies.
+	minSavedPercent = 80
 )
 
 var errCacheFull = errors.New("the cache is full")
@@ -27,31 +30,78 @@ var errCacheFull = errors.New("the cache is full")
 // IsWarming reports whether the cache is still being loaded after Open. Reads are slow until then.
 func (e *Engine) IsWarming() bool { return e.isWarming.Load() }
 
-// warmCache loads the ranges of the saved cache list that were in use. If all rows are likely to fit, it then loads the
-// other ranges too, or without a list all rows. A part of a larger keyspace would be a poor guess of what will be read.
-func (e *Engine) warmCache() {
+// fitsInMemory reports whether all rows are likely to fit the cache.
+func (e *Engine) fitsInMemory() bool {
+	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
+	return err == nil && !e.isAbove(int64(storedBytes), 100)
+}
+
+// warmCache loads the images of saved, which is the catalog of the checkpoint base, and then the ranges of the cache
+// list that were in use. If all rows are likely to fit, it then loads the other ranges too, or without a list all rows.
+// A part of a larger keyspace would be a poor guess of what will be read.
+func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 	defer warmingGauge.Dec()
 	defer e.isWarming.Store(false)
 	defer e.shrinkBlockCache()()
-	start, pages := time.Now(), e.readCacheList()
-	var group errgroup.Group
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
-	for _, page := range pages {
-		group.Go(func() error { return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, true) })
+	start := time.Now()
+	images, group := newWarmerGroup(), newWarmerGroup()
+	for index, table := range slices.Backward(saved.tables) {
+		if table.isImage {
+			images.Go(func() error { return e.loadImage(saved, index, base) })
+		}
 	}
-	storedBytes, err := e.estimateSpanBytes(rowKeyspace.getBounds())
-	if err == nil && !e.isAbove(int64(storedBytes), 100) {
+	pages := e.readCacheList()
+	if err := images.Wait(); e.isLoadFailure(err) {
+		e.options.Logger.Warn("storage could not load all of its saved rows, and reads its tables instead", "error", err)
+	}
+	imageBytes, imageDuration := e.cache.GetUsedBytes(), time.Since(start)
+	for _, page := range pages {
+		group.Go(func() error {
+			if len(saved.tables) > 0 && e.isMostlyCached(page) {
+				return nil
+			}
+			return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, isInUse)
+		})
+	}
+	if e.fitsInMemory() {
 		for _, page := range pages {
-			group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, false) })
+			group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, isUnused) })
 		}
 		if len(pages) == 0 {
-			e.warmAllRows(&group)
+			e.warmAllRows(group)
 		}
 	}
-	if err := group.Wait(); err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil {
+	if err := group.Wait(); e.isLoadFailure(err) {
 		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
 	}
-	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start))
+	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start),
+		"bytes_after_saved_rows", imageBytes, "saved_rows_duration", imageDuration)
+}
+
+func newWarmerGroup() *errgroup.Group {
+	group := new(errgroup.Group)
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
+	return group
+}
+
+func (e *Engine) isLoadFailure(err error) bool {
+	return err != nil && !errors.Is(err, errCacheFull) && e.lifetime.Err() == nil
+}
+
+// isMostlyCached reports whether minSavedPercent of the ranges in use of page begin with a cached key.
+func (e *Engine) isMostlyCached(page []byte) bool {
+	var rangeCount, cachedCount int
+	// The load reports a malformed page.
+	err := visitCachePage(page, func(cached *rowcache.CachedRange) error {
+		if cached.IsAccessed {
+			rangeCount++
+			if e.rows.IsCached(cached.Start) {
+				cachedCount++
+			}
+		}
+		return nil
+	})
+	return err == nil && cachedCount*100 >= rangeCount*minSavedPercent
 }
 
 func (e *Engine) warmAllRows(group *errgroup.Group) {
@@ -87,7 +137,7 @@ func (e *Engine) LoadCachePage(ctx context.Context, page []byte) error {
 		return err
 	}
 	defer e.users.Done()
-	return e.reportError(e.newWarmer(ctx, earlyExpiryPercent).loadPage(page, true))
+	return e.reportError(e.newWarmer(ctx, earlyExpiryPercent).loadPage(page, isInUse))
 }
 
 // warmer caches ascending ranges of the base. They share an iterator, which keeps its blocks and reads ahead.
@@ -111,14 +161,17 @@ func (w *warmer) closeReader() {
 	}
 }
 
-// loadPage loads the ranges of a page of a cache list whose reference bit is isAccessed.
-func (w *warmer) loadPage(page []byte, isAccessed bool) error {
+func isInUse(cached *rowcache.CachedRange) bool  { return cached.IsAccessed }
+func isUnused(cached *rowcache.CachedRange) bool { return !cached.IsAccessed }
+
+// loadPage loads the selected ranges of a page of a cache list, with their reference bits.
+func (w *warmer) loadPage(page []byte, isSelected func(*rowcache.CachedRange) bool) error {
 	defer w.closeReader()
 	var start, end []byte
 	// Rows that are loaded between replayed ones split their leaves, which would leave no room for the last pages.
 	defer func() { w.engine.rows.NewSweeper().PackRange(w.ctx, start, end) }()
 	return visitCachePage(page, func(cached *rowcache.CachedRange) error {
-		if cached.IsAccessed != isAccessed {
+		if !isSelected(cached) {
 			return nil
 		}
 		if end == nil {
@@ -126,7 +179,7 @@ func (w *warmer) loadPage(page []byte, isAccessed bool) error {
 		}
 		end = append(end[:0], cached.End...)
 		// The range may have got a whole shard since it was listed.
-		return w.loadRange(cached.Start, cached.End, 2*cached.RowCount+maxSiblingRows, isAccessed)
+		return w.loadRange(cached.Start, cached.End, 2*cached.RowCount+maxSiblingRows, cached.IsAccessed)
 	})
 }
 

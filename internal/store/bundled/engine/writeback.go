@@ -13,8 +13,11 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
-// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
-const maxSublevels = 24
+const (
+	// A checkpoint waits while level 0 has maxSublevels, which would make cache misses slow.
+	maxSublevels         = 24
+	sequentialBlockBytes = 64 << 10
+)
 
 // ingestChanges writes what changed between the last checkpoint and s as sorted files, and adds
 // them to Pebble in one step together with the position.
@@ -27,6 +30,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 	}
 	files := &runWriter{engine: e}
 	defer files.removeFiles()
+	var saved catalog
 	steps := []func() error{
 		func() error { return e.writeDeadlines(files, s) },
 		func() (err error) {
@@ -36,8 +40,11 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 			defer func() { files.getFileLimit = nil }()
 			return e.writeTable(files, e.outcomes, encodeIDBound(s.Horizon), s.stamp)
 		},
-		func() error { return files.set(positionKeyspace, nil, s.encode()) },
 		func() error { return e.writeTable(files, e.rows, nil, s.stamp) },
+		func() error {
+			saved = e.saveRows(files, s)
+			return cmp.Or(files.set(positionKeyspace, nil, s.encode()), e.writeCatalog(files, saved, s.Position))
+		},
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -50,6 +57,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 	if err := e.db.Ingest(e.lifetime, files.paths); err != nil {
 		return err
 	}
+	e.installCatalog(saved)
 	e.trimmedThrough = max(e.trimmedThrough, s.expiredThrough)
 	return nil
 }
@@ -126,9 +134,14 @@ type runWriter struct {
 	engine *Engine
 	// category is checkpointCategory if it is empty.
 	category vfs.DiskWriteCategory
-	paths    []string
-	writer   *sstable.Writer
-	key, end []byte
+	// isSequential is set for files that are only read in key order, and so need no filters.
+	isSequential bool
+	paths        []string
+	// spans has the keys of each finished file, and byteCount is their size.
+	spans     []keySpan
+	byteCount uint64
+	writer    *sstable.Writer
+	key, end  []byte
 	// getFileLimit, if set, returns the key before which a file that begins with start must end.
 	getFileLimit func(start []byte) []byte
 	fileLimit    []byte
@@ -160,6 +173,9 @@ func (w *runWriter) prepare(space keyspace, key []byte) error {
 		level = len(e.pebbleOptions.Levels) - 1
 	}
 	options := e.pebbleOptions.MakeWriterOptions(level, e.db.TableFormat())
+	if w.isSequential {
+		options.FilterPolicy, options.BlockPropertyCollectors, options.BlockSize = nil, nil, sequentialBlockBytes
+	}
 	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil
 }
@@ -196,12 +212,33 @@ func (w *runWriter) finishFile() error {
 	if writer == nil {
 		return nil
 	}
-	return writer.Close()
+	if err := writer.Close(); err != nil {
+		return err
+	}
+	written, err := writer.Metadata()
+	if err != nil {
+		return err
+	}
+	var span keySpan
+	if written.HasPointKeys {
+		span = keySpan{start: written.SmallestPoint.UserKey, end: rowcache.GetSuccessor(written.LargestPoint.UserKey)}
+	}
+	if written.HasRangeDelKeys {
+		span = span.extend(keySpan{start: written.SmallestRangeDel.UserKey, end: written.LargestRangeDel.UserKey})
+	}
+	w.spans, w.byteCount = append(w.spans, span), w.byteCount+written.Size
+	return nil
 }
 
-func (w *runWriter) isFileFull() bool {
-	return w.writer != nil && w.writer.Raw().EstimatedSize() >= w.engine.options.getTableBytes()
+// getFileBytes returns the estimated size of the open file, or 0.
+func (w *runWriter) getFileBytes() uint64 {
+	if w.writer == nil {
+		return 0
+	}
+	return w.writer.Raw().EstimatedSize()
 }
+
+func (w *runWriter) isFileFull() bool { return w.getFileBytes() >= w.engine.options.getTableBytes() }
 
 // finishFullFile finishes the open file if it has the size of a table.
 func (w *runWriter) finishFullFile() error {
@@ -217,5 +254,5 @@ func (w *runWriter) removeFiles() {
 	for _, path := range w.paths {
 		_ = w.engine.fs.Remove(path)
 	}
-	w.paths = nil
+	w.paths, w.spans, w.byteCount = nil, nil, 0
 }

@@ -11,6 +11,9 @@ type CachedRange struct {
 	IsAccessed bool
 }
 
+// IsShortRun reports whether r is as the read of a player leaves it. A bulk load leaves single rows and long ranges.
+func (r *CachedRange) IsShortRun() bool { return 1 < r.RowCount && r.RowCount < maxSharedAccessRows }
+
 // ListCachedRanges calls visit with the cached ranges in [start, end) of the segment that has start, in key
 // order, and returns the key at which to continue. It divides long ranges, of which only a part may be in use.
 // visit runs under a lock, and must not retain the range.
@@ -56,6 +59,16 @@ func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []
 		visit(&current)
 	}
 	return end
+}
+
+// IsCached reports whether key is cached, as present or absent.
+func (t *Table) IsCached(key []byte) bool {
+	c := cursor{table: t, stamp: stampLatest}
+	defer c.release()
+	if c.seek(key) {
+		return c.getRow().version != VersionUncached
+	}
+	return c.getRow().getGap() != gapUncached
 }
 
 // shareAccess marks all rows of each short cached range of s in which one is marked. Such a range was loaded
