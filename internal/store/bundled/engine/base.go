@@ -55,11 +55,20 @@ func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, erro
 // openBase returns a reader for the current base. It must be called after the cache miss that it
 // serves, because eviction may have removed rows that an earlier base does not have.
 func (e *Engine) openBase(space keyspace) (*storedReader, error) {
+	return e.openBaseFor(space, nil, rowcache.MaxKey)
+}
+
+// openBaseFor is openBase for a reader whose first read is of [start, end). Pebble builds an iterator again after each
+// change of its filter.
+func (e *Engine) openBaseFor(space keyspace, start, end []byte) (reader *storedReader, err error) {
+	growStack(0)
+	reader = &storedReader{keyspace: space, engine: e}
+	reader.lower, reader.upper = space.appendKey(nil, start), space.appendEnd(nil, end)
+	reader.updateFilter()
 	e.baseMutex.RLock()
 	defer e.baseMutex.RUnlock()
-	base := e.base.Load()
-	reader, err := newStoredReader(base.data, space)
-	reader.engine, reader.base = e, base
+	reader.base = e.base.Load()
+	reader.iterator, err = reader.base.data.NewIter(reader.getOptions())
 	return reader, err
 }
 
@@ -67,21 +76,33 @@ func (r *storedReader) close() { _ = r.iterator.Close() }
 
 // applyBounds limits the iterator to [r.lower, r.upper), and to the tables that may have keys there.
 func (r *storedReader) applyBounds() {
+	if r.updateFilter() {
+		r.iterator.SetOptions(r.getOptions())
+	} else {
+		r.iterator.SetBounds(r.lower, r.upper)
+	}
+}
+
+// updateFilter sets the filter for [r.lower, r.upper), and reports whether that has changed it.
+func (r *storedReader) updateFilter() bool {
 	var prefix []byte
 	if r.keyspace == rowKeyspace && !r.isSequential {
 		prefix = findFilteredPrefix(r.lower, r.upper)
 	}
 	if bytes.Equal(prefix, r.filter.prefix) {
-		r.iterator.SetBounds(r.lower, r.upper)
-		return
+		return false
 	}
 	r.filter.prefix = append(r.filter.prefix[:0], prefix...)
-	options := pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper}
-	if len(prefix) > 0 {
+	return true
+}
+
+func (r *storedReader) getOptions() *pebble.IterOptions {
+	options := &pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper}
+	if len(r.filter.prefix) > 0 {
 		// Pebble appends a filter of its own.
 		options.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), &r.filter)
 	}
-	r.iterator.SetOptions(&options)
+	return options
 }
 
 // iterate calls visit for the rows in [start, end) until it returns false.

@@ -13,7 +13,10 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 )
 
-var storedPlayerCount = flag.Int("stored-players", 15_000_000, "players of BenchmarkLogin, of whom a 30th is online")
+var (
+	storedPlayerCount = flag.Int("stored-players", 15_000_000, "players of BenchmarkLogin, of whom a 30th is online")
+	savesRows         = flag.Bool("save-rows", true, "BenchmarkLogin restarts from saved rows, not only from the cache list")
+)
 
 // readPlayer reads all keys of player.
 func readPlayer(b *testing.B, e *Engine, w *workload, player int) {
@@ -50,7 +53,7 @@ func BenchmarkLogin(b *testing.B) {
 	fs := &countingFS{FS: vfs.Default}
 	options := Options{
 		Dir: b.TempDir(), FS: fs, CheckpointInterval: 30 * time.Second, tableBytes: defaultTableBytes, isUnpaced: true,
-		MemoryBytes: int64(*storedPlayerCount) * 170,
+		MemoryBytes: int64(*storedPlayerCount) * 170, hasAllImages: *savesRows,
 	}
 	generateStore(b, options, *storedPlayerCount)
 	e, w := openEngine(b, options), newWorkload(Position{})

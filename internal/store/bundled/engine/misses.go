@@ -25,6 +25,7 @@ const (
 	// warmingMissCount reads may be in the tables while the cache is being loaded. That loads a player in key order
 	// for a twentieth of a miss's CPU time.
 	warmingMissCount = 2
+	missStackBytes   = 8 << 10
 )
 
 var expiredReads = metrics.NewCounter("seqkv_storage_expired_reads_total",
@@ -72,6 +73,15 @@ func (e *Engine) GetMissDelay() time.Duration {
 }
 
 func (e *Engine) finishMiss(weight int64) { e.missLimiter.Release(weight) }
+
+// growStack gives the goroutine of a miss, which is new, the stack that Pebble needs. Growing it step by step within
+// Pebble would adjust dozens of frames each time. The compiler must not know index.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [missStackBytes]byte
+	return frame[index]
+}
 
 // loadSet has the loads in progress, by the start of their range. Each value is a channel that the end closes.
 type loadSet struct{ loads sync.Map }

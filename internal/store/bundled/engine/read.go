@@ -211,16 +211,17 @@ func (r *reader) loadMisses(t table) error {
 		}
 		defer r.engine.finishMiss(weight)
 	}
-	stored, err := r.engine.openBase(t.keyspace)
-	if err != nil {
-		return err
-	}
-	defer stored.close()
 	r.sortedMisses = r.sortedMisses[:0]
 	for index := range r.misses {
 		r.sortedMisses = append(r.sortedMisses, &r.misses[index])
 	}
 	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
+	_, firstPrefix := countSiblings(r.sortedMisses)
+	stored, err := r.engine.openBaseFor(t.keyspace, firstPrefix, rowcache.NormalizeEnd(txn.PrefixRange(firstPrefix).End))
+	if err != nil {
+		return err
+	}
+	defer stored.close()
 	for misses := r.sortedMisses; len(misses) > 0; {
 		siblingCount, prefix := countSiblings(misses)
 		if err := r.loadSiblings(stored, misses[:siblingCount], prefix); err != nil {

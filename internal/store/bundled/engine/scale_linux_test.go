@@ -184,7 +184,10 @@ func measureColdReads(b *testing.B, e *Engine, playerCount, keyCount int) []time
 					request.Keys = append(request.Keys, w.makeKey(player, item))
 				}
 				start := time.Now()
-				result := e.Read(request)
+				// A store starts a goroutine for each miss.
+				results := make(chan *pb.ReadResult, 1)
+				go func() { results <- e.Read(request) }()
+				result := <-results
 				part[index] = time.Since(start)
 				if result.Error != nil {
 					return wire.DecodeError(result.Error)

@@ -107,7 +107,7 @@ func (e *Engine) loadWindow(s *scanner, start, end []byte, mayWait bool) (isMerg
 
 func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 	for {
-		reader, err := e.openBase(s.keyspace)
+		reader, err := e.openBaseFor(s.keyspace, start, end)
 		if err != nil {
 			return err
 		}
