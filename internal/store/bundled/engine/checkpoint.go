@@ -51,6 +51,10 @@ func (e *Engine) Checkpoint(ctx context.Context) (Position, error) {
 	return e.GetDurable(), err
 }
 
+// SetExpiresAtCheckpoints sets whether each checkpoint makes the earlier snapshots expire at once. An import waits for
+// those before it writes tables and again at its end, so it otherwise takes up to twice txn.SnapshotAge however small.
+func (e *Engine) SetExpiresAtCheckpoints(isEnabled bool) { e.expiresAtCheckpoints.Store(isEnabled) }
+
 // IsDiskFull reports whether the last checkpoint failed for lack of space.
 func (e *Engine) IsDiskFull() bool { return e.isDiskFull.Load() }
 
@@ -198,6 +202,9 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, data: e.db.NewSnapshot()}, &e.history
 	h.mutex.Lock()
 	h.durable, h.dirtySince = s.Position, s.supersededAt
+	if e.expiresAtCheckpoints.Load() {
+		h.firstStamp = max(h.firstStamp, s.stamp)
+	}
 	isOldest := s == h.snapshots[0]
 	if !isOldest {
 		s.checkpoint = checkpoint

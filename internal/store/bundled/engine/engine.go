@@ -126,6 +126,7 @@ type Engine struct {
 	// checkpointRequests is guarded by history.mutex.
 	checkpointRequests                     []*checkpointRequest
 	isCheckpointScheduled, isCheckpointDue atomic.Bool
+	expiresAtCheckpoints                   atomic.Bool
 	// checkpointedBytes is snapshot.dirtiedBytes of the last checkpoint that was started.
 	checkpointedBytes atomic.Int64
 	// dirtyBytes is what has been dirtied since.

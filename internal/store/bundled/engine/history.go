@@ -43,7 +43,7 @@ type history struct {
 	mutex sync.Mutex
 	// snapshots has consecutive stamps and is never empty.
 	snapshots []*snapshot
-	// firstStamp is the stamp of the first snapshot that SetPosition has not discarded.
+	// firstStamp is the stamp of the first snapshot that has not been discarded.
 	firstStamp rowcache.Stamp
 	// checkpointStamp is the stamp of the last checkpoint that was started and has not failed.
 	checkpointStamp rowcache.Stamp

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -117,4 +119,27 @@ func TestOpenDoesNotWaitForCompaction(t *testing.T) {
 	require.True(t, timer.Stop(), "Open waited for a compaction")
 	close(fs.unblocked)
 	waitUntil(t, func() bool { return e.getSublevelCount() < compactionSublevels })
+}
+
+func TestImportNeedNotWaitForOldSnapshots(t *testing.T) {
+	e := openEngine(t, Options{})
+	e.SetExpiresAtCheckpoints(true)
+	importer := e.NewImporter(txn.PrefixRange([]byte("imported/")))
+	applyWrites(t, e, makePuts(0, 1, 1)...)
+	require.NoError(t, importer.Add(t.Context(), &pb.Dump{Rows: []*pb.Row{{Key: []byte("imported/1"), Version: 1}}},
+		isNeverWritten))
+	require.True(t, importer.usesTables)
+	require.NoError(t, importer.Flush())
+	// These snapshots would outlast the test.
+	e.history.mutex.Lock()
+	for _, s := range e.history.snapshots {
+		s.supersededAt = time.Now().Add(time.Hour)
+	}
+	e.history.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, importer.Close(ctx))
+	version, _ := readKey(t, e, []byte("imported/1"), nil)
+	require.Equal(t, uint64(1), version)
+	require.ErrorIs(t, getReadError(e, &pb.ReadRequest{Version: new(uint64(0))}), txn.ErrSnapshotExpired)
 }

@@ -167,7 +167,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	m.data.Store(d)
 	m.config.OnChange()
 	var tasks sync.WaitGroup
-	tasks.Go(func() { d.cancel(d.reconcileCopies()) })
+	tasks.Go(func() { d.cancel(d.reconcileCopies(mustSkipLog)) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
 	tasks.Go(func() { d.cancel(m.waitForBlockedDrops(d)) })
 	tasks.Go(d.runScrubs)

@@ -19,8 +19,9 @@ type copyPlan struct {
 	orphans []*clusterpb.Extent
 }
 
-// reconcileCopies drops and imports copies until they match the topology, and keeps them so.
-func (d *Store) reconcileCopies() error {
+// reconcileCopies drops and imports copies until they match the topology, and keeps them so. isRefilling says that
+// storage has started empty in a cluster with data.
+func (d *Store) reconcileCopies(isRefilling bool) error {
 	cluster := d.config.Cluster
 	var orphans []*clusterpb.Extent
 	if d.applied.GetValue() > 0 {
@@ -49,9 +50,13 @@ func (d *Store) reconcileCopies() error {
 				return err
 			}
 		}
+		isRefilling = isRefilling && len(plan.missing) > 0
 		var err error
 		if extent := d.selectNextCopy(plan.missing); extent != nil {
+			// As after a restart, reads of older snapshots then go to the other copies.
+			d.engine.SetExpiresAtCheckpoints(isRefilling && d.needsRebuild(extent))
 			err = d.importCopy(extent, plan.missing)
+			d.engine.SetExpiresAtCheckpoints(false)
 		} else if unserved := d.findUnservedShards(); len(unserved) > 0 {
 			for _, shard := range unserved {
 				orphans = append(orphans, shard.Extent)
