@@ -15,16 +15,13 @@ var (
 	errMeasuring   = txn.ErrUnavailable.Withf("store is measuring its shards for another request")
 )
 
-// shardSize takes hundreds of reads to measure, and depends only on its sizeInputs.
+// shardSize depends only on its sizeInputs and on the tables of the shard. Its splitKey takes hundreds of reads to find.
 type shardSize struct {
-	rowBytes uint64
-	splitKey []byte
+	tablesHash, rowBytes uint64
+	splitKey             []byte
 }
 
-type sizeInputs struct {
-	start, end, appendKey string
-	tablesHash            uint64
-}
+type sizeInputs struct{ start, end, appendKey string }
 
 // runSampling measures the totals that reports carry. It samples keys only while there is a choice of placement.
 func (d *Store) runSampling() {
@@ -78,14 +75,9 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 		keyRange := topology.GetRange(shard.Extent)
 		measured, appendKey := samples.MeasureLoad(keyRange, seconds, latestSeconds)
 		inputs := sizeInputs{start: string(keyRange.Start), end: string(keyRange.End), appendKey: string(appendKey)}
-		if inputs.tablesHash, err = data.engine.HashRowTables(keyRange); err != nil {
+		size, err := data.updateShardSize(keyRange, data.shardSizes[inputs])
+		if err != nil {
 			return nil, err
-		}
-		size, isKnown := data.shardSizes[inputs]
-		if !isKnown {
-			if size.rowBytes, err = data.engine.EstimateRowBytes(keyRange); err != nil {
-				return nil, err
-			}
 		}
 		measured.RowBytes = size.rowBytes
 		if size.rowBytes >= request.SplitBytes {
@@ -100,6 +92,22 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 	}
 	data.shardSizes = sizes
 	return usage, nil
+}
+
+// updateShardSize measures keyRange again if its tables have changed since previous, which may be zero. It keeps the
+// split key while that is near the middle.
+func (d *Store) updateShardSize(keyRange txn.Range, previous shardSize) (size shardSize, err error) {
+	if size.tablesHash, err = d.engine.HashRowTables(keyRange); err != nil || size.tablesHash == previous.tablesHash {
+		return previous, err
+	}
+	if size.rowBytes, err = d.engine.EstimateRowBytes(keyRange); err != nil || previous.splitKey == nil {
+		return size, err
+	}
+	lowerBytes, err := d.engine.EstimateRowBytes(txn.Range{Start: keyRange.Start, End: previous.splitKey})
+	if size.rowBytes*35/100 <= lowerBytes && lowerBytes <= size.rowBytes*65/100 {
+		size.splitKey = previous.splitKey
+	}
+	return size, err
 }
 
 // findSizeSplitKey returns a short key near the middle of the rowBytes in keyRange, or nil. If appendKey is above the
