@@ -68,14 +68,29 @@ A hedge is not cancelled when its twin answers. With the budget, that would save
 | p50 of a login, µs | 719, 928, 862 | 289 |
 | CPU from a restart until all online players are read, s | 90, 93, 94 | 29 |
 
-With six stores on one machine, the report has 5.1, 9.5 and 7.0 file reads per login. It counts every miss, also the first
-reads of online players after only 60 s of warm-up; we did not check their share. Write amplification there was 3.2, 3.8 and
+With six stores on one machine, the report has 5.1, 9.5 and 7.0 file reads per login. It counts every read, and
+[most are not those of logins](#reads-that-are-not-logins). Write amplification there was 3.2, 3.8 and
 3.3, against 3.0, 4.1 and 3.9 for `b5e2587`, over only 30 s.
 
 On the large cluster, a login cost 504, 486 and 407 µs over all stores, from profiles of 15 s. `b5e2587` took 2,340 µs on
 the VMs of the second run, so that is 21% where the goal is 20%. In the first run, 430 µs were in the load and 75 µs in
 sending and caching the range. Of the load, a quarter is the system
 call, a fifth opens the iterators of tables that the filter then excludes or reads, and a ninth creates Pebble's iterator.
+
+## Reads that are not logins
+
+We recorded the stack of each file read in a run with four stores, 600,000 players, 60,000 online and 60 logins per second.
+
+| Cause | Seen | Change |
+|---|---|---|
+| First reads of online players | After 60 s of warm-up, the stores still loaded several times as many players as logged in. A load took 1.3 reads. | None. The least popular players trade once in 30 s. |
+| The search for split keys | 19% and 45% of the reads of two stores. It ran after each change of a shard's tables, and each of its estimates reads the properties of some tables, with their prefix filters, past the block cache. | A key is kept while one estimate finds it between 35% and 65% of the shard. |
+| Index blocks | 1% | None, so resident ones would gain nothing there. |
+
+The profiles of the large cluster also showed that each miss built Pebble's iterator twice, without and with the filter, and grew
+a new goroutine's stack inside Pebble, for 6% of its time. In a profile of one engine, the first fell from 3.6% to 1.9% of all
+CPU and the second from 4.8% to 2.1%. The total, about 250 µs on a loaded machine, varied by more than that. Pebble has no way to
+skip a table before it opens it. An iterator that is reused must be built again for each filter.
 
 ## Wrong guesses
 

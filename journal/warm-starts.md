@@ -10,9 +10,10 @@ a restart of all stores 531,000, and the loss of one 187,000.
 
 | Option | Result |
 |---|---|
-| **The cached key ranges, loaded from the tables in key order** | 25 µs per player, against 500 µs for a miss under load. It survives SIGKILL. It has no values, so an old, damaged or foreign list cannot give a wrong answer. |
-| The rows themselves, at a planned stop | Not built. It would not help after SIGKILL, which is the row that still misses, and it needs a proof that the image matches the checkpoint. |
-| The rows themselves, with each checkpoint | Not built. 1.3 GB every 30 s would add 43 MB/s of writes per store. |
+| **The cached key ranges, loaded from the tables in key order** | 25 µs per player (60 µs with a cold page cache), against 500 µs for a miss under load. It survives SIGKILL. It has no values, so an old, damaged or foreign list cannot give a wrong answer. |
+| The rows themselves, at a planned stop | Not built. It would not help after SIGKILL. |
+| All rows, with each checkpoint | Not built. 1.3 GB every 30 s would add 43 MB/s of writes per store. |
+| **A part of the rows with each checkpoint** | Added later: see [Saved rows](#saved-rows). |
 | The rows of a peer | Not built. After a kill of all stores no peer has any. |
 
 An idle store loaded 1.3 GB in 6.5 to 15 s. It read 5.7 GB for that through the kernel's readahead; one block per player
@@ -50,7 +51,7 @@ second 18, 10 and 14, and after the kill of all stores in second 19, 18 and 22.
 
 | Missed | What the runs show | Not tried |
 |---|---|---|
-| The full load 20 s after a kill of all stores | In the first 10 s the stores replay and load their lists, at 120,000 disk reads per second. In the next 10 s they use 47 cores, with 22,000 loads and 12,000 hedges per second. One store took 26 s for its list. | Saving the rows; no readahead |
+| The full load 20 s after a kill of all stores | In the first 10 s the stores replay and load their lists, at 120,000 disk reads per second. In the next 10 s they use 47 cores, with 22,000 loads and 12,000 hedges per second. One store took 26 s for its list. | Since tried: [Saved rows](#saved-rows) |
 | p99 in a rebuild | The median second's p99 rises from 90 to 150 to 190 ms for as long as copies run, with 50,000 table reads per second on the sources. The worst 10 s of the first run were about 20 s after the loss, before any copy; the cause is unknown. | Sending table files instead of rows |
 | 3 to 15 errors in the row of the login storm | The row's last second has its most failures, and the kill of all stores follows it. So they are probably transactions that the kill interrupted. | A gap between the two rows |
 | Warm p99 within 1.2 times that in memory | The worst 10 s of 600 are compared with those of 120, and the host withheld up to half of a store's CPU in the first run. p50 is 44 against 37 ms, and 38 against 40. | A reference of 600 s |
@@ -63,6 +64,49 @@ Data in memory is no slower. These runs of 85 s alternated on the VMs of the fir
 | `b5e2587` | 58, 43, 38 | 209, 104, 91 | 1,399, 126, 33 | 33.3, 32.4, 31.8 |
 | `fc0659d` | 43, 38, 38 | 113, 84, 90 | 156, 11, 18 | 29.7, 29.7, 29.5 |
 
+## Saved rows
+
+The logs and metrics of the third run show where the time after a kill of all stores goes. A store listens about 1 s after
+the kill, and its logs have leaders after 2 s. The replay and the load of the list then run together, for 10 to 23 s and
+on 4 to 5.4 cores. A start under load took 66 to 103 s of CPU. In a rolling restart, without a replay or reads, it still took
+about 45 s above the steady use. So the limit is the CPU time of the load. Packing is 1% of it.
+
+The floor per player is about 10 µs: 4 µs of page faults in the pool, 4 µs to insert ten rows, and 2 µs to decompress them.
+
+These loads had one engine with 6,000,000 players, of whom 300,000 were cached, 8 CPUs and an empty page cache. The machine's
+load average was 70 to 160, so only CPU time and bytes count.
+
+| Design | CPU per player, µs | Read from the disk per player, kB |
+|---|---|---|
+| The list, 6 loaders with readahead | 65, 56, 60 | 15.7 |
+| The list, 32 loaders with readahead | 70, 74, 60 | 15.7 |
+| The list, 32 loaders with exact block reads (`EXACT`) | 187, 170, 153 | 8.6 |
+| **Saved rows**, after 14 more checkpoints, with 330,000 players | 24, 27, 18, 17 | 1.0 |
+| The most used players first | Not built. With an exponent of 0.5, a quarter of the players has only half of the reads. | |
+
+Each checkpoint writes images of the cached rows of the next part of the keyspace, of two thirds of its own size. It keeps
+hard links to those of its tables that overlap an earlier image. A start merges each image with its links, and uses the list
+for the parts that this leaves less than 80% cached. A write amplification of 3.2 to 4.5 thus rises by 15% to 21%, by
+calculation. With the 120 MB of a checkpoint on the large cluster, the images should cover the keyspace after six or seven.
+
+| Danger | Rule | Test |
+|---|---|---|
+| An image is older than the checkpoint | The links. Without one of them, the image is not used. | `TestSavedRowsHaveTheChangesOfLaterCheckpoints`, `TestDamagedSavedRowsCostNoRows`, and the planted bug `cache-loads-image-without-deltas` |
+| Files of another store or time | Their random names are in a catalog that is ingested with the checkpoint. | `TestSavedRowsOfAnotherEngineAreIgnored` |
+| An import changes tables between checkpoints | It first removes the files. | `TestImportedTablesDiscardSavedRows` |
+| A repair or an earlier release changes tables | Both empty the staging directory, which has the files. The catalog also names its position. | `TestCatalogOfAnotherCheckpointIsIgnored` |
+
+Wrong guesses:
+
+- Exact reads halve the bytes, but each costs a system call that waits for the disk, which is most of a miss's CPU time.
+- The first version loaded the players that the images lacked from the tables. Those 14% took 60% of the CPU. They are now left
+  to misses, each of which serves three copies.
+- Images at first had only ranges with a reference bit. Eviction clears that of online players too.
+
+None of this has run on the large cluster. On one machine, the rolling restart could not be timed at a load average of 200. By
+reading, nodes and peers avoid a store until it is warm. Its load, about 30 s of CPU on 8 threads, competes with the other stores
+there, and is the likely cause of the p99; the moves of leaders are another.
+
 ## Found by the independent check
 
 - The import's 3% also applied to a repair, which never switches to tables. The repair of one truncated table was
@@ -71,4 +115,6 @@ Data in memory is no slower. These runs of 85 s alternated on the VMs of the fir
   400 MB of rows, which a repair imports through the cache; the copy before it took 23 s. Importing so wide a loss as a new copy
   is not tried.
 - In `large-sharded` with seed 171000, a replacement missed its 45 s at a load average of 100 to 200, and the final scan timed
-  out. Its copies were advancing. It is not fixed.
+  out. Its copies were advancing. Each import waited 5 s for the snapshots before a checkpoint, once or twice, and automatic
+  placement had made 27 shards. A store that rebuilds from empty storage now lets those snapshots expire at once. As after a
+  restart, other copies answer for them. Other imports still wait, because all copies of a shard may be importing.
