@@ -43,6 +43,22 @@ At 300,000 entries per second a batch has 300, and the last row takes 2,652 (2,1
 | Cut after the stem | A prefix rule skips the bytes that all its keys share. |
 | Stages for commits and verdicts | In a profile of a store, `Log.Commit` took half of the holder's serial stage, because the leader checks each add and runs Raft in the caller's goroutine. Commits and the writes of verdicts now each have a goroutine. The benchmark has neither call. |
 
+## Two further designs
+
+A loss touches about 35 more lines, in its reservation and the indexes, and most of those misses depend on the one before. By the same estimate, 28% conflicts add 1.2 µs, so the floor with conflicts is about 2.5 µs.
+
+The first design removes work from the reservations: a bitmap answers lookups in empty slots, waiters and exclusive reads need no allocation, and the sorted writes are filtered and merged in one pass. The second moves work to the decoder's core: it cuts and hashes prefixes by the rules that the last step published. The serial stage did that twice per key, and now only after the rules have changed.
+
+The machine had a load average of 160 to 260, which doubles every figure. They are nanoseconds of the thread's CPU time per entry, as median and range of alternating runs: six on one pinned core, and three on any of 16.
+
+| Code | `game` with conflicts, one core | 16 cores | `mixed` with conflicts, one core | 16 cores |
+|---|---|---|---|---|
+| Before | 5,806 (5,476-6,997) | 7,484 (6,811-8,022) | 8,185 (7,580-9,016) | 10,008 (8,940-10,201) |
+| Less work in reservations | 5,384 (4,625-5,863) | 7,156 (5,378-7,223) | 7,544 (6,371-9,111) | 8,581 (8,575-9,208) |
+| That, and prefixes in the decoder | 5,418 (4,875-6,276) | 6,756 (6,545-7,209) | 7,373 (6,271-8,701) | 7,760 (6,582-8,055) |
+
+Together they gain 7 to 22% at the median. Most ranges overlap, and one further pair of profiled runs differed by only 2%. The guess was a fifth. In those profiles the prefixes fell from 14% of the stage to 8%, and the reservations kept their third: once more the misses moved to the next function that touches the same lines.
+
 ## In a cluster
 
 `seqkv bench --workload guild --players 300000 --nodes 16 --rate 60000 --duration 8s --profile-dir D` on the same kind of VM, four alternating runs. It has 1.4 to 2% conflicts and about 60 entries per batch.
@@ -56,10 +72,11 @@ The first figure is from the profile, and includes the goroutine's waits and wak
 
 ## What is missed
 
-The target is met for point reads with conflicts, and for ranges and adds without them. With both it is missed by up to a third at 60 entries per batch, and in the cluster by 1.3 µs. The profile is now flat: the group loads are 18% and the reservations about a third, and no function has more than 7% by itself. The next step would be a decoded entry in one block of a few lines, since most of its 28 lines are the 120 bytes of each mutation and the headers of slices.
+The target is met for point reads with conflicts, and for ranges and adds without them. With both it was missed by up to a third at 60 entries per batch, and in the cluster by 1.3 µs, which the two further designs probably do not make up. The profile is now flat: the group loads are 18% and the reservations about a third, and no function has more than 7% by itself. The next step would be a decoded entry in one block of a few lines, since most of its 28 lines are the 120 bytes of each mutation and the headers of slices.
 
 ## Not built
 
 - Resolving on several cores by key range. A transaction spans ranges, and each deferral depends on the losers before it.
+- Finishing the reservations of a batch on another core. It is a fifth of the stage, but the next batch needs the result, so a saturated sequencer would wait for it.
 - Building the write filter on another core. It is 2 to 3% of the stage.
 - A B-tree for the writes of active reservations. It pays a search for each insertion and removal, also in workloads without ranges.
