@@ -10,14 +10,12 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
 	defaultRetryTimeout = 10 * time.Second
-	// The delay before a repeated outcome query is random up to minBackoff. The bound doubles up to maxBackoff.
-	minBackoff = time.Millisecond
-	maxBackoff = 128 * time.Millisecond
 	// outcomeQueryTimeout limits the queries that follow one commit with an unknown outcome.
 	outcomeQueryTimeout = 30 * time.Second
 )
@@ -147,7 +145,7 @@ func (db *DB) reserveAdmission(ctx context.Context) (*flow.Reservation, error) {
 
 // getBackoff returns the random delay whose bound has doubled doublingCount times.
 func getBackoff(doublingCount int) time.Duration {
-	return rand.N(min(minBackoff<<min(doublingCount, 20), maxBackoff))
+	return rand.N(min(timing.MinRetryDelay<<min(doublingCount, 20), timing.MaxRetryDelay))
 }
 
 func waitFor(ctx context.Context, delay time.Duration) error {

@@ -32,8 +32,8 @@ Timeouts of failure detection and of leases keep their values. These changed:
 | Duration | Before | After |
 |---|---|---|
 | Polls for memory, refused compactions, the drain and a safe stop | 1 to 10 ms | 2 ms |
-| First redial, retries of streams and joins | 5 ms | 4 ms |
-| Retries of group changes, imports, snapshots, accepts and writes to a full disk | 50 to 250 ms | 200 ms |
+| First redial, retries of streams and joins, first repeated outcome query | 1 or 5 ms | 4 ms |
+| Retries of group changes, imports, snapshots, accepts, outcome queries and writes to a full disk | 50 to 250 ms | 200 ms |
 | Redial of a peer, and of an incompatible one | 40 ms, 2 s | 50 ms, 1 s |
 | Pings on Raft's links | 250 ms | 100 ms |
 | Expiry of idle snapshots and of pins, copy of hot keys | 100 ms to 1 s | 250 ms |
