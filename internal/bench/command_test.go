@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -80,7 +81,7 @@ func TestEachWorkloadPassesItsCheck(t *testing.T) {
 	// The inventory workload renames keys, so it comes last.
 	for _, name := range []string{
 		workload.Trade, workload.TradeAll, workload.HotKey, workload.Mixed, workload.Market, workload.Documents,
-		workload.Blobs, workload.Ranking, workload.Guild, workload.Inventory,
+		workload.Blobs, workload.Ranking, workload.Guild, workload.Bursts, workload.Inventory,
 	} {
 		nodesFlag := "--nodes-per-process=1"
 		if name == workload.Guild {
@@ -88,6 +89,10 @@ func TestEachWorkloadPassesItsCheck(t *testing.T) {
 		}
 		report := runBench(t, storesFlag, nodesFlag, "--workload="+name)
 		require.Equal(t, name == workload.Mixed, report.StateCounts["read_only"] > 0)
+		if name == workload.Bursts {
+			require.Greater(t, report.Burst.TransactionCount, report.TransactionCount/2)
+			require.Less(t, report.Burst.TransactionCount, report.TransactionCount)
+		}
 		if name == workload.Blobs {
 			require.Equal(t, report.TransactionCount, report.Small.TransactionCount+report.Large.TransactionCount)
 		}
@@ -174,6 +179,7 @@ func TestCheckStaysExactThroughEvents(t *testing.T) {
 	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds,
 		"a paused sequencer must stall commits until its standby takes over")
 	require.Positive(t, report.ExcludedCount)
+	require.Positive(t, report.EpochChangeCount)
 	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
 }
 
@@ -236,6 +242,33 @@ func TestPartitionStallsCommitsUntilTheTakeover(t *testing.T) {
 	require.Greater(t, report.Events[0].Longest, takeoverMilliseconds)
 	report = runBench(t, "--event=partition-sequencer", "--event-duration=1s")
 	require.Greater(t, report.Events[0].Longest, electionMilliseconds)
+}
+
+func TestDelaysAddToEachRoundTrip(t *testing.T) {
+	t.Parallel()
+	requireNamespaces(t)
+	tunnel, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	require.NoError(t, tunnel.Close())
+	// A transaction has a read and a commit, and the commit is replicated.
+	report := runBench(t, "--node-delay=30ms", "--store-delay=10ms", "--rate=50", "--players=5000",
+		"--event=delay-store-follower", "--event-duration=1s")
+	require.Greater(t, report.Intervals[0].P50, 2*(30.0+10)+2*10)
+	require.Equal(t, "lasting", report.Events[0].Trials[0].Phases[1].Name)
+}
+
+func TestCheckStaysExactWithColdStoreAndScarceCPU(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("CPU affinity and CPU times need Linux")
+	}
+	report := runBench(t, "--event=cpu-hog,evict-store-follower,starve-store-follower", "--event-duration=1s")
+	require.Positive(t, report.Events[0].Trials[0].HogPercent)
+	require.NotNil(t, report.Events[0].Trials[0].RecoverySeconds)
+	require.Equal(t, "cold", report.Events[1].Trials[0].Phases[1].Name)
+	require.Positive(t, report.Events[2].Trials[0].Phases[0].SuccessP99)
 }
 
 func TestPartsMergeIntoOneCheckedReport(t *testing.T) {

@@ -45,6 +45,17 @@ func TestThroughputCountsByEndAndLatencyByStart(t *testing.T) {
 	require.Equal(t, 5000.0, result.P50)
 }
 
+func TestBurstHasTheTransactionsThatArrivedInIt(t *testing.T) {
+	measurement := newTestMeasurement()
+	measurement.burst = Burst{Start: testStart, Length: time.Second / 2, Period: time.Second, Factor: 4}
+	addRecords(measurement, 10, StateCommitted, 900*time.Millisecond, 200*time.Millisecond)
+	require.Nil(t, measurement.GetResult().Burst)
+	addRecords(measurement, 3, StateCommitted, 1400*time.Millisecond, 150*time.Millisecond)
+	burst := measurement.GetResult().Burst
+	require.EqualValues(t, 3, burst.TransactionCount)
+	require.Equal(t, 150.0, burst.P99)
+}
+
 func TestPhaseIncludesTransactionsInFlightAtItsStart(t *testing.T) {
 	measurement := newTestMeasurement()
 	steady, fault := measurement.BeginPhase(testStart), measurement.BeginPhase(testStart.Add(time.Second))
