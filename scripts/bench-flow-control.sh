@@ -16,7 +16,7 @@ declare -A flags_by_row=(
 )
 
 # The highest rate that 400 processes commit, as the row capacity-TRANSPORT measures it.
-declare -A capacity_by_transport=([embedded]=110000 [dial]=80000 [resp]=80000 [grpc]=50000)
+declare -A capacity_by_transport=([embedded]=130000 [dial]=80000 [resp]=85000 [grpc]=55000)
 for transport in "${!capacity_by_transport[@]}"; do
   capacity=${capacity_by_transport[$transport]}
   common="--transport $transport --nodes 400 --players 1000000 --warmup 2s"
@@ -59,8 +59,8 @@ summary='def ms: if . >= 60000 then "failed" elif . < 10 then (. * 10 | round / 
     elif $row | startswith("overload") then
       ([.intervals[$trial.second:][:$trial.phases[0].duration_s | round][].committed] | sort
         | "seconds \([first, .[length / 2 | floor], last] | map(thousands) | join("/"))k"),
-      "admitted p99 \($trial.phases[0].success_p99_ms | ms) recovery \($trial.recovery_s)s",
-      (.results.error // empty | "errors \(.)")
+      "admitted p99 \($trial.phases[0].admitted_p99_ms | ms) recovery \($trial.recovery_s)s",
+      (failures | select(startswith("refused") | not))
     elif $row == "cpu-hog" then
       "hog \($trial.hog_percent)% p99 \($trial.phases[0].p99_ms | ms) recovery \($trial.recovery_s)s", failures
     elif $trial then "p99 steady \(.steady.p99_ms | ms)", ($trial.phases[] | "\(.name) \(.p99_ms | ms)"), failures

@@ -268,7 +268,7 @@ func TestCheckStaysExactWithColdStoreAndScarceCPU(t *testing.T) {
 	require.Positive(t, report.Events[0].Trials[0].HogPercent)
 	require.NotNil(t, report.Events[0].Trials[0].RecoverySeconds)
 	require.Equal(t, "cold", report.Events[1].Trials[0].Phases[1].Name)
-	require.Positive(t, report.Events[2].Trials[0].Phases[0].SuccessP99)
+	require.Positive(t, report.Events[2].Trials[0].Phases[0].AdmittedP99)
 }
 
 func TestPartsMergeIntoOneCheckedReport(t *testing.T) {

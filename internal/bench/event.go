@@ -48,7 +48,7 @@ type PhaseResult struct {
 	Seconds             float64 `json:"duration_s"`
 	CommittedPerSecond  float64 `json:"committed_per_second"`
 	P99                 float64 `json:"p99_ms"`
-	SuccessP99          float64 `json:"success_p99_ms"`
+	AdmittedP99         float64 `json:"admitted_p99_ms"`
 	Longest             float64 `json:"longest_stall_ms"`
 	LongestWithoutRetry float64 `json:"longest_without_retry_ms"`
 	FailedCount         int64   `json:"failed"`
@@ -204,7 +204,7 @@ func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseRe
 		Name: name, Seconds: roundToTenths(seconds),
 		CommittedPerSecond:  roundToTenths(float64(phase.Latencies.GetSuccessCount()) / seconds),
 		P99:                 loadgen.ToMilliseconds(phase.Latencies.GetQuantile(0.99)),
-		SuccessP99:          loadgen.ToMilliseconds(phase.Latencies.GetSuccessQuantile(0.99)),
+		AdmittedP99:         loadgen.ToMilliseconds(phase.Admitted.GetQuantile(0.99)),
 		Longest:             loadgen.ToMilliseconds(phase.Latencies.Longest),
 		LongestWithoutRetry: loadgen.ToMilliseconds(phase.LongestWithoutRetry),
 		FailedCount:         phase.Latencies.FailedCount,

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// coresPerHog gives the processes of a cpu-hog event a quarter of the machine.
-	coresPerHog = 4
+	// hogsPerCore gives the processes of a cpu-hog event about a quarter of a busy machine, where they share cores.
+	hogsPerCore = 0.375
 	roleHog     = "cpu-hog"
 )
 
@@ -30,7 +30,7 @@ func (t *trial) runCPUHog(ctx context.Context) error {
 
 func (t *trial) hogCPUUntil(ctx context.Context, end loadgen.Time) error {
 	var hogs []process
-	for range max(runtime.NumCPU()/coresPerHog, 1) {
+	for range max(int(float64(runtime.NumCPU())*hogsPerCore), 1) {
 		child, err := devcluster.StartChild(devcluster.NewCommand([]string{"sh", "-c", "while :; do :; done"}, nil),
 			t.getLogPath(roleHog), slices.Concat(t.placement.nodeCPUs, t.placement.serviceCPUs)...)
 		if err != nil {

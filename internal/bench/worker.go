@@ -181,6 +181,8 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 			loadgen.Now().Sub(record.Start) < w.refusalRetryTimeout {
 			// A refused attempt did not conflict, so it does not count.
 			record.Attempts = max(record.Attempts, 1) - 1
+			record.Tag |= loadgen.TagResubmitted
+			record.SetLateness()
 			outcome, err = run()
 		}
 		switch {

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -122,7 +121,7 @@ const maxIdleExecutors = 1024
 func (g *generator) execute(records chan *Record, random *rand.Rand) {
 	executor := g.newExecutor(random)
 	for record := range records {
-		record.LatenessMicroseconds = uint32(min(Now().Sub(record.Start).Microseconds(), math.MaxUint32))
+		record.SetLateness()
 		state, err := executor(record)
 		record.End = Now()
 		record.storeState(state)

@@ -83,11 +83,6 @@ func (l *Latencies) merge(other *Latencies) {
 // GetSuccessCount returns the number of transactions that succeeded.
 func (l *Latencies) GetSuccessCount() int64 { return l.Successes.values.TotalCount() }
 
-// GetSuccessQuantile returns the latency at quantile among the transactions that succeeded.
-func (l *Latencies) GetSuccessQuantile(quantile float64) time.Duration {
-	return l.Successes.getQuantile(quantile)
-}
-
 // GetQuantile returns the latency at quantile, or FailedLatency if that rank is a failure.
 func (l *Latencies) GetQuantile(quantile float64) time.Duration {
 	successCount := float64(l.GetSuccessCount())

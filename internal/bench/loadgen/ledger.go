@@ -3,8 +3,10 @@ package loadgen
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
@@ -65,13 +67,24 @@ type Record struct {
 	Tag uint32
 }
 
+// SetLateness records that the transaction begins to run now.
+func (r *Record) SetLateness() {
+	r.LatenessMicroseconds = uint32(min(Now().Sub(r.Start).Microseconds(), math.MaxUint32))
+}
+
+func (r *Record) getLateness() time.Duration {
+	return time.Duration(r.LatenessMicroseconds) * time.Microsecond
+}
+
 // Bits of Record.Tag.
 const (
 	// TagLarge puts a transaction among the large ones of a Measurement.
 	TagLarge = 1 << 31
 	// TagNewPlayer leaves a transaction out of Interval.Online.
 	TagNewPlayer = 1 << 30
-	TagFlags     = TagLarge | TagNewPlayer
+	// TagResubmitted marks a transaction that was refused and submitted again. Its lateness ends at the last submission.
+	TagResubmitted = 1 << 29
+	TagFlags       = TagLarge | TagNewPlayer | TagResubmitted
 )
 
 func (r *Record) loadState() State       { return State(atomic.LoadUint32((*uint32)(&r.State))) }

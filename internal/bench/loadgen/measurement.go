@@ -67,10 +67,21 @@ func (c *SizeClass) merge(other *SizeClass) {
 type Phase struct {
 	Start     Time
 	Latencies Latencies
+	// Admitted has the transactions that were neither refused nor dropped in the end, from their last submission.
+	Admitted Latencies
 	// LongestWithoutRetry separates the stall of the service from the conflicts that follow it.
 	LongestWithoutRetry time.Duration
 	// Intervals count from Start.
 	Intervals Intervals
+}
+
+func (p *Phase) addAdmitted(record Record) {
+	if record.Tag&TagResubmitted != 0 {
+		record.Start = record.Start.Add(record.getLateness())
+	}
+	if record.State != StateRefused && record.State != StateDropped {
+		p.Admitted.add(&record)
+	}
 }
 
 func newMeasurement(rate float64, start, end Time) *Measurement {
@@ -89,7 +100,7 @@ func newMeasurement(rate float64, start, end Time) *Measurement {
 
 // BeginPhase starts a phase at start, which must not be in the past.
 func (m *Measurement) BeginPhase(start Time) *Phase {
-	phase := &Phase{Start: start, Latencies: newLatencies(fineDigits)}
+	phase := &Phase{Start: start, Latencies: newLatencies(fineDigits), Admitted: newLatencies(fineDigits)}
 	m.phases = append(m.phases, phase)
 	return phase
 }
@@ -127,6 +138,7 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
 			phase.Latencies.add(record)
+			phase.addAdmitted(*record)
 			phase.Intervals.getOrCreate(record.End.Sub(phase.Start)).add(record)
 			if record.Attempts <= 1 {
 				phase.LongestWithoutRetry = max(phase.LongestWithoutRetry, record.End.Sub(record.Start))
@@ -137,8 +149,8 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	if !record.State.IsSuccess() || record.End.Sub(record.Start) > slowLatency {
 		m.SlowCount++
 	}
-	if record.State != StateDropped {
-		m.Lateness.add(time.Duration(record.LatenessMicroseconds) * time.Microsecond)
+	if record.State != StateDropped && record.Tag&TagResubmitted == 0 {
+		m.Lateness.add(record.getLateness())
 	}
 	m.AttemptCount += int64(record.Attempts)
 	if record.State == StateGivenUp {

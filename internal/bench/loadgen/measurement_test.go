@@ -56,6 +56,19 @@ func TestBurstHasTheTransactionsThatArrivedInIt(t *testing.T) {
 	require.Equal(t, 150.0, burst.P99)
 }
 
+func TestAdmittedLatencyStartsAtTheLastSubmission(t *testing.T) {
+	measurement := newTestMeasurement()
+	phase := measurement.BeginPhase(testStart)
+	addRecords(measurement, 5, StateRefused, 0, time.Second)
+	record := Record{State: StateCommitted, Start: testStart, End: testStart.Add(time.Second)}
+	record.Tag, record.LatenessMicroseconds = TagResubmitted, 900_000
+	measurement.add(&record, false)
+	require.Equal(t, 100*time.Millisecond, phase.Admitted.GetQuantile(1))
+	record.Tag = 0
+	measurement.add(&record, false)
+	require.Equal(t, time.Second, phase.Admitted.GetQuantile(1), "a late generator is part of the latency")
+}
+
 func TestPhaseIncludesTransactionsInFlightAtItsStart(t *testing.T) {
 	measurement := newTestMeasurement()
 	steady, fault := measurement.BeginPhase(testStart), measurement.BeginPhase(testStart.Add(time.Second))

@@ -98,7 +98,7 @@ func (m *Measurement) GetResult() Result {
 		P999:               ToMilliseconds(latencies.GetQuantile(0.999)),
 		Max:                ToMilliseconds(latencies.GetQuantile(1)),
 		Longest:            ToMilliseconds(latencies.Longest),
-		SuccessP99:         ToMilliseconds(latencies.GetSuccessQuantile(0.99)),
+		SuccessP99:         ToMilliseconds(latencies.Successes.getQuantile(0.99)),
 		SlowCount:          m.SlowCount,
 		FailedCount:        latencies.FailedCount,
 		RefusedCount:       m.StateCounts[StateRefused],
