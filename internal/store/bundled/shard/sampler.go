@@ -106,10 +106,10 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 
 // getSamples returns the samples of the finished windows and the seconds that all and the last of them cover.
 func (s *sampler) getSamples() (_ topology.SampleSet, seconds, latestSeconds float64) {
-	var samples []topology.KeySample
 	s.mutex.Lock()
 	windows := s.windows
 	s.mutex.Unlock()
+	samples := make([]topology.KeySample, 0, len(windows)*samplesPerWindow)
 	for index, window := range windows {
 		latestSeconds = window.duration.Seconds()
 		seconds += latestSeconds

@@ -34,7 +34,7 @@ type SampleSet []KeySample
 
 // NewSampleSet sorts samples.
 func NewSampleSet(samples []KeySample) SampleSet {
-	slices.SortStableFunc(samples, func(a, b KeySample) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(samples, func(a, b KeySample) int { return bytes.Compare(a.Key, b.Key) })
 	return samples
 }
 
