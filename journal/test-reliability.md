@@ -64,3 +64,12 @@ once passes again.
 The first run in this order spent 10 minutes in the compiler, beside other work. The 25 simulators with planted bugs
 were built at once from a cold cache, so each compiled the runtime and every dependency. The plain tests had filled
 that cache before. One build now precedes them.
+
+## A stalled machine is no lost verdict
+
+`TestUpgradeInAnyOrderNeedsNoFallbackLookup/sharded` failed once in CI with three fallback lookups. Its logs show a stall of
+the whole machine for 2 s: handshakes on loopback timed out, and three partitions lost their quorum. No verdict was lost. So the
+test was a timed one, and also a weak one, because the next restart often made a node look up a lost verdict before the timer did.
+
+It now builds both releases with a timer that is 2 s later, and waits for the calls in progress before each restart. A relay
+that drops one frame of verdicts in 300 fails it. It passed 11 runs at load averages of 150 to 250.
