@@ -48,6 +48,21 @@ A damaged block of a recent, sparse file covers many keys, so two copies' lost r
 often than their blocks do; the third copy must then have the overlap. The time of a repair on a large
 store was not measured. The tests use stores of a few megabytes.
 
+## A wide loss
+
+A lost level-0 table can span all rows. A repair imported them through the cache, and each 15% of the memory then waits for a
+checkpoint and 5 s of snapshots. In layout `large` with seed 177000, 400 MB were unfinished after 100 s, where a full copy took 16 to 31 s.
+
+| Option | Result |
+|---|---|
+| A larger share of the cache for a repair | Tried and deleted. The seed failed again. |
+| Drop the shard and import it as a new copy | Not built. It gives up rows that may be the last intact ones, so it needs a threshold and a proof that a peer has them. |
+| **Import the lost ranges with the importer of a new copy** | Chosen. It switches to tables by itself, and nothing is dropped. |
+
+The reason for the cache had been that the shard is being served. But the lost ranges are not, and the tables have no other keys.
+One importer covers the span from the first lost key to the last, because closing one that wrote tables takes 5 s. Until the
+repair ends, misses within that span are not cached.
+
 ## A lost range on a loaded machine
 
 `TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads` got "no intact copy of a shard answered" at a load average of 125. The first guess, a store that had not yet seen the restarted one, led to a wait that did not help. Even CPU starvation did not reproduce it in 39 runs, but random pauses of the process for up to 600 ms did, in 5 of 275. Each time a peer's last report was older than 500 ms, so its copy was not asked. The answer is right, because that copy may be intact. The error now names such stores, and the test repeats a read only for that cause or an unreachable quorum: 218 of 218 runs pass under the same pauses.

@@ -110,10 +110,8 @@ there, and is the likely cause of the p99; the moves of leaders are another.
 ## Found by the independent check
 
 - The import's 3% also applied to a repair, which never switches to tables. The repair of one truncated table was
-  unfinished after 100 s, where a full copy took 16 to 31 s (layout `large`, seed 177000). A repair has its 15% again, but
-  that is not enough: the seed failed again, at a load average of up to 125 and without a violation. The lost level-0 table spanned all
-  400 MB of rows, which a repair imports through the cache; the copy before it took 23 s. Importing so wide a loss as a new copy
-  is not tried.
+  unfinished after 100 s, where a full copy took 16 to 31 s (layout `large`, seed 177000). Giving a repair its 15% again was
+  not enough, so it now [writes tables](storage-repair.md#a-wide-loss) too.
 - In `large-sharded` with seed 171000, a replacement missed its 45 s at a load average of 100 to 200, and the final scan timed
   out. Its copies were advancing. Each import waited 5 s for the snapshots before a checkpoint, once or twice, and automatic
   placement had made 27 shards. A store that rebuilds from empty storage now lets those snapshots expire at once. As after a

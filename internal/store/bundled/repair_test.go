@@ -67,26 +67,36 @@ func (w *workload) writeMarkedRows() (ids []txn.ID) {
 	return ids
 }
 
-// damageBlocks changes each occurrence of marker in the table files of a stopped process, and returns
-// their number.
-func damageBlocks(t *testing.T, process *testProcess, marker []byte) (count int) {
-	fs := process.config.FS
+// findTables returns the offset of marker in each table file of a stopped process that has it, by path.
+func findTables(t *testing.T, process *testProcess, marker []byte) map[string]int {
+	fs, offsets := process.config.FS, map[string]int{}
 	for _, name := range listFiles(t, &process.config, datadir.StorageDirectoryName) {
 		if !strings.HasSuffix(name, ".sst") {
 			continue
 		}
 		path := fs.PathJoin(process.config.Dir, datadir.StorageDirectoryName, name)
-		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := fs.Open(path)
 		require.NoError(t, err)
 		content, err := io.ReadAll(file)
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(err, file.Close()))
 		if offset := bytes.Index(content, marker); offset >= 0 {
-			_, err = file.WriteAt(make([]byte, len(marker)), int64(offset))
-			count++
+			offsets[path] = offset
 		}
+	}
+	return offsets
+}
+
+// damageBlocks changes each occurrence of marker in the table files of a stopped process, and returns
+// their number.
+func damageBlocks(t *testing.T, process *testProcess, marker []byte) int {
+	offsets := findTables(t, process, marker)
+	for path, offset := range offsets {
+		file, err := process.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, len(marker)), int64(offset))
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
-	return count
+	return len(offsets)
 }
 
 func damageRow(t *testing.T, process *testProcess, index int) int {
@@ -138,6 +148,39 @@ func TestCopiesThatAreAllDamagedInDifferentBlocksLoseNothing(t *testing.T) {
 		w.applyBatches(2)
 		w.checkAll()
 	})
+}
+
+// TestWideLossIsImportedAsTables is not parallel, because the counters belong to the process.
+func TestWideLossIsImportedAsTables(t *testing.T) {
+	const tablesName, rebuildsName = "seqkv_storage_import_tables_total", "seqkv_store_storage_rebuilds_total"
+	// After the burst of the rate limit, the import takes 4 s.
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) { config.CopyRate = 512 << 10 }))
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.putLargeRows(1000, 4<<10)
+	require.NoError(t, damaged.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
+	require.NoError(t, damaged.Checkpoint(c.newContext()))
+	c.stop(damaged)
+	for path := range findTables(t, damaged, []byte(w.GetModel().Scan("", "", false)[0].Value[500:508])) {
+		require.NoError(t, damaged.config.FS.Remove(path))
+	}
+	tableCount, rebuildCount := getCounter(t, tablesName), getCounter(t, rebuildsName)
+	c.start(damaged)
+	// Without an earlier write, the import needs no checkpoint before its first table.
+	c.waitUntil(func() error {
+		if damaged.cluster.GetView().Local.GetImport() == nil && getCounter(t, tablesName) == tableCount {
+			return errors.New("the import has not started")
+		}
+		return nil
+	})
+	// Lost keys are written, deleted and read during the import.
+	for range 10 {
+		w.applyBatches(1)
+		w.Read(damaged.Backend, &pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte(w.newKey()), Limit: 2}})
+	}
+	c.waitUntilRepaired()
+	require.Greater(t, getCounter(t, tablesName), tableCount)
+	require.Equal(t, rebuildCount, getCounter(t, rebuildsName))
+	w.checkAll()
 }
 
 func TestScrubFindsDamageThatNothingReads(t *testing.T) {

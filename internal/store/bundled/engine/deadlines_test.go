@@ -62,7 +62,7 @@ func TestImportBuildsTheExpiryIndex(t *testing.T) {
 	defer export.Close()
 	for _, usesTables := range []bool{false, true} {
 		target := openEngine(t, Options{})
-		importer := target.NewCachedImporter()
+		importer := newCachedImporter(target)
 		applyWrites(t, target)
 		if usesTables {
 			importer = newTableImporter(t, target, txn.Range{})

@@ -72,7 +72,8 @@ func (l *importLog) takeThrough(through rowcache.Stamp) []importedChunk {
 }
 
 // Importer adds the rows of one key range, and any outcomes, without moving the position. What reads of them return
-// is undefined until Close. An engine has one Importer at a time, which one goroutine uses.
+// is undefined until Close, and the other keys of the range are not cached until then. An engine has one Importer at
+// a time, which one goroutine uses.
 type Importer struct {
 	engine     *Engine
 	start, end []byte
@@ -102,9 +103,6 @@ func (e *Engine) NewImporter(keyRange txn.Range) *Importer {
 	return i
 }
 
-// NewCachedImporter returns an Importer that writes no tables, so its range stays readable. It needs no Close.
-func (e *Engine) NewCachedImporter() *Importer { return &Importer{engine: e} }
-
 // isImporting reports whether [start, end] overlaps an import, whose rows the base may lack.
 func (e *Engine) isImporting(start, end []byte) bool {
 	i := e.importer.Load()
@@ -121,7 +119,7 @@ func (i *Importer) Add(ctx context.Context, dump *pb.Dump, isWritten IsWrittenFu
 	if err := validateChanges(changes); err != nil {
 		return err
 	}
-	if !i.usesTables && e.importer.Load() == i && e.base.Load().stamp >= i.startStamp {
+	if !i.usesTables && e.base.Load().stamp >= i.startStamp {
 		i.startTables()
 	}
 	if i.usesTables {
@@ -206,8 +204,7 @@ func (i *Importer) WaitForRoom(ctx context.Context) error {
 	return e.pollUntil(ctx, func() bool {
 		_, checkpointStamp := e.history.getStamps()
 		var checkpointPercent, maxPercent int64 = importCheckpointPercent, maxImportPercent
-		// A repair never switches to tables, so the lower limit would make it slower than a copy of the whole shard.
-		if i == e.importer.Load() && e.isUsageAbove(evictionStopPercent-evictingImportPercent) {
+		if e.isUsageAbove(evictionStopPercent - evictingImportPercent) {
 			checkpointPercent, maxPercent = evictingImportPercent, evictingImportPercent
 		}
 		if e.imports.getBytesAfter(checkpointStamp)*100 >= e.options.MemoryBytes*checkpointPercent {

@@ -37,6 +37,9 @@ func advanceToCheckpoint(t testing.TB, e *Engine) {
 	}))
 }
 
+// newCachedImporter returns an Importer that never switches to tables. It needs no Close.
+func newCachedImporter(e *Engine) *Importer { return &Importer{engine: e, startStamp: math.MaxInt64} }
+
 func newTableImporter(t testing.TB, e *Engine, keyRange txn.Range) *Importer {
 	importer := e.NewImporter(keyRange)
 	advanceToCheckpoint(t, e)
@@ -95,7 +98,7 @@ func TestImportLeavesOtherRowsCached(t *testing.T) {
 	const cachedCount, chunkCount, rowsPerChunk = 20_000, 200, 1000
 	applyWrites(t, e, makePuts(0, cachedCount, 100)...)
 	makeCheckpoint(t, e)
-	importer := e.NewCachedImporter()
+	importer := newCachedImporter(e)
 	for chunk := range chunkCount {
 		require.NoError(t,
 			importer.Add(t.Context(), makeDump(2*cachedCount+chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))

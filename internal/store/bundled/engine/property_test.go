@@ -253,7 +253,7 @@ func (s *simulation) copyEngine() {
 	s.options.FS = s.fs
 	s.engine = openEngine(s.t, s.options)
 	s.checkPages()
-	importer := s.engine.NewCachedImporter()
+	importer := newCachedImporter(s.engine)
 	s.checkExport(export, func(dump *pb.Dump) error { return importer.Add(s.t.Context(), dump, isNeverWritten) })
 	require.NoError(s.t, s.engine.SetPosition(export.Position))
 	_, err := s.engine.Checkpoint(s.t.Context())

@@ -299,7 +299,7 @@ func BenchmarkImport(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			e := openEngine(b, Options{Dir: b.TempDir(), FS: vfs.Default, MemoryBytes: *memoryMiB << 20})
 			applyWrites(b, e)
-			importer := e.NewCachedImporter()
+			importer := newCachedImporter(e)
 			if name == "tables" {
 				importer = e.NewImporter(txn.Range{})
 			}

@@ -138,7 +138,7 @@ func TestDirectoryWithMaxSublevelsRecovers(t *testing.T) {
 		e = openEngine(t, e.options)
 		applyWrites(t, e)
 		requireCheckpoint(t, e)
-		require.NoError(t, e.NewCachedImporter().WaitForRoom(t.Context()))
+		require.NoError(t, newCachedImporter(e).WaitForRoom(t.Context()))
 		reader, err := e.openBase(space)
 		require.NoError(t, err)
 		var stored rowcache.Window

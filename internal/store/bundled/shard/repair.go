@@ -67,8 +67,14 @@ func (d *Store) importLoss() error {
 	before, served := d.loss.Load(), d.copies.Load().served
 	var remaining engine.Loss
 	var sequence uint64
+	// One Importer covers all lost ranges, because its Close can take seconds. A loss of only outcomes has no key.
+	span := txn.Range{Start: []byte{0}, End: []byte{0}}
+	if rows := before.Rows; len(rows) > 0 {
+		span = txn.Range{Start: rows[0].Start, End: rows[len(rows)-1].End}
+	}
+	target := d.engine.NewImporter(span)
 	for _, extent := range served {
-		job := &importer{Store: d, extent: extent}
+		job := &importer{Store: d, extent: extent, target: target}
 		for _, lost := range before.Rows {
 			if getRange(lost).Overlaps(topology.GetRange(extent)) {
 				job.pending.Rows = append(job.pending.Rows,
@@ -78,8 +84,6 @@ func (d *Store) importLoss() error {
 		job.pending.Outcomes = slices.DeleteFunc(rangeSet(before.Outcomes).getRanges(), func(ids txn.Range) bool {
 			return len(ids.End) > 0 && txn.ID(ids.End).Time() < d.engine.GetApplied().Horizon
 		})
-		// The range is being served, so the import must not bypass the cache.
-		job.target = d.engine.NewCachedImporter()
 		for err := error(nil); err == nil && !job.isDone(); {
 			err = job.importPass()
 		}
@@ -93,8 +97,8 @@ func (d *Store) importLoss() error {
 	}
 	after := addLoss(nil, remaining)
 	if after.EqualVT(before) {
-		wakeup.Sleep(d.ctx, timing.MaxRetryDelay)
-		return nil
+		defer wakeup.Sleep(d.ctx, timing.MaxRetryDelay)
+		return target.Close(d.ctx)
 	}
 	if err := d.engine.WaitForSequence(d.ctx, sequence); err != nil {
 		return err
@@ -106,6 +110,9 @@ func (d *Store) importLoss() error {
 	slog.Info("imported lost ranges", "remaining_row_range_count", len(after.GetRows()),
 		"remaining_outcome_range_count", len(after.GetOutcomes()))
 	if err := d.storeCopySet(repaired, after); err != nil {
+		return err
+	}
+	if err := target.Close(d.ctx); err != nil {
 		return err
 	}
 	d.publishCopies(repaired, after)

@@ -49,7 +49,8 @@ func TestImportLeavesSilentSourceThatIsNoLongerLive(t *testing.T) {
 	defer cancel()
 	config := &Config{Cluster: cluster, Exports: NewExportClient(&wire.Endpoint{Name: "importer"}, 1<<20)}
 	job := &importer{
-		Store: &Store{config: config, engine: storage, ctx: ctx}, extent: extent, target: storage.NewCachedImporter(),
+		Store: &Store{config: config, engine: storage, ctx: ctx}, extent: extent,
+		target: storage.NewImporter(txn.Range{}),
 	}
 	_, err = job.importPart(address, txn.Range{}, true)
 	require.ErrorIs(t, err, txn.ErrUnavailable)
