@@ -45,6 +45,18 @@ At first the timeout aborted every entry with a missing key. A stall of all link
 
 An entry whose earlier outcome is unknown cannot be aborted, because its ID may have committed. It is always deferred.
 
+At first its node resent it at once, and each batch that had it waited for the timeout again. With the outcome's shard down, one
+such entry delayed all commits by 1 s without end, and the resent IDs in its batch with it.
+
+| For an unreadable outcome | Why not, or why |
+|---|---|
+| Defer at the first failure | Not built alone. The node would resend in a tight loop, a read that hangs would still cost the timeout each time, and the other IDs of the request would fail with it. |
+| Read each ID separately in the batch | Not built. That is up to 2,048 requests, and the batch still waits for one that hangs. |
+| **Defer at the first failure, and probe each ID outside the batches** | The node is asked to resend once the probe succeeds. Until then its own resends are deferred without a read. In `TestUnreadableOutcomeDelaysOnlyItsOwnEntry`, the other entries commit within 50 ms of simulated time. |
+
+A probe's result decides nothing, so it needs no order with the batches. Each probe also has a read that needs no shard. If
+that fails too, it counts towards the handover below; otherwise a lost shard would move the lease back and forth.
+
 With the timeout, a holder whose own reads are broken would keep its lease and defer everything that needs one. So it hands over once no prefetch has had a result for a lease duration.
 
 A transaction with conditions on gigabytes of values can still delay the others by the timeout, each time it is sent.

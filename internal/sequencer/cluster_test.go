@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,9 @@ type cluster struct {
 	readLatencyPerKey time.Duration
 	fencedCount       int
 	readKeyCount      int
+	// A read of the outcome of unreadableID fails after unreadableLatency.
+	unreadableID      txn.ID
+	unreadableLatency time.Duration
 	// clockOffset is added to cluster time.
 	clockOffset atomic.Int64
 }
@@ -287,12 +291,21 @@ func (c *connection) Commit(batch *pb.Batch, done func(error)) {
 func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {
 		var latency time.Duration
+		var isUnreadable bool
 		c.change(func() {
 			latency = c.readLatencyPerKey * time.Duration(len(request.Keys))
 			c.readKeyCount += len(request.Keys)
+			isUnreadable = slices.ContainsFunc(request.OutcomeIds, func(id []byte) bool {
+				return txn.ID(id) == c.unreadableID
+			})
+			if isUnreadable {
+				latency = c.unreadableLatency
+			}
 		})
 		wakeup.Sleep(ctx, latency)
-		if err := c.waitFor(ctx, func() bool { return c.isRunning() && !c.areReadsHeld }, func() {
+		if isUnreadable {
+			c.change(func() { results = append(results, c.store.FailRead(request, txn.ErrUnavailable)) })
+		} else if err := c.waitFor(ctx, func() bool { return c.isRunning() && !c.areReadsHeld }, func() {
 			results = append(results, c.store.Read(request, *request.MinSequence))
 		}); err != nil {
 			results = append(results, store.NewFailedResult(err))

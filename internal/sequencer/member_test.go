@@ -173,6 +173,73 @@ func TestStallOfReadsOnlyDelaysAnOrdinaryEntry(t *testing.T) {
 	})
 }
 
+// The ID is older than the holder, so only the store can tell whether it has an outcome.
+func TestUnreadableOutcomeDelaysOnlyItsOwnEntry(t *testing.T) {
+	for _, latency := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startDeferringCluster(t)
+			blocked, readable := increment, increment
+			blocked.ID, readable.ID = txn.NewID(c.Now()), txn.NewID(c.Now())
+			time.Sleep(time.Second)
+			first := c.startNode(1)
+			require.Equal(t, txn.StatusCommitted, c.submit(increment))
+			first.member.Shutdown(t.Context())
+			holder := c.startNode(1)
+			c.startNode(1)
+			resend := func(transactions ...txn.Transaction) {
+				c.change(func() {
+					holder.verdicts = nil
+					for _, transaction := range transactions {
+						c.store.Enqueue(0, txn.EncodeEntry(&transaction, 1), c.Now())
+					}
+				})
+			}
+			requireVerdict := func(timeout time.Duration, id txn.ID, expected txn.Status) {
+				t.Helper()
+				holder.waitForVerdicts(timeout, 1)
+				require.Equal(t, id, holder.verdicts[0].ID())
+				require.Equal(t, expected, holder.verdicts[0].Status())
+			}
+			c.change(func() { c.unreadableID, c.unreadableLatency = blocked.ID, latency })
+			resend(blocked, readable)
+			// A read that does not return costs one timeout in the batch, and one in the probe.
+			requireVerdict(min(latency, leaseDuration)+50*time.Millisecond, readable.ID, txn.StatusDeferred)
+			resend(blocked, readable)
+			requireVerdict(50*time.Millisecond, readable.ID, txn.StatusCommitted)
+			for range 10 {
+				time.Sleep(time.Second)
+				other := increment
+				other.ID = txn.NewID(c.Now())
+				resend(blocked, other)
+				requireVerdict(50*time.Millisecond, other.ID, txn.StatusCommitted)
+			}
+			resend()
+			c.change(func() { c.unreadableID = txn.ID{} })
+			requireVerdict(leaseDuration, blocked.ID, txn.StatusDeferred)
+			resend(blocked)
+			requireVerdict(50*time.Millisecond, blocked.ID, txn.StatusCommitted)
+			c.requireCounter(13)
+			require.EqualValues(t, 2, c.getState().Epoch)
+		})
+	}
+}
+
+func TestHolderWhoseProbesAllTimeOutHandsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startDeferringCluster(t)
+		holder, successor := c.startNode(1), c.startNode(1)
+		resent := increment
+		resent.ID = txn.NewID(c.Now())
+		enqueue := func() { c.store.Enqueue(0, txn.EncodeEntry(&resent, 1), c.Now()) }
+		c.change(enqueue)
+		holder.waitForVerdicts(time.Second, 1)
+		c.change(func() { holder.areReadsHeld = true })
+		c.change(enqueue)
+		c.waitUntil(3*leaseDuration, successor.isHolder)
+		require.Equal(t, txn.StatusDeferred, holder.verdicts[1].Status())
+	})
+}
+
 // With a standby, the lease is handed over between the attempts.
 func TestOrdinaryEntryWhoseReadsNeverFinishIsAbortedAfterTheQueueWait(t *testing.T) {
 	for _, nodeCount := range []int{1, 2} {

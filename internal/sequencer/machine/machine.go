@@ -92,6 +92,7 @@ type Machine struct {
 	handoff
 	pipeline
 	expiry
+	outcomeProbe
 }
 
 // New returns a Machine that claims the standby slot. The caller must call Close.

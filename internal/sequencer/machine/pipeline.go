@@ -84,6 +84,7 @@ func (m *Machine) advancePipeline() {
 	m.now.Lag = m.expiryClock.advance(m.now, m.resolver.MayHaveDeadlines(), m.state.GetClockAdvanceCount())
 	if m.phase == PhaseHolding {
 		m.advanceExpiry()
+		m.advanceProbe()
 	}
 	m.resolver.ObserveTime(m.now)
 	if m.phase == PhaseHolding && m.shouldCut() {

@@ -46,6 +46,10 @@ func (m *Machine) continuePrefetch(index int) {
 	prefetchTimeouts.Inc()
 	slog.Warn("prefetch timed out; entries whose reads are missing are deferred or aborted",
 		"sequence", m.acknowledgedSequence+1+uint64(index), "duration", b.prefetchDuration)
+	m.recordReadTimeout()
+}
+
+func (m *Machine) recordReadTimeout() {
 	if m.firstReadTimeout == 0 {
 		m.firstReadTimeout = m.now.Monotonic
 	}
@@ -57,8 +61,12 @@ func (m *Machine) continuePrefetch(index int) {
 }
 
 func (e ReadEvent) applyTo(m *Machine) {
-	if e.Sequence == deadlineSequence {
+	switch e.Sequence {
+	case deadlineSequence:
 		m.supplyDeadlines(e)
+		return
+	case probeSequence:
+		m.supplyProbe(e)
 		return
 	}
 	index := e.Sequence - m.acknowledgedSequence - 1

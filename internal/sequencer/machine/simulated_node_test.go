@@ -228,7 +228,7 @@ func (s *session) Read(sequence uint64, requests []*pb.ReadRequest, _ time.Durat
 				*request.MinSequence+s.random.Uint64N(s.store.State.Sequence-*request.MinSequence+1))
 			if s.drawFault() {
 				s.store.Coverage["failed prefetch"]++
-				result = store.NewFailedResult(txn.ErrUnavailable)
+				result = s.store.FailRead(request, txn.ErrUnavailable)
 			}
 			results = append(results, result)
 		}

@@ -40,6 +40,8 @@ type Batch struct {
 	// unknownIDs has, in order, the IDs whose outcome only the store can tell.
 	unknownIDs            [][]byte
 	isOutcomeReadFinished bool
+	// unreadableIDs has, in order, those whose read has failed in this batch or an earlier one.
+	unreadableIDs [][]byte
 	// repeatedOutcomeBytes is the size of the earlier outcomes in Verdicts.
 	repeatedOutcomeBytes int
 	// requests is the outstanding prefetch.

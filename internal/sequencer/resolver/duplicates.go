@@ -12,7 +12,7 @@ import (
 // A small entry can repeat the ID of an outcome of 4 MiB. So a batch stops reading earlier outcomes, and
 // stops answering with them, once they have store.MaxOutcomeBytes. It defers the remaining entries.
 
-// listUnknownIDs sets b.unknownIDs.
+// listUnknownIDs sets b.unknownIDs and b.unreadableIDs.
 func (r *Resolver) listUnknownIDs(b *Batch) {
 	if len(b.earlierOutcomes) == 0 {
 		return
@@ -31,7 +31,13 @@ func (r *Resolver) listUnknownIDs(b *Batch) {
 		}
 	}
 	slices.SortFunc(ids, bytes.Compare)
-	b.unknownIDs = slices.CompactFunc(ids, bytes.Equal)
+	for _, id := range slices.CompactFunc(ids, bytes.Equal) {
+		if r.unreadable.origins[txn.ID(id)] != nil {
+			b.unreadableIDs = append(b.unreadableIDs, id)
+		} else {
+			b.unknownIDs = append(b.unknownIDs, id)
+		}
+	}
 }
 
 // copyOutcomes copies the outcomes that b needs from the resolved batch earlier.
@@ -58,6 +64,14 @@ func (b *Batch) planOutcomeRead() {
 	}
 }
 
+// abandonOutcomeRead follows a failure of the outcome read of b. It does nothing if no node would resend on request.
+func (r *Resolver) abandonOutcomeRead(b *Batch) {
+	if b.needsOutcomeRead() && r.canRequestResend() {
+		b.unreadableIDs, b.unknownIDs = slices.Concat(b.unreadableIDs, b.unknownIDs), nil
+		slices.SortFunc(b.unreadableIDs, bytes.Compare)
+	}
+}
+
 // supplyOutcomes takes the outcomes of the first of b.unknownIDs.
 func (b *Batch) supplyOutcomes(outcomes [][]byte) error {
 	if len(outcomes) == 0 || len(outcomes) > len(b.unknownIDs) {
@@ -77,6 +91,16 @@ func (b *Batch) supplyOutcomes(outcomes [][]byte) error {
 	return nil
 }
 
+func containsID(sortedIDs [][]byte, it *item) bool {
+	_, isFound := slices.BinarySearchFunc(sortedIDs, it.transaction.ID[:], bytes.Compare)
+	return isFound
+}
+
+// withholdResendRequest reports whether it, which is deferred, is to be resent only after a probe of its outcome.
+func (r *Resolver) withholdResendRequest(b *Batch, it *item) bool {
+	return containsID(b.unreadableIDs, it) && r.unreadable.add(it.transaction.ID, it.entry.Origin())
+}
+
 // findEarlierOutcome returns the record that answers it without an execution, or nil. That is a request to
 // resend if the outcome is unknown or exceeds the limit of b.
 func (r *Resolver) findEarlierOutcome(b *Batch, it *item) txn.Record {
@@ -86,7 +110,7 @@ func (r *Resolver) findEarlierOutcome(b *Batch, it *item) txn.Record {
 	}
 	delete(r.deferredIDs, id)
 	record := b.earlierOutcomes[id]
-	_, isUnknown := slices.BinarySearchFunc(b.unknownIDs, it.transaction.ID[:], bytes.Compare)
+	isUnknown := containsID(b.unknownIDs, it) || containsID(b.unreadableIDs, it)
 	if (record == nil && isUnknown) || (record != nil && b.repeatedOutcomeBytes >= store.MaxOutcomeBytes) {
 		return txn.NewDeferredRecord(id)
 	}

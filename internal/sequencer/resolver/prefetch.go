@@ -108,6 +108,7 @@ func (r *Resolver) AbandonPrefetch(b *Batch) {
 	for _, it := range b.items {
 		it.isAborted = it.isAborted || it.missingReadCount > 0
 	}
+	r.abandonOutcomeRead(b)
 	b.requests, b.isOutcomeReadFinished, b.rangeCheckBytes = nil, true, maxCheckedBytes
 }
 
@@ -241,6 +242,8 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) (err error) {
 			checkIndex = b.findUnscannedRange(checkIndex + 1)
 		}
 		switch {
+		case resultErr != nil && len(request.OutcomeIds) > 0:
+			r.abandonOutcomeRead(b)
 		case resultErr != nil:
 		case request.Scan != nil:
 			b.supplyRangeCheck(&b.rangeChecks[checkIndex], result)

@@ -112,12 +112,12 @@ func (r *propertyRun) prefetch() error {
 		b.results = r.read(b.requests)
 		return nil
 	}
-	results := b.results
+	requests, results := b.requests, b.results
 	b.requests, b.results = nil, nil
 	if r.random.IntN(20) > 0 {
 		return r.holder.Supply(b.Batch, results)
 	}
-	results[len(results)-1] = store.NewFailedResult(txn.ErrUnavailable)
+	results[len(results)-1] = r.store.FailRead(requests[len(results)-1], txn.ErrUnavailable)
 	if r.holder.Supply(b.Batch, results) == nil {
 		return fmt.Errorf("Supply accepted a failed read")
 	}
@@ -138,7 +138,7 @@ func (r *propertyRun) abandon() error {
 	results := r.read(b.requests)
 	for index := range results {
 		if r.random.IntN(2) == 0 {
-			results[index] = store.NewFailedResult(txn.ErrDeadlineExceeded)
+			results[index] = r.store.FailRead(b.requests[index], txn.ErrDeadlineExceeded)
 		}
 	}
 	_ = r.holder.Supply(b.Batch, results)
@@ -166,6 +166,11 @@ func (r *propertyRun) resolve() error {
 		return nil
 	}
 	r.holder.SetClusterVersion(r.store.State.ClusterVersion)
+	// Each probe succeeds, so the next batch has the requests to resend.
+	for requests := r.holder.PlanOutcomeProbe(true); requests != nil; requests = r.holder.PlanOutcomeProbe(true) {
+		r.store.Coverage["outcome probe"]++
+		r.holder.SupplyOutcomeProbe(r.read(requests))
+	}
 	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()},
 		r.getClusterTime()-propertyRetention.Microseconds())
 	b.write.WriteFilter = b.BuildWriteFilter()
@@ -300,7 +305,7 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts bool) (map[string]int, e
 func TestPipelineEqualsSerialExecution(t *testing.T) {
 	expectedCases := []string{
 		"stale prefetch", "full value prefetch", "skipped expired=true", "skipped expired=false",
-		"withheld", "deferred",
+		"withheld", "deferred", "outcome probe",
 	}
 	for status := txn.StatusCommitted; status <= txn.StatusAborted; status++ {
 		expectedCases = append(expectedCases, status.String())

@@ -107,6 +107,7 @@ type Resolver struct {
 	deferredIDs map[txn.ID]struct{}
 	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
 	firstEnqueueTimes map[txn.ID]int64
+	unreadable        unreadableIDs
 	// attempt and reservation belong to the entry that is being decided.
 	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
@@ -142,7 +143,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		deferredIDs:   map[txn.ID]struct{}{},
 		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
-	r.firstEnqueueTimes = map[txn.ID]int64{}
+	r.firstEnqueueTimes, r.unreadable.origins = map[txn.ID]int64{}, map[txn.ID][]uint64{}
 	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
 	return r
 }
@@ -221,6 +222,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.cacheOperands(b)
 	write.LastVersion, write.MaxExpireTime = r.window.version, r.deadlines.maxExpireTime
 	b.ExpiredKeys = write.ExpiredKeys
+	b.Verdicts = append(b.Verdicts, r.unreadable.takeResendRequests()...)
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
 	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {
@@ -244,7 +246,7 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 		record = txn.NewDeferredRecord(id)
 	}
 	if record != nil {
-		if record.Status() != txn.StatusDeferred || r.canRequestResend() {
+		if record.Status() != txn.StatusDeferred || (r.canRequestResend() && !r.withholdResendRequest(b, it)) {
 			b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
 		}
 		return store.StatusSkipped

@@ -56,10 +56,17 @@ func (r *Resolver) updateReservation(verdict store.Verdict) bool {
 
 // GetRetryDeadline returns the monotonic time at which a batch is due, even an empty one, to publish
 // a withheld verdict.
-func (r *Resolver) GetRetryDeadline() time.Duration { return r.reservations.GetDeadline() }
+func (r *Resolver) GetRetryDeadline() time.Duration {
+	if len(r.unreadable.resendRequests) > 0 {
+		return r.now
+	}
+	return r.reservations.GetDeadline()
+}
 
-// TakeWithheldVerdicts ends all reservations. No batch may be unacknowledged.
-func (r *Resolver) TakeWithheldVerdicts() []store.Verdict { return r.reservations.TakeWithheld() }
+// TakeWithheldVerdicts ends all reservations and probes. No batch may be unacknowledged.
+func (r *Resolver) TakeWithheldVerdicts() []store.Verdict {
+	return append(r.reservations.TakeWithheld(), r.unreadable.releaseAll()...)
+}
 
 func (r *Resolver) rememberSkip(it *item, now time.Duration) {
 	r.rememberFirstEnqueue(it)

@@ -43,8 +43,10 @@ type Store struct {
 	outcomes  map[txn.ID]storedOutcome
 	// deferralTimes has the earliest enqueue time of each ID that was skipped without an outcome.
 	deferralTimes map[txn.ID]int64
-	model         model
-	expiryIndex   []indexedDeadline
+	// failedIDs has the IDs whose outcome a failed read requested.
+	failedIDs   map[txn.ID]bool
+	model       model
+	expiryIndex []indexedDeadline
 }
 
 // NewStore returns an empty Store.
@@ -52,7 +54,7 @@ func NewStore(partitionCount int) *Store {
 	return &Store{
 		State: &pb.State{}, Coverage: map[string]int{}, partitions: make([][]queuedEntry, partitionCount),
 		snapshots: []map[string]row{{}}, outcomes: map[txn.ID]storedOutcome{}, model: model{rows: map[string]row{}},
-		deferralTimes: map[txn.ID]int64{},
+		deferralTimes: map[txn.ID]int64{}, failedIDs: map[txn.ID]bool{},
 	}
 }
 
@@ -218,7 +220,7 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		status, _ := store.ReadResult(&results)
 		_, isResend := s.outcomes[id]
 		isExpired := id.Time() < max(batch.Horizon, s.State.RestoreTime)
-		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && !element.entry.IsQuery()
+		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && (!element.entry.IsQuery() || s.failedIDs[id])
 		queueWait := time.Duration(store.GetClusterTime(batch)-element.time) * time.Microsecond
 		mayTimeOut := s.PrefetchTimeout != 0 && queueWait >= s.PrefetchTimeout
 		firstEnqueueTime := min(element.time, cmp.Or(s.deferralTimes[id], element.time))
@@ -272,6 +274,14 @@ func (s *Store) countOutcome(record txn.Record) {
 	for _, failure := range outcome.Failures {
 		s.Coverage[fmt.Sprintf("failure %d", failure.Reason)]++
 	}
+}
+
+// FailRead returns a result with err for request. From then on even a query for one of its outcomes may be deferred.
+func (s *Store) FailRead(request *pb.ReadRequest, err error) *pb.ReadResult {
+	for _, id := range request.OutcomeIds {
+		s.failedIDs[txn.ID(id)] = true
+	}
+	return store.NewFailedResult(err)
 }
 
 // GetOutcome returns the outcome of id, or nil.
