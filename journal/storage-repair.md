@@ -66,3 +66,11 @@ repair ends, misses within that span are not cached.
 ## A lost range on a loaded machine
 
 `TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads` got "no intact copy of a shard answered" at a load average of 125. The first guess, a store that had not yet seen the restarted one, led to a wait that did not help. Even CPU starvation did not reproduce it in 39 runs, but random pauses of the process for up to 600 ms did, in 5 of 275. Each time a peer's last report was older than 500 ms, so its copy was not asked. The answer is right, because that copy may be intact. The error now names such stores, and the test repeats a read only for that cause or an unreachable quorum: 218 of 218 runs pass under the same pauses.
+
+The repetition stays, because the test calls the backend below the node's retries, and neither answer can be removed:
+
+- `STORAGE_CORRUPT` is final, so it needs the answer of every holder. A peer that is silent for 500 ms cannot be told from a stopped
+  one, for which the same test requires `UNAVAILABLE`. Waiting for it would let a paused store delay reads (invariant 9).
+- A store that has heard neither the leader nor a quorum cannot confirm a fresh snapshot. `store.Log.Read` requires `UNAVAILABLE` at once then, so that the node moves.
+
+Both end with the next report, which rebuilds the view immediately. `storetest.Driver.TryRead` repeats every `UNAVAILABLE`, so this test is the stricter one.

@@ -205,7 +205,8 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 }
 
 // readWithLivePeers repeats request only while process refuses it because peers are not live. They are not for a moment
-// after a restart, and whenever a loaded machine delays their reports by 500 ms.
+// after a restart, and whenever a loaded machine delays their reports by 500 ms. store.Log.Read requires that
+// refusal, and a node repeats the read too.
 func (c *testCluster) readWithLivePeers(process *testProcess, request *pb.ReadRequest) (result *pb.ReadResult) {
 	c.waitUntil(func() error {
 		result = process.Read(c.newContext(), []*pb.ReadRequest{request})[0]
