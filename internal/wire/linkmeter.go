@@ -13,8 +13,17 @@ const (
 	lossHalfLife = 700 * time.Millisecond
 	// minLossSegments keeps one retransmission on an idle link from counting as a high rate.
 	minLossSegments = 400
+	// bulkSegmentBytes is the mean size from which received segments are taken for a bulk transfer. It is below the
+	// payload of a full segment on any path.
+	bulkSegmentBytes = 1024
 	// minBytesPerSecond keeps one queued packet on an idle link from counting as a long queue.
 	minBytesPerSecond = 1 << 20
+)
+
+// Indexes of socketCounters.segments.
+const (
+	directionSent = iota
+	directionReceived
 )
 
 // segmentCounts has the data segments of one direction, and those among them that show a loss.
@@ -22,9 +31,8 @@ type segmentCounts struct{ total, lost uint32 }
 
 // socketCounters is the kernel's account of one connection.
 type socketCounters struct {
-	// segments has the sent and the received ones.
-	segments          [2]segmentCounts
-	acknowledgedBytes uint64
+	segments                         [2]segmentCounts
+	acknowledgedBytes, receivedBytes uint64
 	// queuedBytes is the memory of the packets that TCP has sent, and that the network interface has not.
 	queuedBytes uint32
 }
@@ -117,9 +125,7 @@ func (m *LinkMeter) MeasureStats(now time.Time) LinkStats {
 		}
 	}
 	m.previous, m.lastTime = current, now
-	stats := LinkStats{
-		LossRate: max(m.lost[0]/max(m.total[0], minLossSegments), m.lost[1]/max(m.total[1], minLossSegments), 0),
-	}
+	stats := LinkStats{LossRate: m.getLossRate()}
 	if seconds > 0 {
 		// By Little's law.
 		stats.SendQueueDelay = time.Duration(queuedBytes / max(sentBytes/seconds, minBytesPerSecond) * float64(time.Second))
@@ -127,9 +133,23 @@ func (m *LinkMeter) MeasureStats(now time.Time) LinkStats {
 	return stats
 }
 
+func (m *LinkMeter) getLossRate() (rate float64) {
+	for direction, total := range m.total {
+		rate = max(rate, m.lost[direction]/max(total, minLossSegments))
+	}
+	return rate
+}
+
+// addSegments leaves out a received bulk transfer. A receiver sees only gaps, and there one lost segment puts a whole
+// window after a gap, as does a segment that another core delivers a few microseconds late.
 func (m *LinkMeter) addSegments(previous, current socketCounters) {
 	for direction, next := range current.segments {
-		m.total[direction] += float64(next.total - previous.segments[direction].total)
+		count := float64(next.total - previous.segments[direction].total)
+		if direction == directionReceived &&
+			float64(current.receivedBytes-previous.receivedBytes) > count*bulkSegmentBytes {
+			continue
+		}
+		m.total[direction] += count
 		// The count falls when a retransmission turns out to have been needless.
 		m.lost[direction] += float64(int32(next.lost - previous.segments[direction].lost))
 	}

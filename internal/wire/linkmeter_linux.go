@@ -34,9 +34,10 @@ func readSocketCounters(conn net.Conn) (counters socketCounters, err error) {
 	}
 	return socketCounters{
 		segments: [2]segmentCounts{
-			{total: info.Data_segs_out, lost: info.Total_retrans - info.Dsack_dups},
-			{total: info.Data_segs_in, lost: info.Rcv_ooopack},
+			directionSent:     {total: info.Data_segs_out, lost: info.Total_retrans - info.Dsack_dups},
+			directionReceived: {total: info.Data_segs_in, lost: info.Rcv_ooopack},
 		},
-		acknowledgedBytes: info.Bytes_acked, queuedBytes: memory[unix.SK_MEMINFO_WMEM_ALLOC],
+		acknowledgedBytes: info.Bytes_acked, receivedBytes: info.Bytes_received,
+		queuedBytes: memory[unix.SK_MEMINFO_WMEM_ALLOC],
 	}, nil
 }

@@ -31,3 +31,17 @@ func TestConnIndexListsOpenConnectionsByPeer(t *testing.T) {
 		require.Same(t, conns[1], index.listConns("a")[0])
 	})
 }
+
+func TestLinkMeterIgnoresGapsInBulkTransfers(t *testing.T) {
+	getLossRate := func(sent, received segmentCounts, segmentBytes uint64) float64 {
+		var meter LinkMeter
+		meter.addSegments(socketCounters{}, socketCounters{
+			segments: [2]segmentCounts{sent, received}, receivedBytes: uint64(received.total) * segmentBytes,
+		})
+		return meter.getLossRate()
+	}
+	clean, lossy := segmentCounts{total: 1000}, segmentCounts{total: 1000, lost: 20}
+	require.Equal(t, 0.02, getLossRate(clean, lossy, 100))
+	require.Zero(t, getLossRate(clean, lossy, 1448))
+	require.Equal(t, 0.02, getLossRate(lossy, clean, 1448), "the sender knows which segments were lost")
+}
