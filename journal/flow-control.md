@@ -14,7 +14,8 @@ hundreds of thousands of transactions were refused with a third of the CPU idle.
 | More exceptions for latency | Not built. A slow network and a queue look the same to a node. |
 | A rate per node from one ratekeeper | Not built. A rate is not self-clocking, so it fills a queue for as long as its reports are late, and it needs an owner and each node's demand. |
 | A window per node, moved by the delays that the resources report | Kept. |
-| Ping time less the kernel's round trip, as the queue of a link | Not built. Behind a proxy, the distance would count as a queue. A full link shows only as `unreported`. |
+| Ping time less the kernel's round trip, as the queue of a link | Not built. Behind a proxy, the distance would count as a queue. |
+| Ping time above the connection's shortest | Kept. It covers both directions and stores of any version. A node pings only while its latency is 75 ms above that shortest time. A route that becomes more than 150 ms longer counts as a queue until the node reconnects. |
 
 ## Decisions
 
@@ -25,8 +26,13 @@ hundreds of thousands of transactions were refused with a third of the CPU idle.
   That store's queue is bounded by the timeouts of its reads instead.
 - **Only an answer moves a window,** and a delay counts only up to the node's own latency. So a failover, in which
   nothing is answered, refuses nothing, and a sequencer's backlog does not limit a node that only reads.
-- **Arrival order until the first refusal.** Newest first makes the oldest waiter of a stall wait for the whole backlog.
-  The cost is that the first 4 s at twice the capacity have latencies of up to 2 s.
+- **Arrival order when capacity falls, newest first when demand rises.** Newest first makes the oldest waiter of a stall
+  wait for the whole backlog: used always, it refuses in the model's 3 s at two thirds of the needed capacity. Arrival
+  order until the first refusal gave the first 4 s at twice the capacity latencies of up to 2 s. The cost of the
+  distinction is that a surge to twice the capacity is refused from its third second instead of its fifth.
+- **`RunTransaction` waits before it calls its function.** See [the cost of a waiter](#the-cost-of-a-waiter).
+- **One timeout narrows the window only if nothing was answered meanwhile.** Otherwise it takes 16 late answers in a row,
+  because the reads of one cold store time out too.
 - **A report is written when a request arrives,** and only if it has changed. It shares the answer's packet, so it costs
   no system call, and an idle or paused node gets none.
 
@@ -39,8 +45,24 @@ window, backlog, meter and encoding. It has no conflicts, no batching and no cos
 | Case | Result |
 |---|---|
 | 400 nodes at 60,000 tx/s: five times the latency, a round trip of 100 ms, a stall of 1 s, one cold store, one store short of CPU, or two thirds of the needed capacity for 3 s | None refused |
-| Twice the capacity of the sequencer, with 1 to 100 nodes | Every second at 90% of the peak or more; normal 1 s after the end |
-| Twice the capacity of the disks or of the links, or with a round trip of 100 ms | No timeout, and above 75% of the peak on average, but the windows oscillate, because the queue needs 0.5 s or more to show |
+| Twice the capacity of the sequencer, with 1 to 100 nodes | Every second at 90% of the peak or more; p90 under 200 ms from the second second; normal 1 s after the end |
+| Twice the capacity of the links, or with a round trip of 100 ms | The same, but p90 is up to 0.5 and 1.1 s |
+| Twice the capacity of the disks | Every second at 90% or more, p90 up to 1.2 s, and normal only after 2.5 s |
+
+The last three cases oscillated at first. This is the worst second as a share of the capacity:
+
+| Version, each on top of the previous one | Round trip of 100 ms | Disks | Links |
+|---|---|---|---|
+| One step to the goal, with the latency of all requests | 58% | 54% | 53% |
+| A queue counts only for the stage that waits in it | 83% | 70% | |
+| Steps that shrink with the latency | 99% | 89% | |
+| The limit moves more slowly by half the latency | 98% | 89 to 93% in five seeds | |
+| Pings | | | 94 to 96% |
+| The use stops growing before the misses reach their target | | 92 to 94% | |
+
+Without the stages, the third version had 78% for the disks. Slower growth gained nothing. Moving more slowly by twice the
+latency gave the disks 91 to 95% without the last step, but two other cases then missed their latency. That last step for
+`link` too slowed the jump to a round trip of 100 ms. The price of small steps is that a queue of 0.5 s drains in about 8 s.
 
 The smallest window is the limit of the delay: 400 nodes keep 6,400 requests in flight, which was 230 ms at a capacity of
 30,000 tx/s.
@@ -51,6 +73,7 @@ The smallest window is the limit of the delay: 400 nodes keep 6,400 requests in 
 |---|---|
 | Narrowing from the current limit, at a speed inverse to the latency | With a round trip of 100 ms, the first overshoot took 5 s to drain. A delay is the result of the use at which the answered requests were sent, so the goal is now derived from that. |
 | Growth that accelerates without a limit while no delay is above its target | With the disks saturated, the window opened and admitted the whole backlog: 54,000 tx/s for a capacity of 12,000. It now at most doubles per feedback time, and slows as a delay nears its target. |
+| A surge by the ratio of two mean rates | At 150 tx/s per node, chance began surges, and three cases without an overload had 2,800 to 7,500 refusals. A cumulative sum of the excess needs 32 requests. |
 | A target of 250 ms for misses | A login storm above the disks' rate delayed the hits: p70 87 ms instead of under 80. |
 | A target of 25 ms for one wait in the node's run queue | A request waits three times. In a saturated process each read took 65 ms, a `guild` transaction 200 ms, and 7% conflicted. Beside that version on a busy machine, 5 ms gave 21 ms per request instead of 44, and 25% more commits. |
 
@@ -75,9 +98,52 @@ A VM of 32 cores, alternated with `b5e2587`, one value per run. These runs had t
 
 The hosts' noise favoured the second column, so these runs show no more than that it is not worse.
 
-**Open: latency in an overload of the nodes' CPU.** Side by side on a busy machine, with 40 nodes on 6 shared cores and
-90,000 tx/s offered, the final version committed 22,000 to 36,000 per second against 14,000 to 28,000. But a read and a
-commit together took 296 ms instead of 137, and 19% conflicted instead of 8%. Each node kept about 480 requests in flight.
-The probe cannot see the kernel's run queue, and Go takes a goroutine from its global queue after every 61 others, so it
-may also miss most of a local queue of 256. Passing the probe through the local queue as well made no measurable
-difference in two pairs of runs, while the host withheld 12 to 20% of the CPU.
+## Nodes that lack CPU
+
+With 40 nodes on 6 shared cores and 90,000 tx/s offered, a read and a commit once took 296 ms instead of the 137 of
+`b5e2587`. The signal was a goroutine that yields, which Go runs after at most 61 others and so mostly within one time slice
+of the kernel. Now each caller measures the time from the receipt of its answer to its resumption. `/sched/latencies` and
+`schedstat` were not built: the first samples all goroutines of the program, and the second is per thread and only on Linux.
+
+That case, one run of 7 or 8 s per value, while the host withheld 3 to 17% of the CPU:
+
+| Signal | Read and commit, ms | Conflicts | Committed per second |
+|---|---|---|---|
+| `b5e2587` | 120, 129 | 6.5, 6.3% | 68,000, 70,000 |
+| The yielding goroutine | 146 | 8.1% | 66,000 |
+| Wakeups, lowest mean of three intervals | 175 | 12.7% | 77,000 |
+| Their median | 136 | 10.1% | 68,000 |
+| The same, without small steps for `node_cpu` (kept) | 117 | 8.2% | 58,000, with 11% withheld |
+| Their mean, with and without small steps | 123, 132 | 9.8, 9.4% | 74,000, 58,000 |
+| Median, with a quarter of the tolerance for small windows | 120 | 9.5% | 76,000 |
+
+The conflicts of the first two rows leave out the attempts that were refused. All rows from the third on include the
+cheaper waiter. No setting went far below 120 ms: a node then does a round of its work within one time slice, and waits for
+the other nodes. So the latency is that of `b5e2587` again, but **conflicts are still higher**.
+
+## The cost of a waiter
+
+An overload of twice the capacity keeps 2 to 4 s of arrivals waiting. A waiter inside its first read had a grown stack, 4 KiB
+of arena and copies of its keys. The first touch of that memory and the scans of those stacks took most of the CPU at the
+onset. Each pair ran side by side: 14 nodes on 2 cores, 8,000 and then 48,000 tx/s for 12 s, while the host withheld about
+15% of the machine.
+
+| Change, each on top of the previous one | Commits in the overload, per second | Read and commit, ms |
+|---|---|---|
+| `b5e2587` | 3,000 to 13,000 | 297 |
+| Queueing delays | 3,000 to 16,000 | 258 |
+| `RunTransaction` waits before it calls its function | 8,000 to 23,000; 18,000 or more from the fourth second in most runs | 128 to 157 |
+| Wakeups as the signal | The same | 111, 114 |
+| One goroutine yields and flushes, instead of each sender | 5% more in one pair | 107, 108 |
+
+Afterwards the wait and the refusal were 7% of a node's profile at twice the capacity, and the workload's choice of keys
+another 7%. `guild` from 16 nodes in one process on 2 cores, at three times 12,000 tx/s, committed 8,000 to 18,000 per second
+instead of 2,000 to 14,000. The host was too noisy to repeat its collapse at 60,000 tx/s.
+
+Refusing before 2 s would need less memory, but callers that retry at once would then take the CPU. It was not built.
+
+**Open: the p99 of admitted transactions is 0.4 to 2 s** where the nodes' CPU is the limit. An arrival waits up to 0.4 s in
+Go's run queue before it reaches admission, and each conflict adds 120 ms.
+
+The errors of an overload that are not refusals were `no answer within 4.9s` in the one report that remained, which had
+376. The report of the run with 6,561 is lost.

@@ -11,10 +11,11 @@ import (
 const maxOverloadWait = 500 * time.Millisecond
 
 const (
-	// In a surge, arrivals exceed surgeFactor times the recent and the usual rate of admissions. An excess of
-	// minSurgeCount is no longer random.
-	surgeFactor   = 1.5
-	minSurgeCount = 32
+	// A surge begins when arrivals exceed surgeFactor times the recent and the usual rate of admissions, and ends
+	// below surgeEndFactor times those. An excess of minSurgeCount is no longer random.
+	surgeFactor    = 1.5
+	surgeEndFactor = 1.2
+	minSurgeCount  = 32
 	// A recent rate is a mean over recentSpan, and a usual rate over usualSpan.
 	recentSpan = 4 * Interval
 	usualSpan  = 100 * recentSpan
@@ -64,11 +65,21 @@ func (b *backlog) updateRates(now time.Duration) {
 		*rate -= (float64(count)/elapsed.Seconds() - *rate) * math.Expm1(-float64(elapsed)/float64(span))
 	}
 	update(&b.admissionRate, b.admissionCount, recentSpan)
-	update(&b.usualAdmissionRate, b.admissionCount, min(usualSpan, now))
+	if b.waiters.Len() == 0 {
+		// A new node has no longer history.
+		update(&b.usualAdmissionRate, b.admissionCount, min(usualSpan, now))
+	} else {
+		update(&b.usualAdmissionRate, b.admissionCount, usualSpan)
+	}
 	rate := max(b.admissionRate, b.usualAdmissionRate)
-	surgeCount := minSurgeCount + rate*Interval.Seconds()
-	b.excessCount = min(max(b.excessCount+float64(b.arrivalCount)-surgeFactor*rate*elapsed.Seconds(), 0), 2*surgeCount)
-	b.isSurging = b.excessCount > surgeCount
+	factor, surgeCount := surgeFactor, minSurgeCount+rate*Interval.Seconds()
+	if b.isSurging {
+		factor = surgeEndFactor
+	}
+	// A node that lacks CPU sees its arrivals in bursts, and the excess spans the time between them.
+	excessCount := b.excessCount + float64(b.arrivalCount) - factor*rate*elapsed.Seconds()
+	b.excessCount = min(max(excessCount, 0), minSurgeCount+rate*(3*recentSpan).Seconds())
+	b.isSurging = b.excessCount > surgeCount || (b.isSurging && b.excessCount > 0)
 	b.arrivalCount, b.admissionCount, b.lastUpdate = 0, 0, now
 }
 

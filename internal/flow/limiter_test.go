@@ -260,6 +260,26 @@ func TestTimeoutsNarrowTheWindow(t *testing.T) {
 	})
 }
 
+func TestQueueOfSequencerDoesNotLimitNodeThatHasStoppedCommitting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster()
+		sendRequest := func(stage Stage, latency time.Duration) {
+			admitted, err := cluster.Admit(t.Context(), 0, false)
+			require.NoError(t, err)
+			time.Sleep(latency)
+			cluster.ReleaseAnswered(admitted, stage, latency)
+		}
+		sendRequest(StageCommit, 300*time.Millisecond)
+		for index := range 1000 {
+			if index == 500 {
+				cluster.getReport = func(time.Duration) Delays { return Delays{Sequencer: time.Second} }
+			}
+			sendRequest(StageRead, time.Millisecond)
+		}
+		require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
+	})
+}
+
 // The reads of one cold store time out in this way.
 func TestTimeoutAmongAnswersKeepsTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -281,7 +301,7 @@ func TestOnlyStandingWaitForCPUNarrowsTheWindow(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 			cluster.Wakeups.ObserveWakeup(receiveTime)
 		}
-		for range len(samples{}) {
+		for range 2 {
 			require.Equal(t, maxWindowBytes, cluster.windows[classSmall].limitBytes)
 			admitted, err := cluster.Admit(t.Context(), 0, false)
 			require.NoError(t, err)

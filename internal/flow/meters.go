@@ -102,12 +102,14 @@ func (m *WakeupMeter) ObserveWakeup(receiveTime time.Time) {
 	}
 }
 
-// takeSample returns the lowest of the recent mean waits. Only one goroutine at a time may call it.
+// takeSample returns the median of the recent mean waits. The lowest would be that of a whole time slice, without
+// a wait for the kernel. Only one goroutine at a time may call it.
 func (m *WakeupMeter) takeSample() time.Duration {
 	if count := m.waitCount.Swap(0); count > 0 {
 		m.samples.add(time.Duration(m.waitSum.Swap(0) / count))
 	}
-	return m.samples.getLowest()
+	sorted := m.samples
+	return GetMedian(sorted[:])
 }
 
 // PingMeter measures the queue of a connection as the round trip of its pings above the shortest one. Its zero value

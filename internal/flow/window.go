@@ -22,6 +22,8 @@ const (
 	// minLateCount is the number of consecutive late answers that shows an unreported queue. Fewer may all have
 	// needed the same shard.
 	minLateCount = 16
+	// minStageShare is the share of a window below which the queues of a stage do not limit it.
+	minStageShare = 0.1
 	// maxPredictionFactor limits how far a predicted latency is above a measured one.
 	maxPredictionFactor = 4
 )
@@ -136,6 +138,9 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 	for index, delay := range delays {
 		resource := Resource(index)
 		target, waiting := w.getTarget(resource), w.sumAnswers(resource)
+		if waiting.latencySum < minStageShare*all.latencySum {
+			waiting = answerSums{}
+		}
 		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply.
 		if resource != Unreported && resource != Apply {
 			delay = min(delay, waiting.getLatency())
@@ -147,9 +152,9 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		}
 		headroom = min(headroom, 1-float64(delay)/float64(target))
 		needed := float64(target-delay) / float64(max(waiting.getLatency(), delay, target))
-		if needed < 0 && resource != Unreported {
+		if needed < 0 && resource != Unreported && resource != NodeCPU {
 			// The other stage keeps its part of the window. And a long queue is drained in small steps, because the
-			// pause in admissions that one large step causes would later leave the resource idle.
+			// pause in admissions that one large step causes would later leave a remote resource idle.
 			needed *= waiting.latencySum / all.latencySum * float64(feedbackDelay) / float64(latency+feedbackDelay)
 		}
 		if needed < change {
