@@ -134,8 +134,18 @@ path up to the signal, demotes the peer and passes.
 ## A demoted store that reports itself as a voter
 
 In seed 232, a store returned from a partition 7,600 entries behind, without its own demotion. It reported itself as a current
-voter, so all stores were ready, and the loss of the leader then left no quorum. The leader's report now names the demoted
-members. The seed takes the same path, and its next round begins only after the promotion.
+voter, so all stores were ready, and the loss of the leader then left no quorum. The first fix let the leader's report name the demoted
+members. That covered one case of four: a follower also reports itself as current while the leader does not hear it, while its
+disk is stalled or full, and after its promotion, which does not wait for its catch-up. Stopping another voter then stops commits.
 
-A replica that has once caught up still counts as current as soon as it has a leader again. Resetting that at each loss of the
-leader was not tried; it would affect every election.
+| Option | Why not, or why |
+|---|---|
+| A replica stops being current at each loss of its leader | It affects every election. A follower that is unheard or slow never loses its leader. |
+| A follower compares its log with the commit index | Raft's heartbeats limit that index to what the follower has. |
+| **The leader reports the members that could not help it commit** | It knows the voters, their synced indexes and their disks. A member must have what was committed 1 to 2 s ago, so a sync of 250 ms does not make a cluster unready. |
+
+Stores that stop in turn also ignored the whole report of an earlier one. With five replicas that hid what a stopping leader knew.
+
+A stop is still allowed within 2 s after a link or a disk of another voter fails, and within 500 ms after its machine does
+if the store was already waiting. No check can exclude a failure that follows it by an instant, either. A leader of the
+previous release reports no such members.

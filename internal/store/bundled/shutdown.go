@@ -34,7 +34,7 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 	b.awaitNewReports(ctx)
 	for start, isLogged := time.Now(), false; ; isLogged = true {
 		view := b.cluster.GetView()
-		err := checkStopInTurn(view)
+		err := view.GetAvailability().CheckStopInTurn(b.name)
 		if !errors.Is(err, txn.ErrUnavailable) || !isAnyPeerStaying(view) {
 			return
 		}
@@ -61,17 +61,6 @@ func (b *Backend) awaitNewReports(ctx context.Context) {
 	}
 	for hasOldReport() && wakeup.Sleep(ctx, timing.PollInterval) {
 	}
-}
-
-// checkStopInTurn lets the processes that wait for a safe stop go in the order of the topology.
-func checkStopInTurn(view *membership.View) error {
-	availability := membership.Availability{Topology: view.Topology, Reports: maps.Clone(view.Reports)}
-	for _, earlier := range view.Topology.Processes[:view.Rank] {
-		if view.Reports[earlier.Name].GetIsStopRequested() {
-			availability.Reports[earlier.Name] = &clusterpb.Report{IsStopping: true}
-		}
-	}
-	return availability.CheckStop(view.Local.Name)
 }
 
 func isAnyPeerStaying(view *membership.View) bool {

@@ -1068,10 +1068,11 @@ type ReplicaReport struct {
 	LacksQuorum bool `protobuf:"varint,20,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	// The replica cannot recover, because a quorum of the voters has empty directories.
 	HasEmptyQuorum bool `protobuf:"varint,21,opt,name=has_empty_quorum,json=hasEmptyQuorum,proto3" json:"has_empty_quorum,omitempty"`
-	// Set by a leader. Such a member reports itself as a voter until its log has the demotion.
-	DemotedMembers []string `protobuf:"bytes,22,rep,name=demoted_members,json=demotedMembers,proto3" json:"demoted_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a leader: the members that could not help it commit. A member that is demoted, behind or unheard does not
+	// know that, and may report itself as a current voter.
+	UnusableMembers []string `protobuf:"bytes,22,rep,name=unusable_members,json=unusableMembers,proto3" json:"unusable_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1181,9 +1182,9 @@ func (x *ReplicaReport) GetHasEmptyQuorum() bool {
 	return false
 }
 
-func (x *ReplicaReport) GetDemotedMembers() []string {
+func (x *ReplicaReport) GetUnusableMembers() []string {
 	if x != nil {
-		return x.DemotedMembers
+		return x.UnusableMembers
 	}
 	return nil
 }
@@ -2936,7 +2937,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xa7\x03\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xa9\x03\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2952,8 +2953,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12*\n" +
 	"\x0ereleased_count\x18\x1e \x01(\x04H\x00R\rreleasedCount\x88\x01\x01\x12!\n" +
 	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
-	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12'\n" +
-	"\x0fdemoted_members\x18\x16 \x03(\tR\x0edemotedMembersB\x11\n" +
+	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12)\n" +
+	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembersB\x11\n" +
 	"\x0f_released_count\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +

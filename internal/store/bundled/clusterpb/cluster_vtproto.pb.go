@@ -360,10 +360,10 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		tmpVal := *rhs
 		r.ReleasedCount = &tmpVal
 	}
-	if rhs := m.DemotedMembers; rhs != nil {
+	if rhs := m.UnusableMembers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.DemotedMembers = tmpContainer
+		r.UnusableMembers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1498,11 +1498,11 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	if this.HasEmptyQuorum != that.HasEmptyQuorum {
 		return false
 	}
-	if len(this.DemotedMembers) != len(that.DemotedMembers) {
+	if len(this.UnusableMembers) != len(that.UnusableMembers) {
 		return false
 	}
-	for i, vx := range this.DemotedMembers {
-		vy := that.DemotedMembers[i]
+	for i, vx := range this.UnusableMembers {
+		vy := that.UnusableMembers[i]
 		if vx != vy {
 			return false
 		}
@@ -3261,11 +3261,11 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if len(m.DemotedMembers) > 0 {
-		for iNdEx := len(m.DemotedMembers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DemotedMembers[iNdEx])
-			copy(dAtA[i:], m.DemotedMembers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DemotedMembers[iNdEx])))
+	if len(m.UnusableMembers) > 0 {
+		for iNdEx := len(m.UnusableMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnusableMembers[iNdEx])
+			copy(dAtA[i:], m.UnusableMembers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusableMembers[iNdEx])))
 			i--
 			dAtA[i] = 0x1
 			i--
@@ -5330,8 +5330,8 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.HasEmptyQuorum {
 		n += 3
 	}
-	if len(m.DemotedMembers) > 0 {
-		for _, s := range m.DemotedMembers {
+	if len(m.UnusableMembers) > 0 {
+		for _, s := range m.UnusableMembers {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8226,7 +8226,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			m.HasEmptyQuorum = bool(v != 0)
 		case 22:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DemotedMembers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusableMembers", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8254,7 +8254,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DemotedMembers = append(m.DemotedMembers, string(dAtA[iNdEx:postIndex]))
+			m.UnusableMembers = append(m.UnusableMembers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
@@ -14338,7 +14338,7 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.HasEmptyQuorum = bool(v != 0)
 		case 22:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DemotedMembers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusableMembers", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -14370,7 +14370,7 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.DemotedMembers = append(m.DemotedMembers, stringValue)
+			m.UnusableMembers = append(m.UnusableMembers, stringValue)
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {

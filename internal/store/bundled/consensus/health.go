@@ -59,12 +59,16 @@ type healthState struct {
 	// lastWriteTicks is the duration of the last finished write.
 	lastWriteTicks int64
 
+	// isCaughtUp is not reset while the replica runs. Only the leader can tell that it has fallen behind again.
 	isCaughtUp bool
 	// catchUpIndex is the read index that the replica is trying to reach, or zero. catchUpTick is
 	// when it arrived.
 	catchUpIndex       uint64
 	catchUpTick        int64
 	isCatchUpRequested bool
+
+	// commitSamples has the commit index at the last two multiples of peerTimeoutTicks, the older first.
+	commitSamples [2]uint64
 
 	announcedHealth health
 	announceTick    int64
@@ -182,6 +186,19 @@ func (r *replica) checkCatchUp() {
 	r.reads.waiting = append(r.reads.waiting, reader{startTick: r.now})
 }
 
+func (r *replica) sampleCommit() {
+	if r.now%peerTimeoutTicks == 0 {
+		r.commitSamples = [2]uint64{r.commitSamples[1], r.commit}
+	}
+}
+
+// isUnusable reports whether this replica leads, and member has no vote, lacks an entry that was committed one to two
+// peerTimeoutTicks ago, or has a full disk that the quorum of hasDiskSpace does without.
+func (r *replica) isUnusable(member *logpb.Member) bool {
+	return r.isLeader() && (member.IsLearner || r.getMatchIndex(member.Id) < r.commitSamples[0] ||
+		(r.getHealth(member)&healthDiskFull != 0 && r.hasDiskSpace()))
+}
+
 func (r *replica) getRole() Role {
 	switch {
 	case r.recovery != nil && findMemberByName(r.recovery.memberships[0], r.name) != nil:
@@ -217,6 +234,7 @@ func (r *replica) getStatus() Status {
 	for _, member := range membership.Members {
 		status.Members = append(status.Members, MemberStatus{
 			Member: exportMember(member), MatchIndex: r.getMatchIndex(member.Id), IsActive: r.isActive(member),
+			IsUnusable: r.isUnusable(member),
 		})
 	}
 	return status

@@ -212,6 +212,7 @@ func (r *replica) hasHeardQuorum(withinTicks int64) bool {
 }
 
 func (r *replica) tickLeadership() {
+	r.sampleCommit()
 	if r.isLeader() {
 		r.tickLeader()
 		return

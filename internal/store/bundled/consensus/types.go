@@ -120,6 +120,8 @@ type MemberStatus struct {
 	MatchIndex uint64
 	// IsActive reports that the member has recovered and has been heard from recently.
 	IsActive bool
+	// IsUnusable reports that the member could not help to commit now. Only the leader knows it.
+	IsUnusable bool
 }
 
 // Status describes the local replica.

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -41,6 +42,21 @@ func (a Availability) CheckStop(name string) error {
 	return a.checkStops(func(stopped string) bool { return stopped == name })
 }
 
+// CheckStopInTurn is CheckStop after the processes that wait for a safe stop and precede name in the topology.
+func (a Availability) CheckStopInTurn(name string) error {
+	a.Reports = maps.Clone(a.Reports)
+	for _, earlier := range a.Topology.GetProcesses() {
+		if earlier.Name == name {
+			break
+		}
+		if report := a.Reports[earlier.Name]; report.GetIsStopRequested() {
+			// What it reports of the other replicas still holds.
+			a.Reports[earlier.Name] = &clusterpb.Report{IsStopping: true, Replicas: report.Replicas}
+		}
+	}
+	return a.CheckStop(name)
+}
+
 // CheckAnyStop returns nil if CheckStop does for every live process, or if the cluster has no redundancy to
 // wait for.
 func (a Availability) CheckAnyStop() error {
@@ -53,18 +69,17 @@ func (a Availability) CheckAnyStop() error {
 // checkStops checks the stop of each process that satisfies isCandidate, one at a time.
 func (a Availability) checkStops(isCandidate func(name string) bool) error {
 	for index, partition := range a.Topology.Partitions {
-		var demoted []string
+		var unusable []string
 		for _, name := range topology.GetHolders(partition.Placement) {
-			demoted = append(demoted, topology.FindReplicaReport(a.Reports[name], uint32(index)).GetDemotedMembers()...)
+			unusable = append(unusable, topology.FindReplicaReport(a.Reports[name], uint32(index)).GetUnusableMembers()...)
 		}
 		voters := slices.DeleteFunc(topology.GetHolders(partition.Placement), func(name string) bool {
 			role := a.getRole(name, index)
-			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized ||
-				(role != "" && slices.Contains(demoted, name))
+			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized
 		})
 		quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
 		name, obstacles := a.findNeededHolder(partition.Placement, quorum, isCandidate, func(name string) bool {
-			return slices.Contains(voters, name) &&
+			return slices.Contains(voters, name) && !slices.Contains(unusable, name) &&
 				topology.FindReplicaReport(a.Reports[name], uint32(index)).GetIsCurrent()
 		})
 		if name != "" && partition.IsCreated {
@@ -122,6 +137,8 @@ func (a Availability) describeObstacle(name string) string {
 		return unreachableDescription
 	case report.IsStopping:
 		return "shutting down"
+	case report.IsDiskFull:
+		return "out of disk space"
 	case IsWarming(report):
 		return "loading its cache"
 	default:

@@ -45,8 +45,8 @@ func TestCheckStop(t *testing.T) {
 			func(r map[string]*clusterpb.Report) { r["a"].Replicas[0].Role = string(consensus.RoleLearner) },
 			[]string{"b", "c"},
 		},
-		"voter unaware of its demotion": {
-			func(r map[string]*clusterpb.Report) { r["b"].Replicas[0].DemotedMembers = []string{"a"} },
+		"voter that only the leader knows to be unusable": {
+			func(r map[string]*clusterpb.Report) { r["b"].Replicas[0].UnusableMembers = []string{"a"} },
 			[]string{"b", "c"},
 		},
 		"one copy lost": {func(r map[string]*clusterpb.Report) { delete(r, "d") }, nil},
@@ -71,6 +71,18 @@ func TestCheckStop(t *testing.T) {
 		require.Equal(t, test.needed, actual, name)
 		require.Equal(t, test.needed == nil, a.CheckAnyStop() == nil, name)
 	}
+}
+
+func TestStopInTurnUsesTheReportOfAStoppingLeader(t *testing.T) {
+	a := newHealthyAvailability()
+	a.Topology.ReplicaCount, a.Topology.Partitions[0].Placement.Members = 5, []string{"a", "b", "c", "d", "e"}
+	a.Topology.Processes = append(a.Topology.Processes, &clusterpb.Process{Name: "e"})
+	a.Reports["e"] = a.Reports["d"].CloneVT()
+	a.Reports["a"].IsStopRequested, a.Reports["b"].IsStopRequested = true, true
+	require.NoError(t, a.CheckStopInTurn("b"))
+	a.Reports["a"].Replicas[0].UnusableMembers = []string{"e"}
+	require.NoError(t, a.CheckStopInTurn("a"))
+	require.ErrorContains(t, a.CheckStopInTurn("b"), `"a" is shutting down, "e" is catching up`)
 }
 
 // No replica is recovering, and the demoted one has not heard of its demotion.

@@ -47,8 +47,8 @@ func (s *Set) reportReplica(
 		LogBytes: uint64(status.DiskBytes),
 	}
 	for _, member := range status.Members {
-		if member.IsDemoted && status.Role == consensus.RoleLeader {
-			replicaReport.DemotedMembers = append(replicaReport.DemotedMembers, member.Name)
+		if member.IsUnusable {
+			replicaReport.UnusableMembers = append(replicaReport.UnusableMembers, member.Name)
 		}
 	}
 	if state := s.config.Cluster.GetState(); state != nil {

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func listUnusableMembers(node *simulatedNode) (names []string) {
+	for _, member := range node.getStatus().Members {
+		if member.IsUnusable {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// In each case the follower is ready by its own account, but commits stop without the other follower.
+func TestLeaderReportsFollowerThatCannotHelpToCommit(t *testing.T) {
+	for name, inject := range map[string]func(s *simulator, leader, follower *simulatedNode) (heal func()){
+		"unheard": func(s *simulator, leader, follower *simulatedNode) func() {
+			s.holdLinks(follower, leader)
+			return func() { s.releaseLinks(follower, leader) }
+		},
+		"stalled disk": func(s *simulator, _, follower *simulatedNode) func() {
+			follower.stalledUntil = s.now + 4*time.Second
+			return func() {}
+		},
+		"full disk": func(_ *simulator, _, follower *simulatedNode) func() {
+			follower.isDiskFull = true
+			return func() { follower.isDiskFull = false }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := startGroup(1, 3, "")
+			commitFor := func(seconds int) {
+				for range 10 * seconds {
+					s.commitEntry()
+					s.runFor(100 * time.Millisecond)
+				}
+			}
+			commitFor(3)
+			require.Empty(t, listUnusableMembers(leader))
+			heal := inject(s, leader, followers[0])
+			commitFor(3)
+			require.NoError(t, followers[0].checkReady())
+			require.Equal(t, []string{followers[0].name}, listUnusableMembers(leader))
+			require.Empty(t, listUnusableMembers(followers[1]))
+			heal()
+			s.requireProgress("catch-up", func() bool { return listUnusableMembers(leader) == nil })
+		})
+	}
+}
+
+// The returning member is promoted at once, so its vote does not show that it is behind.
+func TestDemotedMemberIsUnusableUntilItHasCaughtUp(t *testing.T) {
+	s, leader, followers := startDemotingGroup(1, 3, "")
+	absent := followers[0]
+	s.holdLinks(absent, leader, followers[1])
+	s.awaitVoterCount(2)
+	require.Equal(t, []string{absent.name}, listUnusableMembers(leader))
+	s.commitEntry()
+	s.runFor(2 * time.Second)
+	absent.stalledUntil = s.now + 3*time.Second
+	s.proposeEntry(leader)
+	s.releaseLinks(absent, leader, followers[1])
+	missedIndex := leader.commit
+	s.requireProgress("catch-up", func() bool { return !slices.Contains(listUnusableMembers(leader), absent.name) })
+	require.GreaterOrEqual(t, leader.getMatchIndex(absent.id), missedIndex)
+	require.Len(t, getVoters(leader.getMembership()), 3)
+}
