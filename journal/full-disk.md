@@ -13,6 +13,7 @@ kept the space from returning. `TestDeletesFreeDisksThatKeysHaveFilled` fills di
 | The compaction of garbage waited until Pebble had one snapshot. A full disk makes a checkpoint of each batch, an idle cluster still has batches, and each checkpoint keeps a snapshot for 5 s. | It waits only until the oldest snapshot has the table's tombstones. | A range delete of 58 of 117 MiB freed 31 MiB in 45 s, and the disk stayed full. |
 | That compaction needs 15% of garbage, or 50% under writes. | 1% on a full disk. | It varies: after deleting 12% of the keys, one run freed their space and one freed none in 45 s. |
 | A compaction writes its output before it deletes its input, and one out of level 0 can rewrite the whole level below. | The reserve is 128 MiB plus the data, dirty rows included, up to the size of that level and of 12 tables. | With 457 MiB of rows in one level, deleting a tenth freed nothing in 45 s. |
+| A compaction during a snapshot moves tombstones and their rows to the last level together, where Pebble rewrites a table only if over a tenth of its entries are tombstones. | A full disk rewrites such a table from 1% of garbage. Pebble has no call for that, so the engine ingests a tombstone of an impossible key above it. | Deleting a tenth of the keys, which makes an eleventh of the entries tombstones, freed nothing in 1 of 2 runs. The test had been changed to an eighth, which hid that. |
 | The log kept its spare files for 2 minutes unless its own reserve was reached. | It also deletes them once that of storage is. | 146 MiB of log files kept the disk full after the deletes. |
 
 The larger reserve costs capacity: a disk of 900 MiB is full with 340 MiB of rows. It is at most 672 MiB with

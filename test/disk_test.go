@@ -194,9 +194,9 @@ func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
 			return []seqkv.Mutation{{Kind: seqkv.MutationDeleteRange, Key: []byte("row/0"), End: []byte("row/5")}}
 		}},
 		// One compaction rewrites all rows, which take more than the least reserve.
-		"scattered keys": {1, 900 << 20, 900 << 20, 12, func(rowCount int) (deletes []seqkv.Mutation) {
+		"scattered keys": {1, 900 << 20, 900 << 20, 10, func(rowCount int) (deletes []seqkv.Mutation) {
 			for index := range rowCount {
-				if index/10%8 == 0 {
+				if index/10%10 == 0 {
 					deletes = append(deletes, seqkv.Mutation{Kind: seqkv.MutationDelete, Key: getFillKey(index)})
 				}
 			}

@@ -207,6 +207,25 @@ func TestScatteredDeletesReturnSpace(t *testing.T) {
 	waitUntil(t, func() bool { return getTableBytes(e) < fullBytes*3/4 })
 }
 
+// Pebble itself rewrites a table of the last level only if over a tenth of its entries are tombstones.
+func TestFullDiskFreesDeletedRowsInTheLastLevel(t *testing.T) {
+	const rowCount, deleteInterval = 10_000, 12
+	e := openEngine(t, Options{IsSpaceLow: func() bool { return true }})
+	fillQueue(t, e, rowCount, 2000)
+	makeCheckpoint(t, e)
+	fullBytes := getTableBytes(e)
+	snapshot := e.db.NewSnapshot()
+	deleteRows(t, e, slices.DeleteFunc(makeIndexes(rowCount), func(index int) bool { return index%deleteInterval != 0 }))
+	makeCheckpoint(t, e)
+	start, end := rowKeyspace.getBounds()
+	require.NoError(t, e.db.Compact(t.Context(), start, end, false))
+	require.Greater(t, getTableBytes(e), fullBytes*99/100)
+	require.NoError(t, snapshot.Close())
+	waitUntil(t, func() bool { return getTableBytes(e) < fullBytes*94/100 })
+	rows := reopenEngine(t, e).Read(&pb.ReadRequest{Scan: &pb.ScanRange{Limit: 3}}).Rows
+	require.Equal(t, [][]byte{[]byte("a"), makeKey(1), makeKey(2)}, [][]byte{rows[0].Key, rows[1].Key, rows[2].Key})
+}
+
 // TestStoredTombstonesAreMerged deletes too few rows between checkpoints for a run in memory.
 func TestStoredTombstonesAreMerged(t *testing.T) {
 	const rowCount, deletedCount, rowsPerCheckpoint = 20_000, 19_000, 100

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Pebble leaves tombstones above the rows that they delete for as long as no level is full. The
@@ -31,7 +34,7 @@ func (e *Engine) EstimateCompactionBytes(storedBytes int64) int64 {
 }
 
 // garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range
-// tombstone covers, and compacts the tombstones that have reached the last level.
+// tombstone covers, and compacts a table of the last level if over a tenth of it is tombstones.
 type garbageCompactor struct {
 	engine *Engine
 	// isDue is set by each poll, and stays set while there is something to compact.
@@ -49,7 +52,13 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 	if garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate < minGarbageBytes {
 		return nil
 	}
-	span, err := g.findSpan(sample.Snapshots.EarliestSeqNum)
+	span, isLastLevel, err := g.findSpan(sample.Snapshots.EarliestSeqNum)
+	if err == nil && isLastLevel {
+		// Pebble compacts a span only out of a higher level, so this puts a tombstone there.
+		err = g.engine.ingestTable(func(files *runWriter) error {
+			return files.delete(rowKeyspace, getUnusedKey(span)[1:])
+		})
+	}
 	if err != nil || span.end == nil {
 		return err
 	}
@@ -57,23 +66,29 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 	return g.engine.startCompaction(span, func(pebble.CompactionInfo) bool { return true })
 }
 
+// getUnusedKey returns a Pebble key just above span.start that is too long for a row.
+func getUnusedKey(span keySpan) []byte {
+	return slices.Concat(span.start, make([]byte, txn.MaxKeyBytes+1))
+}
+
 // findSpan returns the span of the first table of rows that is worth a compaction, if there is one. The
 // oldest snapshot needs the rows that were deleted from snapshotSeqNum on.
-func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (keySpan, error) {
+func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, isLastLevel bool, _ error) {
 	e := g.engine
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rowKeyspace.getBounds()))
 	if err != nil {
-		return keySpan{}, err
+		return keySpan{}, false, err
 	}
-	minPercent := uint64(minIdleGarbagePercent)
+	tables, minPercent := slices.Concat(levels[:len(levels)-1]...), uint64(minIdleGarbagePercent)
+	var lastLevel []pebble.SSTableInfo
 	if isSpaceLow := e.options.IsSpaceLow; isSpaceLow != nil && isSpaceLow() {
-		minPercent = minFullGarbagePercent
+		minPercent, lastLevel = minFullGarbagePercent, levels[len(levels)-1]
 	} else if e.history.getCheckpointAge() > 0 {
 		minPercent = minGarbagePercent
 	}
 	spanBytes := map[pebble.TableNum]uint64{}
-	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
-		garbageBytes := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
+	for _, table := range tables {
+		garbageBytes := getGarbageBytes(table)
 		if garbageBytes < minGarbageBytes || table.LargestSeqNum >= snapshotSeqNum {
 			continue
 		}
@@ -81,14 +96,26 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (keySpan, erro
 		totalBytes, isCached := g.spanBytes[table.FileNum]
 		if !isCached {
 			if totalBytes, err = e.estimateSpanBytes(span.start, span.end); err != nil {
-				return keySpan{}, err
+				return keySpan{}, false, err
 			}
 		}
 		spanBytes[table.FileNum] = totalBytes
 		if garbageBytes*100 >= totalBytes*minPercent {
-			return span, nil
+			return span, false, nil
 		}
 	}
 	g.spanBytes = spanBytes
-	return keySpan{}, nil
+	// A compaction that a snapshot overlaps leaves the tombstones and their rows together in the last level.
+	for _, table := range lastLevel {
+		span := getTableSpan(table)
+		if getGarbageBytes(table)*100 >= table.Size*minPercent && table.LargestSeqNum < snapshotSeqNum &&
+			rowcache.IsBelow(getUnusedKey(span), table.Largest.UserKey) {
+			return span, true, nil
+		}
+	}
+	return keySpan{}, false, nil
+}
+
+func getGarbageBytes(table pebble.SSTableInfo) uint64 {
+	return table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
 }

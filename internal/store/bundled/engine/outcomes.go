@@ -137,7 +137,7 @@ func (e *Engine) expireOutcomes() error {
 	case slices.ContainsFunc(tables, crossesEnd):
 		// Earlier releases, repairs and scattered IDs leave such tables.
 		// Excise would split them, and Pebble 2.1 loses the rest of a table if that read fails.
-		err = e.ingestTombstone(outcomeKeyspace, span.end[1:])
+		err = e.ingestTable(func(files *runWriter) error { return files.deleteRange(outcomeKeyspace, nil, span.end[1:]) })
 	case len(tables) > 0:
 		err = e.db.Excise(e.lifetime, pebble.KeyRange{Start: span.start, End: span.end})
 	}
@@ -156,11 +156,11 @@ func readsKeyBelow(info pebble.CompactionInfo, end []byte) bool {
 	})
 }
 
-// ingestTombstone deletes the keys of space that are below end.
-func (e *Engine) ingestTombstone(space keyspace, end []byte) error {
+// ingestTable adds what write writes to Pebble.
+func (e *Engine) ingestTable(write func(*runWriter) error) error {
 	files := &runWriter{engine: e}
 	defer files.removeFiles()
-	if err := files.deleteRange(space, nil, end); err != nil {
+	if err := write(files); err != nil {
 		return err
 	}
 	if err := files.finishFile(); err != nil {
