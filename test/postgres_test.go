@@ -47,15 +47,31 @@ func waitForQuery(t *testing.T, server *pgcluster.Server, condition string) {
 // TestPostgresRollingUpgrade lets each release flush and reclaim the log that the other has used.
 func TestPostgresRollingUpgrade(t *testing.T) {
 	t.Parallel()
+	// At the default retention, a watch would keep the log for 10 minutes.
+	for name, hasWatches := range map[string]bool{"watches": true, "default retention": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testPostgresRollingUpgrade(t, hasWatches)
+		})
+	}
+}
+
+func testPostgresRollingUpgrade(t *testing.T, hasWatches bool) {
 	c, database := startMixedPostgres(t)
+	// The default retention keeps store.IdleFeedBytes, counted from a gateway's first cleanup interval.
+	filler, fillerCount := newPut("filler", strings.Repeat("x", txn.MaxValueBytes)), store.IdleFeedBytes/txn.MaxValueBytes
+	if hasWatches {
+		filler, fillerCount = newPut("filler", ""), 0
+		for _, gateway := range c.Stores {
+			gateway.Environment = append(gateway.Environment, "SEQKV_FEED_RETENTION=2s")
+		}
+	}
 	primary := database.GetPrimary()
 	waitForCleanup := func() {
 		var position int64
 		require.NoError(t, primary.Query(t.Context(), `SELECT max(log_position) FROM (TABLE seqkv.log_0
 			UNION ALL TABLE seqkv.log_1 UNION ALL TABLE seqkv.log_2 UNION ALL TABLE seqkv.log_3) AS log`, &position))
-		// The default retention keeps store.IdleFeedBytes, counted from a gateway's first cleanup interval.
-		filler := newPut("filler", strings.Repeat("x", txn.MaxValueBytes))
-		for range store.IdleFeedBytes / txn.MaxValueBytes {
+		for range fillerCount {
 			commit(t, c.Clients[0], filler)
 		}
 		condition := fmt.Sprintf(`SELECT min(last_position) > %d FROM seqkv.log_tables`, position)
@@ -64,8 +80,7 @@ func TestPostgresRollingUpgrade(t *testing.T) {
 			return checkQuery(ctx, primary, condition)
 		}))
 	}
-	// A watch would keep the log for 10 minutes.
-	stop := startCustomWorkload(t, c.Clients, workload.Options{Seed: 1, OmitsWatches: true})
+	stop := startCustomWorkload(t, c.Clients, workload.Options{Seed: 1, OmitsWatches: !hasWatches})
 	c.decideEveryStatus()
 	c.swapBinary(c.newBinary, c.Stores[0])
 	require.NoError(t, primary.Query(t.Context(), "CREATE PUBLICATION everything FOR ALL TABLES"))
