@@ -43,11 +43,24 @@ measured apart; `TestChangesRetainNoReadKeys` and `TestSummariesRetainOnlyTheirB
 | Fewer batches in flight in a small store | The backlog would drain more slowly, and entries that wait 4 s are aborted. |
 | Raising the memory limit with the live heap | `--memory` would no longer be a bound. |
 
-## Not covered
+## The remaining failure
 
-The run that failed had 17 cycles. All links stalled for over 2 s as the commits began, and the followers elected another
-leader. The likely cause is the test process, which runs the proxies of all links beside its 20,000 goroutines: in 70
-later runs a runnable goroutine there waited for up to 0.4 to 1.9 s. Another program may also have used its cores in that run.
+The run that failed had 17 cycles, and all links had stalled for over 2 s. The cause is the test process, which ran the proxies
+of all links beside its 20,000 goroutines. A proxy waited in the same run queue as they, and a commit takes about 100 µs there,
+with no cost that grows with the backlog. So the length of the stall depended on the CPU that the process got, and a stall that
+outlasts the lease rightly ends the epoch.
+
+The proxies of this test now have a process of their own. It stalls all links for 500 ms at the first verdict, because the
+accidental stalls had found [a real fault](failure-detection.md). Both forms ran in turn, on two cores at load averages of 130 to 200:
+
+| Proxies | Runs | Epoch changes |
+|---|---|---|
+| In the test process | 8 | 7 |
+| In their own | 6 | 0 |
+
+Two of those six still failed, because calls in the starved test process took up to 8.9 s against the checker's 8 s.
+
+## Not covered
 
 The budget has the drain buffer of one partition, and each replica keeps up to 16 MiB of decompressed records whatever
 `--memory` is. The sequencer counts 32 bytes plus the keys for an operation, and a decoded mutation takes about 130.

@@ -86,14 +86,16 @@ func holdSequencerBatches(
 	return status, releaseBatches, releaseLeaseUpdates
 }
 
-// TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once.
+// TestBacklogOutlastsLease is not parallel, because it starts 20,000 commits at once. In this process their goroutines
+// would stall the proxies for as long as the machine takes to run them all, which can exceed the lease.
 func TestBacklogOutlastsLease(t *testing.T) {
 	skipWithRaceDetector(t)
-	runOnPlacements(t, harness.Options{EmbeddedCount: 4}, testBacklogOutlastsLease)
+	runOnPlacements(t, harness.Options{EmbeddedCount: 4, HasProxyProcess: true}, testBacklogOutlastsLease)
 }
 
 func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
-	const backlog = 20_000
+	// stallDuration exceeds the time after which followers replace a silent leader.
+	const backlog, stallDuration = 20_000, 500 * time.Millisecond
 	embedded := cluster.GetClientsExcept(cluster.Nodes...)
 	// Long read keys make the batches small, so that the drain takes many round trips.
 	var readKeys []string
@@ -105,6 +107,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, cluster.SetSyncDelay(250*time.Millisecond, cluster.Stores...))
 
 	verdictTimes := make([]time.Duration, backlog)
+	stallLinks := sync.OnceFunc(func() { assert.NoError(t, cluster.ProxyProcess.StallLinks(stallDuration)) })
 	var group sync.WaitGroup
 	for index := range backlog {
 		transaction := newAdd("total", 1)
@@ -112,6 +115,7 @@ func testBacklogOutlastsLease(t *testing.T, cluster *harness.Cluster) {
 		group.Go(func() {
 			commit(t, embedded[index%len(embedded)], transaction)
 			verdictTimes[index] = cluster.Recorder.Now()
+			stallLinks()
 		})
 	}
 	group.Wait()

@@ -40,6 +40,8 @@ type Options struct {
 	devcluster.Options
 	// EmbeddedCount is the number of nodes in this process. They never become the sequencer.
 	EmbeddedCount int
+	// HasProxyProcess routes all links through Cluster.ProxyProcess instead of Cluster.Network. It excludes TLS.
+	HasProxyProcess bool
 	// Configure, if set, may change each process before its first start, for example its binary.
 	Configure func(*devcluster.Process)
 }
@@ -47,8 +49,9 @@ type Options struct {
 // Cluster is a running cluster with one recording client per node.
 type Cluster struct {
 	*devcluster.Cluster
-	Network  *proxy.Network
-	Recorder *workload.Recorder
+	Network      *proxy.Network
+	ProxyProcess *proxy.Process
+	Recorder     *workload.Recorder
 	// Clients has a client for each element of Nodes, followed by the embedded nodes. A client is
 	// named after its node.
 	Clients []*workload.Client
@@ -91,8 +94,15 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		}
 		c.Network.ServerTLS, c.Network.ClientTLS = identity.NewPeerServerConfig(), identity.NewPeerClientConfig()
 	}
+	listen := c.Network.Listen
+	if c.options.HasProxyProcess {
+		if c.ProxyProcess, err = proxy.StartProcess(options.Binary); err != nil {
+			return err
+		}
+		listen = c.ProxyProcess.Listen
+	}
 	options.Advertise = func(name, listenAddress string) string {
-		address, err := c.Network.Listen(name, listenAddress)
+		address, err := listen(name, listenAddress)
 		if err != nil {
 			panic(fmt.Errorf("start the proxy of %s: %w", name, err))
 		}
@@ -157,6 +167,9 @@ func (c *Cluster) Close() {
 		c.Cluster.Close()
 	}
 	c.Network.Close()
+	if c.ProxyProcess != nil {
+		c.ProxyProcess.Close()
+	}
 	_ = c.eventFile.Close()
 }
 
