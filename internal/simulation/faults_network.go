@@ -58,7 +58,7 @@ var networkFaults = []Fault{
 			return link.From == target.name && link.ConnectionID&bit != 0
 		})
 	}},
-	{Name: "depose-unnoticed", Target: faultplan.Sequencer, MayBlock: true, Inject: deposeUnnoticed},
+	newDeposition("depose-unnoticed", false),
 	{Name: "delay", Inject: func(c *Cluster, target *Machine) func() {
 		delay := time.Millisecond + rand.N(maxLinkDelay)
 		c.trace.Logf("delay is %s", delay)
@@ -71,6 +71,24 @@ var networkFaults = []Fault{
 		c.network.Reset(func(link network.Link) bool { return link.From == target.name && link.ConnectionID&mask == 0 })
 		return nil
 	}},
+}
+
+// deposeWithLateSuccessor needs a sequencer on a node, because batches inside a store cannot be held.
+var deposeWithLateSuccessor = newDeposition("depose-with-late-successor", true)
+
+// restartWhileCutOff loses every message that a store sends at its start.
+var restartWhileCutOff = Fault{
+	Name: "restart-while-cut-off", Target: faultplan.AnyStore, Inject: func(c *Cluster, target *Machine) func() {
+		isCut := func(link network.Link) bool { return isLinkToStore(link, target.name) }
+		target.process.Kill()
+		release := c.network.AddRule(network.Rule{Matches: isCut})
+		c.start(target)
+		time.Sleep(mediumGap)
+		return func() {
+			c.network.Reset(isCut)
+			release()
+		}
+	},
 }
 
 func isLinkToStore(link network.Link, name string) bool {
@@ -95,10 +113,15 @@ func (c *Cluster) holdLinks(matches func(network.Link) bool) (heal func()) {
 	}
 }
 
-// deposeUnnoticed delivers the batches of the sequencer after its successor has taken over, and before
-// it can learn of that. They arrive after the successor's first batches or before them. Only the fence stops one of
+func newDeposition(faultName string, isSuccessorHeld bool) Fault {
+	return Fault{Name: faultName, Target: faultplan.Sequencer, MayBlock: true,
+		Inject: func(c *Cluster, sequencer *Machine) func() { return c.deposeUnnoticed(sequencer, isSuccessorHeld) }}
+}
+
+// deposeUnnoticed delivers the batches of sequencer after its successor has taken over, and before it can learn of
+// that. They follow the successor's first batches, or precede them if isSuccessorHeld. Only the fence stops one of
 // the two from reporting batches that did not land.
-func deposeUnnoticed(c *Cluster, sequencer *Machine) func() {
+func (c *Cluster) deposeUnnoticed(sequencer *Machine, isSuccessorHeld bool) (heal func()) {
 	selectLinks := func(hasBatches bool) func(network.Link) bool {
 		return func(link network.Link) bool {
 			return link.GetPeer(sequencer.name) != "" && link.HasCarried(store.TypeCommit) == hasBatches
@@ -106,14 +129,14 @@ func deposeUnnoticed(c *Cluster, sequencer *Machine) func() {
 	}
 	releaseBatches := c.network.AddRule(network.Rule{Matches: selectLinks(true)})
 	sleepUpTo(maxBatchHold)
-	heal := c.holdLinks(selectLinks(false))
-	isSuccessorHeld := rand.N(2) == 0
+	heal = c.holdLinks(selectLinks(false))
 	releaseSuccessor := c.network.AddRule(network.Rule{Matches: func(link network.Link) bool {
 		return isSuccessorHeld && link.GetPeer(sequencer.name) == "" && link.HasCarried(store.TypeCommit)
 	}})
 	time.Sleep(takeoverDelay)
-	releaseBatches()
-	sleepUpTo(maxBatchHold)
+	if releaseBatches(); isSuccessorHeld {
+		sleepUpTo(maxBatchHold)
+	}
 	releaseSuccessor()
 	sleepUpTo(mediumGap)
 	return heal

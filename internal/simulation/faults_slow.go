@@ -25,6 +25,8 @@ const (
 	queueDuration, drainedDuration = 600 * time.Millisecond, 300 * time.Millisecond
 	// networkStallDuration exceeds the leader timeout twice, and is half of a lease.
 	networkStallDuration = time.Second
+	// firstStallCount is the number of stalls that the roles must survive. Few stalls leave time for an election.
+	firstStallCount = 6
 	// batchLossDuration has room for six tenures of a sequencer whose batches are lost.
 	batchLossDuration = 15 * time.Second
 )
@@ -34,7 +36,7 @@ var slowFaults = []Fault{
 		(*seqkv.ClusterStatus).GetStoreLeader),
 	newSlowRoleFault("slow-sequencer", "sequencer", 1, faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer),
 	newHarmlessFault("slow-network", faultplan.WholeCluster, delayAllLinks),
-	newHarmlessFault("stall-network", faultplan.WholeCluster, stallAllLinks),
+	newHarmlessFault("stall-network", faultplan.WholeCluster, stallAllLinksRepeatedly),
 	newHarmlessFault("queue-at-store-leader", faultplan.StoreLeader, queueAtMachine),
 	{Name: "lose-batches", Target: faultplan.Sequencer, IsExclusive: true, Inject: loseBatches},
 	{Name: "slow-storage", Target: faultplan.AnyStore, IsExclusive: true, Inject: delayStorage},
@@ -45,16 +47,19 @@ func (c *Cluster) isFirstFault(name string) bool {
 	return len(c.result.FaultCounts) == 1 && c.result.FaultCounts[name] == 1
 }
 
-// delayStorage makes the storage of target lag. As the first fault, it requires the former latency to return.
+// delayStorage makes the storage of target lag. As the first fault, it first does so to each store in turn, so that
+// it hits one with nodes, and requires the former latency to return.
 func delayStorage(c *Cluster, target *Machine) func() {
-	slow := target.process
-	if !c.isFirstFault("slow-storage") {
-		slow.StorageDelay = pickOne(slowStorageDelay, time.Second)
-	} else {
+	if c.isFirstFault("slow-storage") {
 		formerLatency := c.measureLatency()
-		slow.StorageDelay = slowStorageDelay
-		c.checkLatency(formerLatency)
+		for _, store := range c.stores {
+			store.process.StorageDelay = slowStorageDelay
+			c.checkLatency(formerLatency)
+			store.process.StorageDelay = 0
+		}
 	}
+	slow := target.process
+	slow.StorageDelay = pickOne(slowStorageDelay, time.Second)
 	return func() { slow.StorageDelay = 0 }
 }
 
@@ -133,8 +138,16 @@ func delayAllLinks(c *Cluster, _ *Machine) {
 	time.Sleep(roleMoveTimeout)
 }
 
+func stallAllLinksRepeatedly(c *Cluster, _ *Machine) {
+	c.stallAllLinks()
+	for count := 1; count < firstStallCount && c.isFirstFault("stall-network"); count++ {
+		time.Sleep(longGap)
+		c.stallAllLinks()
+	}
+}
+
 // stallAllLinks ends the stall of the store leader's links last, so that pre-votes would precede its heartbeats.
-func stallAllLinks(c *Cluster, _ *Machine) {
+func (c *Cluster) stallAllLinks() {
 	leader := c.getRoles().GetStoreLeader()
 	defer c.network.AddRule(network.Rule{Matches: func(link network.Link) bool { return link.GetPeer(leader) != "" }})()
 	release := c.network.AddRule(network.Rule{Matches: matchAnyLink})

@@ -47,10 +47,16 @@ var splitKeys = strings.Join([]string{
 }, ",")
 
 var layouts = map[string]layout{
-	"three":          {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: fastDemotionFlags},
-	"node-sequencer": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags},
-	"short-log":      {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
-	"five":           {storeCount: 5, replicaCount: 5, partitionCount: 1, storeFlags: fastDemotionFlags},
+	"three": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: fastDemotionFlags,
+		extraFaults: []Fault{restartWhileCutOff},
+	},
+	"node-sequencer": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags,
+		extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor},
+	},
+	"short-log": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
+	"five":      {storeCount: 5, replicaCount: 5, partitionCount: 1, storeFlags: fastDemotionFlags},
 	"table-import": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags, importsTables: true,
 		extraFaults: []Fault{loseStorage, loseStorage, loseStorage, loseStorage},

@@ -53,12 +53,17 @@ var plantedBugs = []plantedBug{
 	{
 		name: "no-guard", directory: "internal/store",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
-		layout: "three", faults: "lose-drained-entries", expected: lostCommit,
+		layout: "node-sequencer", faults: "lose-drained-entries", expected: lostCommit,
 	},
 	{
 		name: "no-fence", directory: "internal/store",
 		original: "if batch.Epoch != state.Epoch {", replacement: "if false {",
-		layout: "node-sequencer", faults: "depose-unnoticed", expected: lostCommit,
+		layout: "node-sequencer", faults: "depose-with-late-successor", expected: lostCommit,
+	},
+	{
+		name: "prefetch-timeout-aborts", directory: "internal/sequencer/resolver",
+		original: "maxDeferredReads = 256", replacement: "maxDeferredReads = 0",
+		layout: "node-sequencer", faults: "stall-network", expected: `(?m)^justified:`,
 	},
 	{
 		name: "barrier-without-quorum", directory: "internal/store",
@@ -242,7 +247,7 @@ var plantedBugs = []plantedBug{
 		name: "recovery-without-retry", directory: "internal/store",
 		original:    "if r.now >= state.probeTick {",
 		replacement: "if r.now >= state.probeTick && r.log.getLastIndex() == 0 {",
-		layout:      "three", faults: "crash-all,partition", expected: `^progress: expected that all stores are ready`,
+		layout:      "three", faults: "restart-while-cut-off", expected: `^progress: expected that all stores are ready`,
 	},
 	{
 		name: "growing-latency", directory: "internal/store/client",
