@@ -107,8 +107,12 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, is
 	g.spanBytes = spanBytes
 	// A compaction that a snapshot overlaps leaves the tombstones and their rows together in the last level.
 	for _, table := range lastLevel {
-		span := getTableSpan(table)
-		if getGarbageBytes(table)*100 >= table.Size*minPercent && table.LargestSeqNum < snapshotSeqNum &&
+		span, garbageBytes := getTableSpan(table), getGarbageBytes(table)
+		if table.TableStats.NumDeletions == 1 {
+			// A rewrite leaves the tombstone that caused it, which must not cause another.
+			garbageBytes = table.TableStats.RangeDeletionsBytesEstimate
+		}
+		if garbageBytes*100 >= table.Size*minPercent && table.LargestSeqNum < snapshotSeqNum &&
 			rowcache.IsBelow(getUnusedKey(span), table.Largest.UserKey) {
 			return span, true, nil
 		}
