@@ -63,6 +63,21 @@ records the frame types that it has carried.
 With the planted recovery bug, a leader and a follower repeated one append of 215 KB per round trip.
 Simulated time then passed so slowly that the run seemed to hang. Runs now end at 1 GiB of traffic.
 
+### Margins
+
+`TestPlantedBugs` tries up to 120 seeds, and any change of the product redraws them. A bug that a third of the seeds find is
+never missed, and one that 3% find is missed after one change in 40. Of 42 bugs, 24 were found by all of 6 seeds, and 14 by two
+to five. These were strengthened:
+
+| Bug | Before, of 6 | Change | After, of 12 |
+|---|---|---|---|
+| `recovery-without-retry` | 0 | The new fault `restart-while-cut-off` always loses the first probes. | 12 |
+| `no-guard` | 0 | It runs with the sequencer on a node. One in the store leader is cut off with its entries. | 5 |
+| `read-delay-ignored` | 1 | `slow-storage` first delays each store in turn, so it hits one that has nodes. | 9 |
+| `stall-blames-the-leader` | 1 | `stall-network` first stalls six times. | 5 |
+| `no-fence` | 3 | Each order of the batches has its own fault. Drawing the order had halved the injections of the earlier one. | 11 |
+| `prefetch-timeout-aborts` | | It replaces a pinned seed whose course no longer reached a prefetch timeout. `TestStallOfReadsOnlyDelaysAnOrdinaryEntry` finds it without any seed. | 5 |
+
 ## Findings
 
 - `Commit` could take twice its timeout: the read that checks a duplicate had its own. Fixed.

@@ -42,8 +42,8 @@ others it passed in 4 of 4. It now uses only the others.
 ## The planted missing fence
 
 After a change of timing, 120 seeds of the simulation no longer found `no-fence`. The late batches of `depose-unnoticed`
-always arrived after the successor's. Like the fault for real processes, it now holds the successor's batches too in half
-of its injections, and 7 of 12 seeds fail.
+always arrived after the successor's. Like the fault for real processes, `depose-with-late-successor` holds the
+successor's batches too.
 
 ## Limits
 
