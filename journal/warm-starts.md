@@ -80,7 +80,7 @@ load average was 70 to 160, so only CPU time and bytes count.
 |---|---|---|
 | The list, 6 loaders with readahead | 65, 56, 60 | 15.7 |
 | The list, 32 loaders with readahead | 70, 74, 60 | 15.7 |
-| The list, 32 loaders with exact block reads (`EXACT`) | 187, 170, 153 | 8.6 |
+| The list, 32 loaders with exact block reads (`c91fde1`) | 187, 170, 153 | 8.6 |
 | **Saved rows**, after 14 more checkpoints, with 330,000 players | 24, 27, 18, 17 | 1.0 |
 | The most used players first | Not built. With an exponent of 0.5, a quarter of the players has only half of the reads. | |
 
