@@ -115,4 +115,5 @@ there, and is the likely cause of the p99; the moves of leaders are another.
 - In `large-sharded` with seed 171000, a replacement missed its 45 s at a load average of 100 to 200, and the final scan timed
   out. Its copies were advancing. Each import waited 5 s for the snapshots before a checkpoint, once or twice, and automatic
   placement had made 27 shards. A store that rebuilds from empty storage now lets those snapshots expire at once. As after a
-  restart, other copies answer for them. Other imports still wait, because all copies of a shard may be importing.
+  restart, other copies answer for them. Twelve shards of 22 MB then took 1.8 to 5.6 s each at a load average of 120. Moves
+  in the same run took 11 s each: they still wait, because all copies of a shard may be importing.

@@ -55,10 +55,6 @@ func startLargeShardedLayout(t *testing.T, _ ...string) (*harness.Cluster, []har
 func startLargeCluster(t *testing.T, options devcluster.Options) *harness.Cluster {
 	options.StoreFlags = []string{"--log-retention", "64MiB", "--copy-rate", "128MiB"}
 	cluster := startCluster(t, harness.Options{Options: options})
-	if len(options.SplitKeys) > 0 {
-		// Automatic splits would make over 25 shards. A rebuild takes about 5 s for each, however small.
-		require.NoError(t, cluster.RunClusterCommand(t.Context(), "set-placement", "manual"))
-	}
 	cacheBytes := getMetric(t, cluster.Stores[0], "seqkv_storage_memory_limit_bytes")
 	require.NoError(t, cluster.LoadTenants(t.Context(), int(largeDataRatio*cacheBytes/workload.TenantBytes)))
 	t.Cleanup(func() {
