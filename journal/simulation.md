@@ -75,8 +75,11 @@ to five. These were strengthened:
 | `no-guard` | 0 | It runs with the sequencer on a node. One in the store leader is cut off with its entries. | 5 |
 | `read-delay-ignored` | 1 | `slow-storage` first delays each store in turn, so it hits one that has nodes. | 9 |
 | `stall-blames-the-leader` | 1 | `stall-network` first stalls six times. | 5 |
+| `failed-sequencer-returns` | 2, and none of 10 more | Half of the runs of `node-sequencer` have one preferred node. An eighth had one. | 8 |
 | `no-fence` | 3 | Each order of the batches has its own fault. Drawing the order had halved the injections of the earlier one. | 11 |
 | `prefetch-timeout-aborts` | | It replaces a pinned seed whose course no longer reached a prefetch timeout. `TestStallOfReadsOnlyDelaysAnOrdinaryEntry` finds it without any seed. | 5 |
+
+The thinnest others are `recovery-without-pending-voters`, found by 4 of 16 seeds, and `recovery-from-any-quorum`, by 5.
 
 ## Findings
 

@@ -64,8 +64,13 @@ func newCluster(shape layout, events *trace.Trace, links *network.Network) *Clus
 		c.stores = append(c.stores, c.newStore())
 	}
 	maxPriority := pickOne[uint32](1, 1, 2)
+	hasPreferredNode := shape.mayPreferNode && rand.N(2) == 0
 	for index := range nodeCount {
-		node := c.newNode(index+1, 1+rand.N(maxPriority))
+		priority := 1 + rand.N(maxPriority)
+		if hasPreferredNode && index == 0 {
+			priority = maxPriority + 1
+		}
+		node := c.newNode(index+1, priority)
 		c.nodes = append(c.nodes, node)
 		c.clients = append(c.clients, workload.NewExecutorClient(node.name, node.execute, c.recorder))
 	}

@@ -23,6 +23,8 @@ type layout struct {
 	initFlags, storeFlags []string
 	// extraFaults apply in addition to commonFaults.
 	extraFaults []Fault
+	// mayPreferNode gives the first node a higher priority than all others, in half of the runs.
+	mayPreferNode bool
 	// hasDeadlines gives TTLs to the workload. The log must then retain the change feed.
 	hasDeadlines bool
 	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
@@ -52,7 +54,7 @@ var layouts = map[string]layout{
 		extraFaults: []Fault{restartWhileCutOff},
 	},
 	"node-sequencer": {
-		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags,
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true,
 		extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor},
 	},
 	"short-log": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
