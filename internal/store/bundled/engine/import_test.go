@@ -61,7 +61,8 @@ func TestImportedTablesBypassTheCache(t *testing.T) {
 	const chunkCount, rowsPerChunk = 100, 1000
 	for chunk := range chunkCount {
 		require.NoError(t, importer.Add(t.Context(), makeDump(chunk*rowsPerChunk, rowsPerChunk), isNeverWritten))
-		require.Equal(t, usedBytes, e.cache.GetUsedBytes())
+		// Eviction may still be freeing pages after the checkpoint.
+		require.LessOrEqual(t, e.cache.GetUsedBytes(), usedBytes)
 	}
 	closeImporter(t, importer)
 	for index := 0; index < chunkCount*rowsPerChunk; index += 997 {
