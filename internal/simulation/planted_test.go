@@ -199,6 +199,11 @@ var plantedBugs = []plantedBug{
 		layout: "large", faults: "foreign-cache-list", expected: wrongRow,
 	},
 	{
+		name: "cache-loads-image-without-deltas", directory: engineDirectory,
+		original: "offset == 0 || (!table.isImage &&", replacement: "offset == 0 || (false &&",
+		layout: "large", faults: "crash-restart", expected: wrongRow,
+	},
+	{
 		name: "cache-filter-omits-deletes", directory: engineDirectory,
 		original:    "if keyspace(key[0]) != rowKeyspace {\n\t\treturn nil",
 		replacement: "if keyspace(key[0]) != rowKeyspace || internalKey.Kind() != sstable.InternalKeyKindSet {\nreturn nil",

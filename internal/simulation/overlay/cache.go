@@ -13,6 +13,7 @@ var CachePaths = map[string]Patch{
 	"shared-range":     {Path: enginePath, Original: "sharedRangeCounter.Inc()"},
 	"prefix-filter":    {Path: enginePath, Original: "return append(buffer, filter...), nil"},
 	"saved-cache-list": {Path: enginePath, Original: "pages = append(pages, page)"},
+	"saved-rows":       {Path: enginePath, Original: "return w.loadPage(bytes.Clone(iterator.Value()),"},
 	"warm-copy":        {Path: enginePath, Original: "return e.reportError(e.newWarmer(ctx,"},
 	"second-reply":     {Path: "internal/store/bundled/router", Original: "*s.misses[index] = result"},
 }
