@@ -36,8 +36,8 @@ var tableImportPatches = []Patch{
 	{"internal/store/bundled/shard", "written := newWriteSet(", "j.target.SimulateLargeStart(j.ctx)\nwritten := newWriteSet("},
 	{"internal/store/bundled/shard", "size := dump.SizeVT()", "j.target.SimulateLargePage()\nsize := dump.SizeVT()"},
 	{
-		"internal/store/bundled/shard", "dump, err = d.engine.ReadRowPage(remaining, pageBytes)",
-		"dump, err = d.engine.ReadRowPage(remaining, engine.GetSimulatedPageBytes(pageBytes))",
+		"internal/store/bundled/shard", "pages = d.engine.NewRowReader(",
+		"options.MaxBytes = engine.GetSimulatedPageBytes(pageBytes)\npages = d.engine.NewRowReader(",
 	},
 }
 

@@ -2443,9 +2443,12 @@ type ExportRequest struct {
 	// KIND_OUTCOMES includes the outcomes of these further extents. It needs cluster version 4.
 	OutcomeExtents []*Extent `protobuf:"bytes,6,rep,name=outcome_extents,json=outcomeExtents,proto3" json:"outcome_extents,omitempty"`
 	// KIND_ROWS may omit the rows with a higher version, which the requester gets from the log.
-	MaxVersion    *uint64 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3,oneof" json:"max_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxVersion *uint64 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3,oneof" json:"max_version,omitempty"`
+	// The requester reads Dump.packed_rows, and Dump.resume_key of each page but the last. A source before protocol
+	// version 5 sends neither.
+	AcceptsPackedPages bool `protobuf:"varint,8,opt,name=accepts_packed_pages,json=acceptsPackedPages,proto3" json:"accepts_packed_pages,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -2525,6 +2528,13 @@ func (x *ExportRequest) GetMaxVersion() uint64 {
 		return *x.MaxVersion
 	}
 	return 0
+}
+
+func (x *ExportRequest) GetAcceptsPackedPages() bool {
+	if x != nil {
+		return x.AcceptsPackedPages
+	}
+	return false
 }
 
 // PinnedExtents answers a SnapshotRequest with the extents that the process has pinned.
@@ -3065,7 +3075,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\x95\x03\n" +
+	"\fKIND_ENTRIES\x10\x03\"\xc7\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
@@ -3074,7 +3084,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06end_id\x18\x05 \x01(\fR\x05endId\x12A\n" +
 	"\x0foutcome_extents\x18\x06 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0eoutcomeExtents\x12$\n" +
 	"\vmax_version\x18\a \x01(\x04H\x00R\n" +
-	"maxVersion\x88\x01\x01\"Q\n" +
+	"maxVersion\x88\x01\x01\x120\n" +
+	"\x14accepts_packed_pages\x18\b \x01(\bR\x12acceptsPackedPages\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +

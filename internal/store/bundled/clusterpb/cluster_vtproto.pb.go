@@ -836,6 +836,7 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 	r.Kind = m.Kind
 	r.Extent = m.Extent.CloneVT()
 	r.Sequence = m.Sequence
+	r.AcceptsPackedPages = m.AcceptsPackedPages
 	if rhs := m.AfterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2202,6 +2203,9 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 		}
 	}
 	if p, q := this.MaxVersion, that.MaxVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AcceptsPackedPages != that.AcceptsPackedPages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4595,6 +4599,16 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsPackedPages {
+		i--
+		if m.AcceptsPackedPages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MaxVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxVersion))
 		i--
@@ -5854,6 +5868,9 @@ func (m *ExportRequest) SizeVT() (n int) {
 	}
 	if m.MaxVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxVersion))
+	}
+	if m.AcceptsPackedPages {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11339,6 +11356,26 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxVersion = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPackedPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPackedPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17452,6 +17489,26 @@ func (m *ExportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MaxVersion = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPackedPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPackedPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

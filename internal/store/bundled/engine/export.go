@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -135,36 +134,4 @@ func (p Position) newDump(space keyspace, rows *rowcache.RowBuffer) *pb.Dump {
 	}
 	dump.Outcomes = rows.CloneRecords()
 	return dump
-}
-
-// ReadRowPage returns the first rows of keyRange in the latest snapshot: at most maxBytes, but at
-// least one row if there is any. Last means that no more follow. It bypasses the cache.
-func (e *Engine) ReadRowPage(keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
-	if err := keyRange.Validate(); err != nil {
-		return nil, err
-	}
-	return e.readPage(e.rows, keyRange, maxBytes)
-}
-
-// ReadOutcomePage is like ReadRowPage for the unexpired outcomes with an ID above after.
-func (e *Engine) ReadOutcomePage(after txn.ID, maxBytes int) (*pb.Dump, error) {
-	return e.readPage(e.outcomes, txn.Range{Start: rowcache.GetSuccessor(after[:])}, maxBytes)
-}
-
-func (e *Engine) readPage(t table, keyRange txn.Range, maxBytes int) (*pb.Dump, error) {
-	s, err := e.pinSnapshot(nil)
-	if err != nil {
-		return nil, err
-	}
-	defer e.unpinSnapshot(s)
-	if horizon := encodeIDBound(s.Horizon); t == e.outcomes && rowcache.IsBelow(keyRange.Start, horizon) {
-		keyRange.Start = horizon
-	}
-	page := new(scanner).configure(t, s.stamp, math.MaxInt32, max(maxBytes, 1))
-	if err := e.scan(page, keyRange); err != nil {
-		return nil, e.reportError(err)
-	}
-	dump := s.newDump(t.keyspace, &page.Result)
-	dump.Last = !page.HasMore
-	return dump, nil
 }

@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -222,6 +223,38 @@ func (s *simulation) checkPages() {
 		}
 	}
 	s.checkContent(&all, s.engine.GetApplied().Sequence)
+	s.checkPackedPages(&all)
+}
+
+// checkPackedPages compares filtered pages with all. Every second page is read by a new reader, from the ResumeKey.
+func (s *simulation) checkPackedPages(all *pb.Dump) {
+	maxVersion, isIncluded := s.engine.GetApplied().Version*3/4, func(id []byte) bool { return id[idBytes-1]%3 == 0 }
+	options := PageOptions{MaxBytes: 3000, IsPacked: true, MaxVersion: &maxVersion}
+	var actual pb.Dump
+	for _, newReader := range []func(txn.Range) *PageReader{
+		func(keys txn.Range) *PageReader { return s.engine.NewRowReader(keys, options) },
+		func(ids txn.Range) *PageReader { return s.engine.NewOutcomeReader(ids, isIncluded, options) },
+	} {
+		var reader *PageReader
+		for index, page := 0, (&pb.Dump{}); !page.Last; index++ {
+			if index%2 == 0 {
+				reader = newReader(txn.Range{Start: page.ResumeKey})
+			}
+			var err error
+			page, err = reader.ReadPage()
+			require.NoError(s.t, err)
+			for row := range store.ListRows(page) {
+				actual.Rows = append(actual.Rows, row.CloneVT())
+			}
+			actual.Outcomes = append(actual.Outcomes, page.Outcomes...)
+		}
+	}
+	expected := &pb.Dump{
+		Rows:     slices.DeleteFunc(all.Rows, func(row *pb.Row) bool { return row.Version > maxVersion }),
+		Outcomes: slices.DeleteFunc(all.Outcomes, func(record []byte) bool { return !isIncluded(record[:idBytes]) }),
+	}
+	require.True(s.t, expected.EqualVT(&actual), "%d rows and %d outcomes, expected %d and %d",
+		len(actual.Rows), len(actual.Outcomes), len(expected.Rows), len(expected.Outcomes))
 }
 
 func (s *simulation) replay() {

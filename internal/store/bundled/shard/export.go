@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
@@ -72,45 +70,37 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 	if !containsExtents(copies.served, extents) {
 		return errNotHeld
 	}
-	remaining, lastID := topology.GetRange(request.Extent), txn.ID{}
+	rows, lastID := topology.GetRange(request.Extent), txn.ID{}
 	copy(lastID[:], request.AfterId)
 	ids := txn.Range{Start: roundUpToID(getSuccessor(lastID[:])), End: request.EndId}
 	lost := rangeSet(loss.GetOutcomes()).findOverlap(ids)
 	if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
-		lost = rangeSet(loss.GetRows()).findOverlap(remaining)
+		lost = rangeSet(loss.GetRows()).findOverlap(rows)
 	}
 	if lost != nil {
 		return errLost
 	}
-	for dump := (&pb.Dump{}); !dump.Last; {
-		if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
-			dump, err = d.engine.ReadRowPage(remaining, pageBytes)
-		} else {
-			dump, err = d.engine.ReadOutcomePage(lastID, pageBytes)
+	options := engine.PageOptions{MaxBytes: pageBytes, IsPacked: request.AcceptsPackedPages}
+	var pages *engine.PageReader
+	if request.Kind == clusterpb.ExportRequest_KIND_ROWS {
+		if options.IsPacked {
+			options.MaxVersion = request.MaxVersion
 		}
-		if err != nil {
+		pages = d.engine.NewRowReader(rows, options)
+	} else {
+		ids.Start = getSuccessor(lastID[:])
+		pages = d.engine.NewOutcomeReader(ids, extents.ContainsID, options)
+	}
+	for dump := (&pb.Dump{}); !dump.Last; {
+		if dump, err = pages.ReadPage(); err != nil {
 			return err
 		}
 		if !d.copies.Load().hasKept(copies, extents) {
 			return errNotHeld
 		}
-		if count := len(dump.Rows); count > 0 {
-			remaining.Start = getSuccessor(dump.Rows[count-1].Key)
+		if request.Kind != clusterpb.ExportRequest_KIND_ROWS {
+			scannedOutcomes.Add(float64(pages.GetScannedCount()))
 		}
-		if count := len(dump.Outcomes); count > 0 {
-			scannedOutcomes.Add(float64(count))
-			lastID = txn.Record(dump.Outcomes[count-1]).ID()
-			dump.Last = dump.Last || !ids.Contains(lastID[:])
-		}
-		if last := len(dump.Rows) - 1; request.MaxVersion != nil && last > 0 {
-			// The last row tells the requester how far the page went.
-			lastRow, isNew := dump.Rows[last], func(row *pb.Row) bool { return row.Version > *request.MaxVersion }
-			dump.Rows = append(slices.DeleteFunc(dump.Rows[:last], isNew), lastRow)
-		}
-		dump.Outcomes = slices.DeleteFunc(dump.Outcomes, func(outcome []byte) bool {
-			id := outcome[:len(lastID)]
-			return !ids.Contains(id) || !extents.ContainsID(id)
-		})
 		if err := send(dump); err != nil {
 			return err
 		}

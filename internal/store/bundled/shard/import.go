@@ -215,7 +215,7 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 	if err := j.target.WaitForRoom(j.ctx); err != nil {
 		return false, err
 	}
-	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT()}
+	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT(), AcceptsPackedPages: true}
 	written := newWriteSet(part)
 	if isRows {
 		request.Kind, request.Extent.Start, request.Extent.End = clusterpb.ExportRequest_KIND_ROWS, part.Start, part.End
@@ -249,20 +249,34 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 		if dump.Last {
 			return true, nil
 		}
-		// A source of an earlier release ignores EndId, and a last row can be the last key of part.
-		pending := j.pending.Outcomes
-		if isRows {
-			pending = j.pending.Rows
+		// A source of an earlier release may send many empty pages before it finds something to send.
+		resumeKey, pending := getResumeKey(dump), j.pending.Rows
+		if resumeKey == nil {
+			continue
+		} else if !isRows {
+			resumeKey, pending = roundUpToID(resumeKey), j.pending.Outcomes
 		}
-		if !part.Contains(pending[0].Start) {
+		// It also ignores EndId, and a last row can be the last key of part.
+		if pending[0].Start = resumeKey; !part.Contains(resumeKey) {
 			return true, nil
 		}
-		// The source may have to read much before it finds something to send.
-		hasAdvanced := len(dump.Rows)+len(dump.Outcomes) > 0
-		if hasAdvanced && (j.target.WaitForRoom(passContext) != nil || passContext.Err() != nil) {
+		if j.target.WaitForRoom(passContext) != nil || passContext.Err() != nil {
 			return false, nil
 		}
 	}
+}
+
+// getResumeKey returns the key or ID at which an export continues after dump, or nil if dump does not tell.
+func getResumeKey(dump *pb.Dump) []byte {
+	switch {
+	case len(dump.ResumeKey) > 0:
+		return bytes.Clone(dump.ResumeKey)
+	case len(dump.Rows) > 0:
+		return getSuccessor(dump.Rows[len(dump.Rows)-1].Key)
+	case len(dump.Outcomes) > 0:
+		return getSuccessor(dump.Outcomes[len(dump.Outcomes)-1][:len(txn.ID{})])
+	}
+	return nil
 }
 
 func (d *Store) setRecentWrites(writes *writeSet) {
@@ -274,12 +288,6 @@ func (d *Store) setRecentWrites(writes *writeSet) {
 func (j *importer) importDump(dump *pb.Dump, isWritten engine.IsWrittenFunc) error {
 	if err := j.target.Add(j.ctx, dump, isWritten); err != nil {
 		return err
-	}
-	if count := len(dump.Rows); count > 0 {
-		j.pending.Rows[0].Start = getSuccessor(dump.Rows[count-1].Key)
-	}
-	if count := len(dump.Outcomes); count > 0 {
-		j.pending.Outcomes[0].Start = roundUpToID(getSuccessor(dump.Outcomes[count-1][:len(txn.ID{})]))
 	}
 	size := dump.SizeVT()
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
