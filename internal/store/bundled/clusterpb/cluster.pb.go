@@ -2447,8 +2447,10 @@ type ExportRequest struct {
 	// The requester reads Dump.packed_rows, and Dump.resume_key of each page but the last. A source before protocol
 	// version 5 sends neither.
 	AcceptsPackedPages bool `protobuf:"varint,8,opt,name=accepts_packed_pages,json=acceptsPackedPages,proto3" json:"accepts_packed_pages,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not zero, the rate at which the requester takes pages. A source from protocol version 5 on sends no faster.
+	BytesPerSecond int64 `protobuf:"varint,9,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -2535,6 +2537,13 @@ func (x *ExportRequest) GetAcceptsPackedPages() bool {
 		return x.AcceptsPackedPages
 	}
 	return false
+}
+
+func (x *ExportRequest) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
 }
 
 // PinnedExtents answers a SnapshotRequest with the extents that the process has pinned.
@@ -3075,7 +3084,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\xc7\x03\n" +
+	"\fKIND_ENTRIES\x10\x03\"\xf1\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
@@ -3085,7 +3094,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0foutcome_extents\x18\x06 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0eoutcomeExtents\x12$\n" +
 	"\vmax_version\x18\a \x01(\x04H\x00R\n" +
 	"maxVersion\x88\x01\x01\x120\n" +
-	"\x14accepts_packed_pages\x18\b \x01(\bR\x12acceptsPackedPages\"Q\n" +
+	"\x14accepts_packed_pages\x18\b \x01(\bR\x12acceptsPackedPages\x12(\n" +
+	"\x10bytes_per_second\x18\t \x01(\x03R\x0ebytesPerSecond\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\x01\x12\r\n" +

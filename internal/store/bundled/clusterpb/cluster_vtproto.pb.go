@@ -837,6 +837,7 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 	r.Extent = m.Extent.CloneVT()
 	r.Sequence = m.Sequence
 	r.AcceptsPackedPages = m.AcceptsPackedPages
+	r.BytesPerSecond = m.BytesPerSecond
 	if rhs := m.AfterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2206,6 +2207,9 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 		return false
 	}
 	if this.AcceptsPackedPages != that.AcceptsPackedPages {
+		return false
+	}
+	if this.BytesPerSecond != that.BytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4599,6 +4603,11 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerSecond))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AcceptsPackedPages {
 		i--
 		if m.AcceptsPackedPages {
@@ -5871,6 +5880,9 @@ func (m *ExportRequest) SizeVT() (n int) {
 	}
 	if m.AcceptsPackedPages {
 		n += 2
+	}
+	if m.BytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11376,6 +11388,25 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsPackedPages = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesPerSecond", wireType)
+			}
+			m.BytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17509,6 +17540,25 @@ func (m *ExportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsPackedPages = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesPerSecond", wireType)
+			}
+			m.BytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,11 @@
 package shard
 
 import (
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
@@ -10,8 +15,17 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// pageBytes is the size of one page of a shard copy.
-const pageBytes = 256 << 10
+const (
+	// pageBytes is the size of one page of a shard copy.
+	pageBytes = 256 << 10
+	// The exports of a process read one page at a time for each coresPerPageRead of its cores. The few stores that share
+	// the shards of a lost one are the sources of all its copies, and no rate limits their scans of outcomes.
+	coresPerPageRead = 8
+)
+
+func newPageReadLimit() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/coresPerPageRead, 1)))
+}
 
 // ServeExport sends the rows and outcomes of one extent.
 func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
@@ -64,7 +78,7 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 }
 
 // exportPages sends rows or outcomes, each page from the snapshot that is the latest at the time.
-func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump) error) (err error) {
+func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump) error) error {
 	copies, loss := d.loadCopies()
 	extents := topology.ExtentSet(request.OutcomeExtents).Merge(request.Extent)
 	if !containsExtents(copies.served, extents) {
@@ -91,8 +105,14 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 		ids.Start = getSuccessor(lastID[:])
 		pages = d.engine.NewOutcomeReader(ids, extents.ContainsID, options)
 	}
-	for dump := (&pb.Dump{}); !dump.Last; {
-		if dump, err = pages.ReadPage(); err != nil {
+	// A faster source would fill the buffers of the connection, which the end of each pass discards.
+	limiter := rate.NewLimiter(rate.Inf, maxCopyBurstBytes)
+	if request.BytesPerSecond > 0 {
+		limiter = rate.NewLimiter(rate.Limit(request.BytesPerSecond), maxCopyBurstBytes)
+	}
+	for {
+		dump, err := d.readPage(pages)
+		if err != nil {
 			return err
 		}
 		if !d.copies.Load().hasKept(copies, extents) {
@@ -101,11 +121,21 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 		if request.Kind != clusterpb.ExportRequest_KIND_ROWS {
 			scannedOutcomes.Add(float64(pages.GetScannedCount()))
 		}
-		if err := send(dump); err != nil {
+		if err := send(dump); err != nil || dump.Last {
+			return err
+		}
+		if err := waitForBytes(d.ctx, limiter, dump.SizeVT()); err != nil {
 			return err
 		}
 	}
-	return nil
+}
+
+func (d *Store) readPage(pages *engine.PageReader) (*pb.Dump, error) {
+	if err := d.config.pageReads.Acquire(d.ctx, 1); err != nil {
+		return nil, txn.AsError(err)
+	}
+	defer d.config.pageReads.Release(1)
+	return pages.ReadPage()
 }
 
 func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }

@@ -69,8 +69,16 @@ func (c *ExportClient) ReceiveDump(ctx context.Context, stream *transport.Stream
 	if err := stream.Receive(dump, timing.TransferTimeout); err != nil {
 		return nil, err
 	}
-	if err := c.limiter.WaitN(ctx, min(dump.SizeVT(), maxCopyBurstBytes)); err != nil {
-		return nil, txn.AsError(err)
+	if err := waitForBytes(ctx, c.limiter, dump.SizeVT()); err != nil {
+		return nil, err
 	}
 	return dump, nil
+}
+
+// waitForBytes follows the transfer of byteCount bytes.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	if err := limiter.WaitN(ctx, min(byteCount, maxCopyBurstBytes)); err != nil {
+		return txn.AsError(err)
+	}
+	return nil
 }

@@ -215,7 +215,10 @@ func (j *importer) importPart(address string, part txn.Range, isRows bool) (isCo
 	if err := j.target.WaitForRoom(j.ctx); err != nil {
 		return false, err
 	}
-	request := &clusterpb.ExportRequest{Extent: j.extent.CloneVT(), AcceptsPackedPages: true}
+	request := &clusterpb.ExportRequest{
+		Extent: j.extent.CloneVT(), AcceptsPackedPages: true,
+		BytesPerSecond: int64(j.config.pacer.getLimiter(j.isRebuild).Limit()),
+	}
 	written := newWriteSet(part)
 	if isRows {
 		request.Kind, request.Extent.Start, request.Extent.End = clusterpb.ExportRequest_KIND_ROWS, part.Start, part.End
@@ -293,5 +296,5 @@ func (j *importer) importDump(dump *pb.Dump, isWritten engine.IsWrittenFunc) err
 	j.sequence, j.copiedBytes = max(j.sequence, dump.Sequence), j.copiedBytes+uint64(size)
 	j.importProgress.Store(&clusterpb.ImportReport{Extent: j.extent, CopiedBytes: j.copiedBytes})
 	importedBytes.Add(float64(size))
-	return j.config.pacer.waitForBytes(j.ctx, size, j.isRebuild)
+	return waitForBytes(j.ctx, j.config.pacer.getLimiter(j.isRebuild), size)
 }

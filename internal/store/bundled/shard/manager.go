@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -58,6 +59,8 @@ type Config struct {
 	OnChange func()
 
 	pacer *pacer
+	// pageReads limits the pages that exports read at once.
+	pageReads *semaphore.Weighted
 }
 
 // Manager keeps one Store open, and serves it to peers.
@@ -80,7 +83,7 @@ type Manager struct {
 
 // NewManager returns a Manager that has no Store until Run opens one.
 func NewManager(config Config) *Manager {
-	config.pacer = newPacer(rate.Limit(config.CopyRate))
+	config.pacer, config.pageReads = newPacer(rate.Limit(config.CopyRate)), newPageReadLimit()
 	return &Manager{config: config, mayHaveQuarantine: true}
 }
 

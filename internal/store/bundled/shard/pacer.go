@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -10,7 +9,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/timing"
-	"github.com/seqkv/seqkv/internal/txn"
 )
 
 const (
@@ -89,14 +87,10 @@ func (p *pacer) update(now time.Time, reports map[string]*clusterpb.Report) {
 	copyRatePercent.Set(100 * p.share)
 }
 
-// waitForBytes follows the import of byteCount bytes.
-func (p *pacer) waitForBytes(ctx context.Context, byteCount int, isRebuild bool) error {
-	limiter := p.moves
+// getLimiter returns the limit of one kind of import.
+func (p *pacer) getLimiter(isRebuild bool) *rate.Limiter {
 	if isRebuild {
-		limiter = p.rebuilds
+		return p.rebuilds
 	}
-	if err := limiter.WaitN(ctx, min(byteCount, maxCopyBurstBytes)); err != nil {
-		return txn.AsError(err)
-	}
-	return nil
+	return p.moves
 }

@@ -47,7 +47,7 @@ func TestImportLeavesSilentSourceThatIsNoLongerLive(t *testing.T) {
 	defer storage.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), timing.TransferTimeout/2)
 	defer cancel()
-	config := &Config{Cluster: cluster, Exports: NewExportClient(&wire.Endpoint{Name: "importer"}, 1<<20)}
+	config := &Config{Cluster: cluster, Exports: NewExportClient(&wire.Endpoint{Name: "importer"}, 1<<20), pacer: newPacer(1 << 20)}
 	job := &importer{
 		Store: &Store{config: config, engine: storage, ctx: ctx}, extent: extent,
 		target: storage.NewImporter(txn.Range{}),
