@@ -175,7 +175,10 @@ about 75 bytes per transaction. So every layout with slow copies misses the time
 | A longer timeout, or a rate that grows with the data | Both would hide a slow copy again. |
 | A short outcome retention, and idempotency keys with a TTL | The checker looks up every ID at the end, and a TTL needs the whole change feed. |
 | Exempt outcomes from `--copy-rate` | They are most of the bytes of a real store. |
-| **Check the cluster at an estimated 9 MiB, and give the remaining time to a new one** | The timeout, the rate and the load stay, and 9 MiB take 36 s. Only layouts without slow copies test an old cluster. |
+| Check the cluster at an estimated 9 MiB, and give the remaining time to a new one | Built in `e3b38fa` and reverted: it changed a test because it had failed. |
+| A [cheaper copy](copy-cost.md) | It does not help. The rate limit alone needs more than 45 s for 11.25 MiB. |
+
+So this failure remains.
 
 ### The excise of expired outcomes
 

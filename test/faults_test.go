@@ -39,43 +39,7 @@ type layout func(t *testing.T, variantFlags ...string) (*harness.Cluster, []harn
 
 // slowCopyFlags make a store that falls behind copy its shards, and make copies last long enough
 // for faults to hit them.
-var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", slowCopyRate}
-
-const (
-	slowCopyRate = "256KiB"
-	// maxSlowCopyBytes take 36 s at slowCopyRate. The rest of harness.RecoveryTimeout is for the growth in one round.
-	maxSlowCopyBytes = 9 << 20
-	// transactionBytes is the measured mean of an outcome and its share of idempotency keys, which stay for a whole run.
-	transactionBytes = 75
-)
-
-// hasOutgrownCopyRate reports whether a copy of the data at slowCopyRate could miss harness.RecoveryTimeout although
-// nothing delays it.
-func (r *faultRun) hasOutgrownCopyRate() bool {
-	if !slices.Contains(r.Stores[0].Command, slowCopyRate) {
-		return false
-	}
-	decidedIDs := map[string]bool{}
-	for _, operation := range r.Recorder.GetOperations() {
-		if operation.Outcome != nil {
-			decidedIDs[operation.Outcome.ID] = true
-		}
-	}
-	return r.blobBytes+len(decidedIDs)*transactionBytes > maxSlowCopyBytes
-}
-
-// runRounds injects minRoundCount rounds from catalog, and further ones until deadline or hasOutgrownCopyRate.
-func (r *faultRun) runRounds(
-	t *testing.T, seed uint64, catalog []harness.Fault, minRoundCount int, deadline time.Time,
-) (map[string]int, *history.Report) {
-	return r.runFaults(t, seed, func(injector *harness.Injector) (err error) {
-		for round := 0; err == nil &&
-			(round < minRoundCount || time.Now().Before(deadline) && !r.hasOutgrownCopyRate()); round++ {
-			err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
-		}
-		return err
-	})
-}
+var slowCopyFlags = []string{"--log-retention", "1MiB", "--copy-rate", "256KiB"}
 
 func withVariantFlags(options devcluster.Options, variantFlags []string) devcluster.Options {
 	options.StoreFlags = slices.Concat(options.StoreFlags, variantFlags)
@@ -277,37 +241,30 @@ func TestLongFaults(t *testing.T) {
 	faultCounts, faultTotal, operationTotal := make(map[string]int), 0, 0
 	var clusters sync.WaitGroup
 	for index := range *faultClusters {
-		name := names[index%len(names)]
-		runCluster := func(t *testing.T, seed uint64, duration time.Duration) {
-			run := startFaultRun(t, name)
-			catalog := slices.DeleteFunc(slices.Clone(run.catalog), func(fault harness.Fault) bool {
-				return *faultNames != "" && !slices.Contains(strings.Split(*faultNames, ","), fault.Name)
-			})
-			require.NotEmpty(t, catalog, "-fault-names selects no fault")
-			counts, report := run.runRounds(t, seed, catalog, 1, time.Now().Add(duration))
-			if t.Failed() {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			operationTotal += report.OperationCount
-			for name, count := range counts {
-				faultCounts[name], faultTotal = faultCounts[name]+count, faultTotal+count
-			}
-		}
+		name, seed := names[index%len(names)], firstSeed+uint64(index)
 		clusters.Go(func() {
-			// A cluster that has outgrown its copy rate leaves the remaining time to a new one.
-			deadline := time.Now().Add(*faultDuration)
-			for seed := firstSeed + uint64(index); time.Now().Before(deadline); seed += uint64(*faultClusters) {
-				hasPassed := false // It stays false if the layout is skipped.
-				t.Run(fmt.Sprintf("%s-%d", name, seed), func(t *testing.T) {
-					runCluster(t, seed, time.Until(deadline))
-					hasPassed = !t.Failed()
+			t.Run(fmt.Sprintf("%s-%d", name, seed), func(t *testing.T) {
+				run := startFaultRun(t, name)
+				catalog := slices.DeleteFunc(slices.Clone(run.catalog), func(fault harness.Fault) bool {
+					return *faultNames != "" && !slices.Contains(strings.Split(*faultNames, ","), fault.Name)
 				})
-				if !hasPassed {
+				require.NotEmpty(t, catalog, "-fault-names selects no fault")
+				counts, report := run.runFaults(t, seed, func(injector *harness.Injector) (err error) {
+					for deadline := time.Now().Add(*faultDuration); time.Now().Before(deadline) && err == nil; {
+						err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+					}
+					return err
+				})
+				if t.Failed() {
 					return
 				}
-			}
+				mutex.Lock()
+				defer mutex.Unlock()
+				operationTotal += report.OperationCount
+				for name, count := range counts {
+					faultCounts[name], faultTotal = faultCounts[name]+count, faultTotal+count
+				}
+			})
 		})
 	}
 	clusters.Wait()

@@ -64,7 +64,13 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 				require.GreaterOrEqual(t, index, 0, "the layout has no fault %q", name)
 				catalog = append(catalog, run.catalog[index])
 			}
-			run.runRounds(t, failed.seed, catalog, shortRoundCount, time.Now().Add(*faultDuration))
+			run.runFaults(t, failed.seed, func(injector *harness.Injector) (err error) {
+				deadline := time.Now().Add(*faultDuration)
+				for round := 0; (round < shortRoundCount || time.Now().Before(deadline)) && err == nil; round++ {
+					err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+				}
+				return err
+			})
 		})
 	}
 }

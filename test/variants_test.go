@@ -29,8 +29,6 @@ type faultRun struct {
 	// clients run the load. They are Cluster.Clients unless a variant replaces them.
 	clients []*workload.Client
 	options workload.Options
-	// blobBytes is the mean size of all large values that extraLoads keep stored.
-	blobBytes int
 	// extraLoads run beside the random workload.
 	extraLoads []func(clients []*workload.Client, seed uint64) (stop func())
 }
@@ -39,7 +37,6 @@ type faultRun struct {
 var variants = map[string]func(*testing.T, *faultRun){
 	"blobs": func(_ *testing.T, run *faultRun) {
 		run.extraLoads = append(run.extraLoads, workload.StartLargeValues)
-		run.blobBytes = workload.MeanBlobBytes
 	},
 	"contention": func(_ *testing.T, run *faultRun) {
 		run.extraLoads = append(run.extraLoads, workload.StartContention)

@@ -19,8 +19,6 @@ const (
 	maxRaceDelay = 250 * time.Millisecond
 	// blobKeyCount values of the maximum size fit in one transaction.
 	blobKeyCount = 12
-	// MeanBlobBytes is the mean size of all values of StartLargeValues: two prefixes of 2*blobKeyCount keys.
-	MeanBlobBytes = 4 * blobKeyCount * seqkv.MaxValueBytes / 2
 	// blobValueCount limits the distinct values, because the Recorder keeps one copy of each.
 	blobValueCount = 48
 )
