@@ -60,6 +60,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Partitions, barriers and the commit log on networked machines](scale-out.md)
 - [Hops and packets of a sharded transaction](sharded-reads.md)
 - [Copying a shard while the log runs](shard-copies.md)
+- [The cost of a shard copy](copy-cost.md)
 - [The number of queue partitions](partition-count.md)
 - [A shard that no store served](shard-recovery.md)
 - [A disk that keys have filled](full-disk.md)
