@@ -171,7 +171,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "move-skips-old-rows", directory: "internal/store",
-		original: "row.Version > *request.MaxVersion", replacement: "row.Version > *request.MaxVersion-20",
+		original: "row.Version <= *maxVersion", replacement: "row.Version <= *maxVersion-20",
 		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
 	},
 	{
