@@ -147,3 +147,22 @@ Go's run queue before it reaches admission, and each conflict adds 120 ms.
 
 The errors of an overload that are not refusals were `no answer within 4.9s` in the one report that remained, which had
 376. The report of the run with 6,561 is lost.
+
+## Clients of an overloaded node
+
+A call that `seqkv node` refuses has been read, decoded and given a goroutine. Its profile in an overload is flat, so no
+single cost can be removed. 12 clients offered a node on one core 28,000 tx/s through `Dial`, or 16,000 through gRPC, for
+10 s. Each value is the mean of one run, beside another version, on a host that withheld 1 to 16% of the machine.
+
+| Version | `Dial`, commits per second | gRPC |
+|---|---|---|
+| The yielding goroutine as the node's signal | 4,000 to 12,500 | |
+| Wakeups as the signal, which narrows the window more | 5,100 to 10,000; 0 to 20% less in each of four pairs | 900 to 1,400 |
+| At most 32 first reads in flight per client | 11,000 to 18,000 | |
+| The admission window in each client, narrowed by refusals (kept) | 10,200, against 5,100 for the second row | 5,700 |
+
+The fixed limit keeps the node's queue shortest, but caps a client at 320 tx/s for a round trip of 100 ms. A client's window
+that also narrowed on late answers had 13,000 to 14,000 and 7,400, but refused 17 of 4,000 reads from a node with a latency of 700 ms and spare capacity.
+
+**Open:** the other client libraries, stock gRPC clients and RESP clients have no window, so their overload still takes most of
+a node's CPU. The gRPC column is the Go client over a stock connection.

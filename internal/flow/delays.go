@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Interval is the period of a store's reports and of the adjustments of a window.
@@ -37,6 +39,8 @@ const (
 	NodeCPU
 	// Link is the wait of frames on the node's connection to its store, in both directions.
 	Link
+	// NodeAdmission is the wait of a network client's calls for the window of its node, which shows in refusals.
+	NodeAdmission
 	// Unreported is any other queue, which shows only in answers that approach the timeout of a call.
 	Unreported
 	resourceCount
@@ -60,8 +64,9 @@ var resources = [resourceCount]struct {
 	StoreCPU: {"store_cpu", 100 * time.Millisecond},
 	NodeCPU:  {"node_cpu", 15 * time.Millisecond},
 	// A route that becomes longer by a round trip of 100 ms is no queue.
-	Link:       {"link", 150 * time.Millisecond},
-	Unreported: {"unreported", 1500 * time.Millisecond},
+	Link:          {"link", 150 * time.Millisecond},
+	NodeAdmission: {"node_admission", txn.RefusalDelay / 10},
+	Unreported:    {"unreported", 1500 * time.Millisecond},
 }
 
 func (r Resource) String() string { return resources[r].name }

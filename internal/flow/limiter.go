@@ -36,6 +36,8 @@ type Limiter struct {
 	start     time.Time
 	// Wakeups is for the node to record each answer.
 	Wakeups WakeupMeter
+	// IgnoresLateness says that no queue is unreported. Set it before the first request.
+	IgnoresLateness bool
 
 	mutex    sync.Mutex
 	windows  [classCount]window
@@ -192,6 +194,9 @@ func (l *Limiter) ReleaseAnswered(t Ticket, stage Stage, latency time.Duration) 
 	defer l.mutex.Unlock()
 	if t.class != classLarge {
 		w.observeAnswer(stage, latency, t.sentBytes)
+		if l.IgnoresLateness {
+			w.unreportedDelay = 0
+		}
 		if w.isAdjustmentDue(now) {
 			delays := l.getDelays(t.class)
 			w.adjust(now, &delays)

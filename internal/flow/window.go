@@ -141,8 +141,9 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		if waiting.latencySum < minStageShare*all.latencySum {
 			waiting = answerSums{}
 		}
-		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply.
-		if resource != Unreported && resource != Apply {
+		// A queue in which this node's requests have not waited is not theirs. But writes do not wait for their apply,
+		// and a refusal may be immediate.
+		if resource != Unreported && resource != Apply && resource != NodeAdmission {
 			delay = min(delay, waiting.getLatency())
 		}
 		// The hits pass a queue of misses, which shows late. So the use must stop growing before the target is reached.
@@ -152,7 +153,7 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		}
 		headroom = min(headroom, 1-float64(delay)/float64(target))
 		needed := float64(target-delay) / float64(max(waiting.getLatency(), delay, target))
-		if needed < 0 && resource != Unreported && resource != NodeCPU {
+		if needed < 0 && resource != Unreported && resource != NodeCPU && resource != NodeAdmission {
 			// The other stage keeps its part of the window. And a long queue is drained in small steps, because the
 			// pause in admissions that one large step causes would later leave a remote resource idle.
 			needed *= waiting.latencySum / all.latencySum * float64(feedbackDelay) / float64(latency+feedbackDelay)

@@ -15,6 +15,7 @@ import (
 
 // Client has the same methods as an embedded node. It is safe for concurrent use.
 type Client struct {
+	admission  *admission
 	addresses  []string
 	links      []Link
 	activities []frontend.Activity
@@ -43,7 +44,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.NewLink == nil {
 		config.NewLink = newUpgradingLink
 	}
-	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config}
+	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config, admission: newAdmission()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.activities = make([]frontend.Activity, len(c.addresses))
 	for _, address := range c.addresses {

@@ -63,13 +63,31 @@ func (c *Client) leaveEndpoint(index int64) {
 	c.preferredIndex.CompareAndSwap(index, (index+1)%int64(len(c.links)))
 }
 
-// call runs method on the preferred endpoint and moves to the next one after a failure of the node
-// or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
-func call[Response any, ResponsePointer interface {
-	*Response
+type messagePointer[Message any] interface {
+	*Message
 	convert.Message
-}](ctx context.Context, c *Client, method frontend.Method, request convert.Message) (*Response, error) {
+}
+
+// call runs method once it is admitted. It takes txn.RefusalDelay to report an overload.
+func call[Response any, ResponsePointer messagePointer[Response]](
+	ctx context.Context, c *Client, method frontend.Method, request convert.Message,
+) (response *Response, err error) {
 	startTime := time.Now()
+	err = c.admission.runAdmitted(ctx, request, func() error {
+		response, err = callEndpoints[Response, ResponsePointer](ctx, c, method, request, startTime)
+		return err
+	})
+	if errors.Is(err, txn.ErrOverloaded) && method != frontend.MethodGetOutcome {
+		wakeup.Wait(ctx, nil, txn.RefusalDelay-time.Since(startTime))
+	}
+	return response, err
+}
+
+// callEndpoints runs method on the preferred endpoint and moves to the next one after a failure of the node
+// or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
+func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
+	ctx context.Context, c *Client, method frontend.Method, request convert.Message, startTime time.Time,
+) (*Response, error) {
 	attemptTimeout := firstAttemptTimeout
 	if len(c.links) == 1 {
 		attemptTimeout = callTimeout
@@ -99,9 +117,6 @@ func call[Response any, ResponsePointer interface {
 			failure.Code != txn.CodeAlreadyExists {
 			// The refusal says nothing about the earlier attempt.
 			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
-		}
-		if errors.Is(failure, txn.ErrOverloaded) && method != frontend.MethodGetOutcome {
-			wakeup.Wait(ctx, nil, txn.RefusalDelay-elapsed)
 		}
 		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded &&
 			failure.Code != txn.CodeCanceled {
