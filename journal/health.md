@@ -45,6 +45,24 @@ Nothing is subtracted there, because the leader's queue delays a holder elsewher
 The old field of the report is left empty, because a store of the previous release would compare its mean with the
 others' minimum and shed all its nodes. Such a store therefore hands over to no upgraded one.
 
+### Reordering is not loss
+
+On a machine of its own, a flood of 4 MiB commits on loopback (`scripts/bench-flow-control.sh ./seqkv flood-4m`) changed
+the epoch in 18 of 19 runs. Each leader that was logged had a delay of 10 to 20 ms against 0.2 ms. The kernel had queued
+440 to 1,170 segments out of order per run, and 92 to 98% of its retransmissions were reported as duplicates, so nothing was
+lost: segments of a fast transfer overtake each other, presumably between cores. The receiver counted each segment
+after a gap as lost. The one run with the most withheld CPU, and a run on a busy machine, did not show it.
+
+| Option | Assessment |
+|---|---|
+| Only the sender's count | Not built. A machine that loses only incoming packets would not see its own fault. |
+| Peers report their retransmissions | Not built. It is exact, but needs a new field from every store and node. |
+| **A receiver leaves out the intervals in which a connection's segments average over 1 KiB** | Kept. Acknowledgements and pings still show incoming loss. It also ends the overcount of a real loss by the window. |
+
+In turn with its parent, it caused no handover for delay in 6 runs, against 2 of 3. With 2% loss, the leadership and the lease
+still moved after 2.6 to 2.8 s, in two trials each at 2,000 tx/s. One of the 6 runs moved the leadership by the rule for a
+stalled or trailing disk, while the host withheld 8% of the CPU; that rule is unchanged.
+
 ## The handover
 
 `health.Handover` serves both roles. A holder hands over after 2 s at more than twice a candidate's delay plus 10 ms, and

@@ -108,4 +108,4 @@ Same command and machine.
 | Commits, `--stores 6` | p50 175 ms, p99 846 ms, no failure, 14 MB/s, no epoch change | Entries reach other stores' shards in queue order, whole and only after their commit. Timeouts that measure silence took the refusals from 80% to 36%, the wait for storage to 24%, and later changes, among them the node's target, to none. The fix is to stream the fragments as they commit. |
 | Commits, `--flood-bytes 3500 --flood-clients 1000` | p50 108 ms, 6% refused, 5 epoch changes, before the node's target followed the rate | Nothing tells these from `trade`. By pings and by bytes in flight, a full link looks like a slow one. Only a pause of all entries would tell them apart, and that costs about as much as the handover. |
 | Commits, `--backend postgres --rate 500 --flood-clients 48`, no link limit | p50 160 to 200 ms in the first 2 s; then 68% refused, because the flood had filled the gateway's memory | The last quarter of that memory is now for small entries: p50 33 ms, p99 328 ms, no failure, 36 MB/s. The gateway's queue and its flushes are still in order. |
-| Commits on loopback, on a machine of its own | One epoch change in one of three runs, at 324 MB/s | Unknown: its logs were not kept. The host withheld up to 13% of the CPU in other runs of those minutes. Six runs of 6 s on a busy machine had none. |
+| Commits on loopback, on a machine of its own | One epoch change in one of three runs, at 324 MB/s | Its logs were not kept. A later version had one in most runs, because [reordering counted as loss](health.md#reordering-is-not-loss). |

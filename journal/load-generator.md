@@ -106,3 +106,12 @@ A renamed function would lower the figure silently, so a test looks for each nam
 A memory cgroup or a full tmpfs is exact, but needs root and affects other programs. `--page-cache-mib` evicts table
 files with `posix_fadvise` instead. It keeps the newest files, not the blocks used most recently, so it is harsher on
 the index blocks of old tables than a page cache of that size. The options were not compared by measurement.
+
+## Faults for the flow control targets
+
+| Need | Choice | Rejected |
+|---|---|---|
+| A round trip of 100 ms | Each host's packets pass a TUN device and a queue in the benchmark's process, so TCP sees the delay too. | netem, which the VM's kernel lacks. A TCP proxy acknowledges at once, so windows and the kernel's counters would be those of loopback. |
+| A program that takes a quarter of the CPU | Three spinning processes per eight cores, and their measured share in the report | One per four cores got 18% beside 60,000 tx/s. A higher priority needs privileges, and would stop the nodes that are pinned to its cores. |
+| Transactions that do not need a slow store | All of them, on three stores: each store has every row, and any two are a quorum. | Tagging them by their shards' copies. The store of a transaction's node and the leader of its queue partition are not visible to the workload. |
+| Latency of admitted transactions with immediate retries | From the last submission | From the intended start, it measures the caller's retry timeout. |
