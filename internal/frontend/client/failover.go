@@ -78,7 +78,10 @@ func call[Response any, ResponsePointer messagePointer[Response]](
 		return err
 	})
 	if errors.Is(err, txn.ErrOverloaded) && method != frontend.MethodGetOutcome {
-		wakeup.Wait(ctx, nil, txn.RefusalDelay-time.Since(startTime))
+		// A refusal by the client's own window has already taken that long, and needs no timer.
+		if delay := txn.RefusalDelay - time.Since(startTime); delay > 0 {
+			wakeup.Wait(ctx, nil, delay)
+		}
 	}
 	return response, err
 }
