@@ -63,6 +63,10 @@ The reason for the cache had been that the shard is being served. But the lost r
 One importer covers the span from the first lost key to the last, because closing one that wrote tables takes 5 s. Until the
 repair ends, misses within that span are not cached.
 
+The seed then passed its 8 minutes, with 3 truncations and 5 corruptions, at load averages of 100 to 250. An earlier run at 200 had
+failed before any damage, in the full copy after a lost disk. The damaged file is chosen at random, so the passing run may not have had a wide
+loss; `TestWideLossIsImportedAsTables` has one. The time of a repair of 400 MB was not measured.
+
 ## A lost range on a loaded machine
 
 `TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads` got "no intact copy of a shard answered" at a load average of 125. The first guess, a store that had not yet seen the restarted one, led to a wait that did not help. Even CPU starvation did not reproduce it in 39 runs, but random pauses of the process for up to 600 ms did, in 5 of 275. Each time a peer's last report was older than 500 ms, so its copy was not asked. The answer is right, because that copy may be intact. The error now names such stores, and the test repeats a read only for that cause or an unreachable quorum: 218 of 218 runs pass under the same pauses.
