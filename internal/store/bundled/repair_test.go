@@ -225,6 +225,11 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
 	w := c.startWorkload()
 	w.writeMarkedRows()
+	// The short log may be truncated past a copy that is behind, which is then rebuilt instead of repaired.
+	for _, process := range c.processes {
+		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
+		require.NoError(t, process.Checkpoint(c.newContext()))
+	}
 	for _, process := range c.processes {
 		c.stop(process)
 	}
