@@ -145,8 +145,19 @@ Refusing before 2 s would need less memory, but callers that retry at once would
 **Open: the p99 of admitted transactions is 0.4 to 2 s** where the nodes' CPU is the limit. An arrival waits up to 0.4 s in
 Go's run queue before it reaches admission, and each conflict adds 120 ms.
 
-The errors of an overload that are not refusals were `no answer within 4.9s` in the one report that remained, which had
-376. The report of the run with 6,561 is lost.
+With 100 nodes on 4 cores, and 14,000 and then 63,000 tx/s for 10 s, one run each:
+
+| | Commits per second | Read and commit, ms | Given up | Errors | Normal again after |
+|---|---|---|---|---|---|
+| The yielding goroutine, and a wait in the first read | 10,000 to 26,000 | 416 | 2,180 | 103 | 3 s |
+| All of the above | 28,000 to 40,000 | 136 | 271 | 0 | 2 s |
+
+Those errors were `no answer within 4.9s`, from admitted calls in nodes that lacked CPU. The report of an earlier run with
+6,561 errors is lost; another report of that time has 376 with the same text.
+
+**Open:** 400 nodes with 260,000 tx/s offered committed 24,000 to 106,000 per second, with 32% conflicts, 197,000 transactions
+given up and a recovery of 6 s. That one run still had the lowest mean of the wakeups as its signal. Retries pass the
+window, and a small window tolerates a long wait for the CPU; a lower `cpuShareBytes` is the next thing to try.
 
 ## Clients of an overloaded node
 
