@@ -38,7 +38,9 @@ func TestFaultsInMixedCluster(t *testing.T) {
 }
 
 // laterFallback tells a lost verdict, which waits for the timer however long that is, from a machine that stalls.
-var laterFallback = sourcePatch{"internal/node/commits.go", "fallbackDelay := ", "fallbackDelay := 2*time.Second + "}
+var laterFallback = sourcePatch{
+	"internal/node/commits.go", "fallbackDelay := ", "fallbackDelay, _ := 3*time.Second, ",
+}
 
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {

@@ -66,9 +66,12 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 	return g.engine.startCompaction(span, func(pebble.CompactionInfo) bool { return true })
 }
 
-// getUnusedKey returns a Pebble key just above span.start that is too long for a row.
+// getUnusedKey returns a Pebble key at or just above span.start that is too long for a row. It can become the bound of
+// a table, so it is no longer than the bounds that the row cache accepts.
 func getUnusedKey(span keySpan) []byte {
-	return slices.Concat(span.start, make([]byte, txn.MaxKeyBytes+1))
+	key := make([]byte, 1+txn.MaxKeyBytes+1)
+	copy(key, span.start)
+	return key
 }
 
 // findSpan returns the span of the first table of rows that is worth a compaction, if there is one. The
