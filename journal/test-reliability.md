@@ -71,5 +71,6 @@ that cache before. One build now precedes them.
 the whole machine for 2 s: handshakes on loopback timed out, and three partitions lost their quorum. No verdict was lost. So the
 test was a timed one, and also a weak one, because the next restart often made a node look up a lost verdict before the timer did.
 
-It now builds both releases with a timer that is 2 s later, and waits for the calls in progress before each restart. A relay
+It now builds both releases with a timer of 3 s, so it no longer fails on a verdict that is merely 1 to 3 s late. It waits for
+the commits in progress before each restart. A relay
 that drops one frame of verdicts in 300 fails it. It passed 11 runs at load averages of 150 to 250.

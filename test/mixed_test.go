@@ -75,7 +75,7 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 				require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
 				// Otherwise the next restart could make a node look up a lost verdict before the timer does.
 				for _, client := range c.Clients {
-					client.WaitForCalls()
+					client.WaitForOutcomeCalls()
 				}
 				for _, node := range c.Nodes {
 					require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)

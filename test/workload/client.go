@@ -33,8 +33,8 @@ type Client struct {
 	DB       *seqkv.DB
 	execute  Executor
 	recorder *Recorder
-	// calls is read-locked by each call in progress.
-	calls sync.RWMutex
+	// outcomeCalls is read-locked by each commit and outcome query in progress.
+	outcomeCalls sync.RWMutex
 }
 
 // NewClient returns a Client that calls db, which is the node name, and records in recorder.
@@ -61,8 +61,6 @@ func (c *Client) finishOperation(operation *history.Operation, err error) {
 func (c *Client) recordCall(
 	ctx context.Context, operation history.Operation, call func(context.Context, *seqkv.DB, *history.Operation) error,
 ) history.Operation {
-	c.calls.RLock()
-	defer c.calls.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	operation.Start = c.recorder.Now()
@@ -70,10 +68,10 @@ func (c *Client) recordCall(
 	return operation
 }
 
-// WaitForCalls returns when the calls that are in progress have ended.
-func (c *Client) WaitForCalls() {
-	c.calls.Lock()
-	defer c.calls.Unlock()
+// WaitForOutcomeCalls returns when the commits and outcome queries that are in progress have ended.
+func (c *Client) WaitForOutcomeCalls() {
+	c.outcomeCalls.Lock()
+	defer c.outcomeCalls.Unlock()
 }
 
 // Read reads keys at atVersion, or makes a fresh read if that is nil.
@@ -127,6 +125,8 @@ func (c *Client) recordOutcomeCall(
 	ctx context.Context, operation history.Operation,
 	call func(*seqkv.DB, context.Context, seqkv.ID) (*seqkv.Outcome, error),
 ) history.Operation {
+	c.outcomeCalls.RLock()
+	defer c.outcomeCalls.RUnlock()
 	return c.recordCall(ctx, operation, func(ctx context.Context, db *seqkv.DB, operation *history.Operation) error {
 		outcome, err := call(db, ctx, seqkv.ID(uuid.MustParse(operation.ID)))
 		operation.Outcome = decodeOutcome(outcome)
