@@ -21,13 +21,17 @@ func TestClusterCommands(t *testing.T) {
 	require.Regexp(t, `(?s)PARTITION.*\n1 .*SHARD FROM.*"m\\x1b"`, r.requireExit(0, "cluster", "status"))
 	require.Len(t, parseJSON(t, r.requireExit(0, "cluster", "status", "--json"))["reports"],
 		len(cluster.StoreAddresses))
+	r.requireExit(0, "cluster", "set-partitions", "1")
+	require.Regexp(t, `(?s)PARTITION.*\n1 [^\n]*\(closed\)\n`, r.requireExit(0, "cluster", "status"))
+	r.requireExit(0, "cluster", "set-partitions", "automatic")
+	require.Contains(t, r.requireExit(0, "cluster", "status", "--json"), "has_default_partition_count")
 	withoutStores := newRunner(t, "SEQKV_ENDPOINT="+cluster.Endpoint)
 	require.Contains(t, withoutStores.requireExit(0, "cluster", "status"), "SHARD FROM")
 	require.Contains(t, withoutStores.requireExit(2, "cluster", "recover"), "--stores is required")
 
 	for expected, arguments := range map[string][]string{
 		`no store named "absent"`:          {"cluster", "remove", "absent"},
-		"queue partition count is 1":       {"cluster", "set-partitions", "1"},
+		"queue partition count is 65":      {"cluster", "set-partitions", "65"},
 		"replica count is 4":               {"cluster", "set-replicas", "4"},
 		"3 store processes for its shards": {"cluster", "set-replicas", "5"},
 		`COUNT is "x"`:                     {"cluster", "set-replicas", "x"},
