@@ -33,7 +33,7 @@ func RegisterHealth(mux *http.ServeMux, checkReady func() error) {
 }
 
 // NewHandler returns the handler of the admin listener. If policy has tokens, /metrics needs a
-// read-only token and /debug/pprof/ an admin token.
+// monitor token and /debug/pprof/ an admin token.
 func NewHandler(policy security.Policy, checkReady func() error, enablePprof bool) http.Handler {
 	mux := http.NewServeMux()
 	RegisterHealth(mux, checkReady)
@@ -49,7 +49,7 @@ func NewHandler(policy security.Policy, checkReady func() error, enablePprof boo
 	processMetrics := prometheus.NewRegistry()
 	processMetrics.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handle("GET /metrics", security.RoleReadOnly, promhttp.HandlerFor(
+	handle("GET /metrics", security.RoleMonitor, promhttp.HandlerFor(
 		prometheus.Gatherers{metrics.Registry, processMetrics},
 		promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}).ServeHTTP)
 	if enablePprof {

@@ -16,8 +16,9 @@ import (
 func TestEndpointsNeedTheirRole(t *testing.T) {
 	readToken, readLine := security.GenerateToken(security.RoleReadOnly)
 	adminToken, adminLine := security.GenerateToken(security.RoleAdmin)
+	monitorToken, monitorLine := security.GenerateToken(security.RoleMonitor)
 	path := filepath.Join(t.TempDir(), "tokens")
-	require.NoError(t, os.WriteFile(path, []byte(readLine+"\n"+adminLine), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(readLine+"\n"+adminLine+"\n"+monitorLine), 0o600))
 	tokens, err := security.LoadTokens(path)
 	require.NoError(t, err)
 	for _, test := range []struct {
@@ -30,6 +31,8 @@ func TestEndpointsNeedTheirRole(t *testing.T) {
 		{"/readyz", "", false, http.StatusServiceUnavailable, "catching up"},
 		{"/metrics", "", false, http.StatusUnauthorized, "token"},
 		{"/metrics", readToken, false, http.StatusOK, "go_goroutines"},
+		{"/metrics", monitorToken, false, http.StatusOK, "go_goroutines"},
+		{"/debug/pprof/", monitorToken, true, http.StatusForbidden, "requires admin"},
 		{"/debug/pprof/", adminToken, false, http.StatusNotFound, ""},
 		{"/debug/pprof/", readToken, true, http.StatusForbidden, "requires admin"},
 		{"/debug/pprof/", adminToken, true, http.StatusOK, "heap"},

@@ -106,17 +106,14 @@ func newTokenCommand(*application) *cobra.Command {
 		Use:   "token ROLE [--prefix PREFIX...]",
 		Short: "Create a bearer token for API clients",
 		Long: `Print a new token, and append its digest to the token file that nodes and stores read with --tokens.
-ROLE is read-only, read-write or admin. With --prefix, the token can use only the keys that start with
-one of the prefixes. To revoke a token, delete its line.`,
+ROLE is monitor, read-only, read-write or admin. A monitor token reads metrics and the status, but no
+keys or values. With --prefix, the token can use only the keys that start with one of the prefixes.
+To revoke a token, delete its line.`,
 		Example: `  seqkv token read-write --tokens tokens.txt --comment 'game servers' > game.token
   seqkv token read-write --tokens tokens.txt --comment shop --prefix shop/ order/ > shop.token`,
-		GroupID: groupOperate,
-		Args:    cobra.MinimumNArgs(1),
-		ValidArgs: []string{
-			security.RoleReadOnly.String(),
-			security.RoleReadWrite.String(),
-			security.RoleAdmin.String(),
-		},
+		GroupID:   groupOperate,
+		Args:      cobra.MinimumNArgs(1),
+		ValidArgs: security.RoleNames,
 	}
 	path := command.Flags().String("tokens", "", "token file to create or extend (required)")
 	comment := command.Flags().String("comment", "", "name of the token in the file and in logs")

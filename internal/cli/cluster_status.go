@@ -84,9 +84,9 @@ func formatCluster(description *clusterpb.Description) string {
 			fmt.Fprintf(table, "%d\t%s\t%s\n", index, formatBytes([]byte(leaders[uint32(index)])), stores)
 		}
 	}
-	fmt.Fprint(table, "\nSHARD FROM\tSTORES\n")
-	for _, shard := range topology.Shards {
-		fmt.Fprintf(table, "%q\t%s\n", shard.Extent.Start, formatPlacement(shard.Placement))
+	fmt.Fprint(table, "\nINDEX\tSHARD FROM\tSTORES\n")
+	for index, shard := range topology.Shards {
+		fmt.Fprintf(table, "%d\t%q\t%s\n", index, shard.Extent.Start, formatPlacement(shard.Placement))
 	}
 	if pending := bundled.ComputeProgress(description).Pending; len(pending) > 0 {
 		fmt.Fprintf(table, "\nPENDING\n%s\n", strings.Join(pending, "\n"))

@@ -54,13 +54,14 @@ var methods = [...]struct {
 	MethodScan:   {"Scan", security.RoleReadOnly},
 	MethodCommit: {"Commit", security.RoleReadWrite},
 	// GetOutcome can abort another client's transaction, so it counts as a write.
-	MethodGetOutcome:       {"GetOutcome", security.RoleReadWrite},
-	MethodLookupOutcome:    {"LookupOutcome", security.RoleReadOnly},
-	MethodNewTransactionID: {"NewTransactionID", security.RoleReadOnly},
-	MethodWatch:            {"Watch", security.RoleReadOnly},
-	MethodCreateSnapshot:   {"CreateSnapshot", security.RoleReadOnly},
-	MethodReleaseSnapshot:  {"ReleaseSnapshot", security.RoleReadOnly},
-	MethodGetStatus:        {"GetStatus", security.RoleReadOnly},
+	MethodGetOutcome:      {"GetOutcome", security.RoleReadWrite},
+	MethodLookupOutcome:   {"LookupOutcome", security.RoleReadOnly},
+	MethodWatch:           {"Watch", security.RoleReadOnly},
+	MethodCreateSnapshot:  {"CreateSnapshot", security.RoleReadOnly},
+	MethodReleaseSnapshot: {"ReleaseSnapshot", security.RoleReadOnly},
+	MethodGetStatus:       {"GetStatus", security.RoleMonitor},
+	// Dial calls NewTransactionID, which reveals only cluster time.
+	MethodNewTransactionID: {"NewTransactionID", security.RoleMonitor},
 }
 
 // String returns the name of m in seqkv.v1.KVService.

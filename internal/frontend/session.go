@@ -151,7 +151,7 @@ func (s *Session) getOutcome(
 	return outcome, nil
 }
 
-// GetStatus implements Database. It omits the hot keys outside the token's prefixes.
+// GetStatus implements Database. It omits the hot keys that the token may not use.
 func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error) {
 	return runCall(
 		s,

@@ -115,6 +115,20 @@ func TestResultsOmitKeysOutsidePrefixes(t *testing.T) {
 	require.Equal(t, allowedKey, status.HotKeys[0].Key)
 }
 
+func TestMonitorMayCallOnlyMethodsWithoutData(t *testing.T) {
+	session := newSession(t, &frontendtest.Database{HotKeys: [][]byte{allowedKey, {}}}, security.RoleMonitor)
+	var allowed []string
+	for method := range frontend.MethodWatch + 1 {
+		if _, err := session.Authorize(method); err == nil {
+			allowed = append(allowed, method.String())
+		}
+	}
+	require.ElementsMatch(t, []string{"GetStatus", "NewTransactionID"}, allowed)
+	status, err := session.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, status.HotKeys)
+}
+
 func TestRevocationAffectsOpenSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		token, line := security.GenerateToken(security.RoleReadOnly)

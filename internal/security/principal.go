@@ -45,7 +45,7 @@ func (p *Principal) GetRanges() []txn.Range { return p.ranges }
 // IsScoped reports whether p is limited to key prefixes.
 func (p *Principal) IsScoped() bool { return len(p.ranges[0].Start) > 0 }
 
-// findRange returns the range of p that contains key.
+// findRange returns the range of p that contains key. A monitor has none.
 func (p *Principal) findRange(key []byte) (txn.Range, bool) {
 	index, isStart := slices.BinarySearchFunc(p.ranges, key, func(keyRange txn.Range, key []byte) int {
 		return bytes.Compare(keyRange.Start, key)
@@ -53,7 +53,7 @@ func (p *Principal) findRange(key []byte) (txn.Range, bool) {
 	if !isStart {
 		index = max(index-1, 0)
 	}
-	return p.ranges[index], p.ranges[index].Contains(key)
+	return p.ranges[index], p.Role >= RoleReadOnly && p.ranges[index].Contains(key)
 }
 
 // AllowsKey reports whether p may use key.

@@ -24,21 +24,24 @@ type Role int
 
 // Roles.
 const (
-	RoleReadOnly Role = iota + 1
+	// RoleMonitor reads metrics and the status, and may use no key.
+	RoleMonitor Role = iota + 1
+	RoleReadOnly
 	RoleReadWrite
 	RoleAdmin
 )
 
-var roleNames = []string{"read-only", "read-write", "admin"}
+// RoleNames has the names of the roles in ascending order.
+var RoleNames = []string{"monitor", "read-only", "read-write", "admin"}
 
-func (r Role) String() string { return roleNames[r-1] }
+func (r Role) String() string { return RoleNames[r-1] }
 
 // ParseRole returns the Role called name. The error omits name, which may be a misplaced secret.
 func ParseRole(name string) (Role, error) {
-	if index := slices.Index(roleNames, name); index >= 0 {
+	if index := slices.Index(RoleNames, name); index >= 0 {
 		return Role(index + 1), nil
 	}
-	return 0, fmt.Errorf("role is not one of %s", strings.Join(roleNames, ", "))
+	return 0, fmt.Errorf("role is not one of %s", strings.Join(RoleNames, ", "))
 }
 
 const (
@@ -185,8 +188,8 @@ func parsePrefixes(fields []string) (prefixes []string, err error) {
 func ValidatePrefixes(role Role, prefixes []string) error {
 	for _, prefix := range prefixes {
 		switch {
-		case role == RoleAdmin:
-			return errors.New("a token of role admin cannot be limited to prefixes")
+		case role == RoleAdmin || role == RoleMonitor:
+			return fmt.Errorf("a token of role %s cannot be limited to prefixes", role)
 		case prefix == "":
 			return errors.New("prefix is empty, which would allow every key")
 		case len(prefix) > txn.MaxKeyBytes:

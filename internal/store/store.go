@@ -81,7 +81,8 @@ type Backend interface {
 	// ManageSnapshot creates or releases a long snapshot, or returns txn.ErrIncompatible.
 	ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error)
 
-	// GetStatus reports on all store processes. It answers even without a quorum.
+	// GetStatus reports on all store processes. It answers even without a quorum. Its texts contain no key,
+	// because every token may read them.
 	GetStatus(ctx context.Context) *pb.StoreStatus
 
 	// MeasureQueues returns the delays of all resources of a store but the sequencer. The server calls it once per

@@ -87,7 +87,7 @@ func (a Availability) checkStops(isCandidate func(name string) bool) error {
 				name, index, obstacles)
 		}
 	}
-	for _, shard := range a.Topology.Shards {
+	for index, shard := range a.Topology.Shards {
 		name, obstacles := a.findNeededHolder(shard.Placement, 1, isCandidate, func(name string) bool {
 			report := a.Reports[name]
 			return topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying &&
@@ -95,8 +95,8 @@ func (a Availability) checkStops(isCandidate func(name string) bool) error {
 				len(report.Loss.GetRows())+len(report.Loss.GetOutcomes()) == 0
 		})
 		if name != "" {
-			return txn.ErrUnavailable.Withf("stopping store %q would leave shard %.64q without a current copy: %s",
-				name, shard.Extent.Start, obstacles)
+			return txn.ErrUnavailable.Withf("stopping store %q would leave shard %d without a current copy: %s",
+				name, index, obstacles)
 		}
 	}
 	return nil

@@ -47,7 +47,8 @@ func (t *Tracker) AddHealthToReport(
 	}
 }
 
-// describeProblem returns the reason why this process cannot serve, or "".
+// describeProblem returns the reason why this process cannot serve, or "". It must not contain a key, because
+// /readyz needs no token.
 func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.Topology, logProblem string) string {
 	process := topology.FindProcess(layout, t.name)
 	switch {
@@ -69,22 +70,17 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 	case report.Lag == LagReplaying:
 		return fmt.Sprintf("storage is replaying batch %d of %d", report.AppliedSequence, t.GetState().Sequence)
 	}
-	for _, shard := range layout.Shards {
+	for index, shard := range layout.Shards {
 		// A process that takes over a shard from another serves its nodes as before.
 		if topology.IsMember(shard.Placement, t.name) && len(shard.Placement.Leaving) == 0 &&
 			topology.FindExtent(report.Extents, shard.Extent) == nil {
-			return fmt.Sprintf(
-				"storage is copying shard %.64q (%d MiB so far)",
-				shard.Extent.Start,
-				report.Import.GetCopiedBytes()>>20,
-			)
+			return fmt.Sprintf("storage is copying shard %d (%d MiB so far)", index, report.Import.GetCopiedBytes()>>20)
 		}
 	}
 	switch {
 	case len(report.Loss.GetRows()) > 0:
-		return fmt.Sprintf(
-			"storage lost %d key ranges to disk damage, the first from %.64q, and imports them from its peers",
-			len(report.Loss.Rows), report.Loss.Rows[0].Start)
+		return fmt.Sprintf("storage lost %d key ranges to disk damage, and imports them from its peers",
+			len(report.Loss.Rows))
 	case report.Loss != nil:
 		return "storage lost outcomes to disk damage, and imports them from its peers"
 	case report.Lag > timing.WarningDelay.Microseconds():

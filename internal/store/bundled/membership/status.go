@@ -35,11 +35,11 @@ func (v *View) GetWarnings() (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("partition %d has no reachable leader", leader.Partition))
 		}
 	}
-	for _, shard := range v.Topology.Shards {
+	for index, shard := range v.Topology.Shards {
 		count := len(v.FindCopies(topology.GetHolders(shard.Placement), shard.Extent))
 		if count < int(v.Topology.ReplicaCount) {
 			warnings = append(warnings,
-				fmt.Sprintf("shard %.64q has %d of %d copies", shard.Extent.Start, count, v.Topology.ReplicaCount))
+				fmt.Sprintf("shard %d has %d of %d copies", index, count, v.Topology.ReplicaCount))
 		}
 	}
 	return append(warnings, topology.GetZoneWarnings(v.Topology, v.Reports)...)
