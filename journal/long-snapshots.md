@@ -45,3 +45,17 @@ Go kills a process that writes to a closed standard output, so `export | head` s
 SIGPIPE fixes that case only. A command that was blocked on a full pipe also ignored SIGINT and SIGTERM, and one that
 was interrupted during `CreateSnapshot` never learned the ID to release. A backup needs none of this, because its pins
 belong to its streams.
+
+## In the client libraries
+
+A transaction was the only way to read from Python, C++ and C#, so an audit expired after 2 to 3 million keys. The
+question was who releases the snapshot of a process that is killed.
+
+| Option | Consequence |
+|---|---|
+| The node releases it when the creating connection closes | Released at once. But the libraries close a connection after a timeout and fail over, and the first node cannot know that the second one is serving the reads. One reset would end an audit of an hour. |
+| The idle timeout of 5 minutes, as in Go and gRPC (chosen) | The commands stay stateless. A job that crashes 16 times in 5 minutes blocks other snapshots until the first expires. |
+
+Renewals would keep a leaked handle alive for 24 hours, so no renewal refers to its handle, and garbage collection or
+the last destructor releases it. `CONTINUE` is in the node so that no library computes the end of a prefix. Creation
+is not idempotent, so it is resent after 3 s instead of 500 ms. Reads are retried for 30 s, also after `OVERLOADED`.

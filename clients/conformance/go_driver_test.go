@@ -28,6 +28,9 @@ func startGoDriver(t *testing.T, config clientConfig) planRunner {
 		if p.Watch != nil {
 			return runGoWatch(t.Context(), db, p.Watch)
 		}
+		if p.ReadsSnapshot {
+			return runGoSnapshot(t.Context(), db, p.Steps[0], p.Steps[1])
+		}
 		options := []seqkv.TransactionOption{seqkv.WithMaxAttempts(p.MaxAttempts)}
 		if p.IdempotencyKey != nil {
 			options = append(options, seqkv.WithIdempotencyKey([]byte(*p.IdempotencyKey)))
@@ -71,14 +74,17 @@ func newGoResult(outcome *seqkv.Outcome, err error) result {
 	return finished
 }
 
+func (s step) encodeKeys() (keys [][]byte) {
+	for _, key := range s.Keys {
+		keys = append(keys, []byte(key))
+	}
+	return keys
+}
+
 func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) error {
 	switch key := []byte(s.Key); s.Kind {
 	case stepGet:
-		var keys [][]byte
-		for _, key := range s.Keys {
-			keys = append(keys, []byte(key))
-		}
-		items, err := tx.GetMany(ctx, keys)
+		items, err := tx.GetMany(ctx, s.encodeKeys())
 		if err != nil {
 			return err
 		}

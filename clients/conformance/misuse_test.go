@@ -71,8 +71,8 @@ func TestLateReplyDoesNotAnswerAnotherRequest(t *testing.T) {
 	})
 }
 
-// TestMisuse runs the tests that only one language can express: a fork, an interrupted call, and a
-// transaction function that returns before it has finished. Those of Go are in package seqkv.
+// TestMisuse runs the tests that only one language can express: a fork, an interrupted call, an abandoned snapshot,
+// and a transaction function that returns before it has finished. Those of Go are in package seqkv.
 func TestMisuse(t *testing.T) {
 	t.Parallel()
 	forEachLibrary(t, func(t *testing.T, tested library) {
@@ -85,10 +85,12 @@ func TestMisuse(t *testing.T) {
 		if tested.name == "python" {
 			command.Args = []string{tested.command[0], "-B", "../python/tests/test_misuse.py"}
 		}
-		address := serve(t, tested, security.Policy{}, seqkvtest.StartCluster(t).DB)
+		database := &snapshotCounter{DB: seqkvtest.StartCluster(t).DB}
+		address := serve(t, tested, security.Policy{}, database)
 		command.Env = append(append(os.Environ(), tested.environment...), "SEQKV_RESP_ENDPOINT="+address)
 		command.WaitDelay = time.Second
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
+		database.requireAllReleased(t)
 	})
 }

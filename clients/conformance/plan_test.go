@@ -32,6 +32,9 @@ type plan struct {
 	Steps          []step
 	// Watch, if set, replaces the transaction.
 	Watch *watchPlan
+	// ReadsSnapshot replaces the transaction with a long snapshot. Steps are then one get and one scan of all pages,
+	// and the result has one attempt, in which each has one read.
+	ReadsSnapshot bool
 }
 
 // Kinds of a step, besides those of history.Mutation and history.Condition.

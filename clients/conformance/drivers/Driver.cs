@@ -19,7 +19,27 @@ using var input = new StreamReader(Console.OpenStandardInput(), Encoding.UTF8);
 while (input.ReadLine() is string line)
 {
     Plan plan = JsonSerializer.Deserialize<Plan>(line)!;
-    _ = Task.Run(() => plan.Watch == null ? RunPlanAsync(plan) : RunWatchAsync(plan.Tag, plan.Watch));
+    _ = Task.Run(() => plan.Watch != null ? RunWatchAsync(plan.Tag, plan.Watch)
+        : plan.ReadsSnapshot ? RunSnapshotAsync(plan.Tag, plan.Steps[0], plan.Steps[1]) : RunPlanAsync(plan));
+}
+
+async Task RunSnapshotAsync(int tag, Step get, Step scan)
+{
+    var result = new Dictionary<string, object?> { ["Tag"] = tag };
+    try
+    {
+        await using Snapshot snapshot = await client.OpenSnapshotAsync();
+        Item[] items = await snapshot.GetManyAsync(Array.ConvertAll(get.Keys, key => (Bytes)key));
+        var rows = new List<Item>();
+        await foreach (Item row in snapshot.ScanAllAsync(DecodeScan(scan))) rows.Add(row);
+        var reads = new[] { items, [.. rows] }.Select(read => new { snapshot.Version, Items = EncodeItems(read) });
+        result["Attempts"] = new[] { new { Reads = reads } };
+    }
+    catch (SeqkvException error)
+    {
+        (result["Reason"], result["Message"]) = (error.Reason, error.Message);
+    }
+    Console.WriteLine(JsonSerializer.Serialize(result));
 }
 
 async Task RunWatchAsync(int tag, WatchPlan watch)
@@ -92,8 +112,7 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
             reads.Add(new { Version = transaction.ReadVersion, Items = EncodeItems(items) });
             break;
         case "scan":
-            Page page = await transaction.ScanAsync(
-                new() { Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse });
+            Page page = await transaction.ScanAsync(DecodeScan(step));
             reads.Add(new
             {
                 Version = transaction.ReadVersion,
@@ -114,6 +133,9 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
         default: throw new InvalidOperationException("the plan fails");
     }
 }
+
+static ScanOptions DecodeScan(Step step) =>
+    new() { Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse };
 
 static TimeSpan? DecodeTtl(long? milliseconds) => milliseconds * TimeSpan.FromMilliseconds(1);
 
@@ -152,4 +174,5 @@ record Step(string Kind, string Key, string Value, string End, string[] Keys, in
 
 record WatchPlan(string Prefix, long? AfterVersion, int Count);
 
-record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps, WatchPlan? Watch);
+record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps, WatchPlan? Watch,
+    bool ReadsSnapshot);

@@ -10,7 +10,7 @@ static class Misuse
         Func<Task>[] tests =
         [
             TestAsyncVoidAsync, TestReadThatIsNotAwaitedAsync, TestNestedTaskAsync, TestLateUseAsync,
-            TestCanceledReadAsync, TestCallersContextAsync,
+            TestCanceledReadAsync, TestCallersContextAsync, TestAbandonedSnapshotAsync,
         ];
         foreach (Func<Task> test in tests)
         {
@@ -171,5 +171,19 @@ static class Misuse
         });
         TaskScheduler scheduler = new ConcurrentExclusiveSchedulerPair().ExclusiveScheduler;
         await new TaskFactory(scheduler).StartNew(() => RunAsync(() => TaskScheduler.Current == scheduler)).Unwrap();
+    }
+
+    private static async Task TestAbandonedSnapshotAsync()
+    {
+        // The node checks the release, and the weak reference outlasts the finalizer.
+        var reference = await Task.Run(async () => new WeakReference(await client.OpenSnapshotAsync(), true));
+        while (reference.IsAlive)
+        {
+            await GetTextAsync("sword");
+            GC.Collect();
+            GC.WaitForPendingFinalizers();
+        }
+        // This command follows the release on the connection.
+        await GetTextAsync("sword");
     }
 }

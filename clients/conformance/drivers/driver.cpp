@@ -15,8 +15,8 @@ struct Run {
 
 json EncodeRange(const seqkv::Range& range) { return {{"Start", range.start}, {"End", range.end}}; }
 
-json EncodeSnapshot(const seqkv::Transaction& transaction, const std::vector<seqkv::Item>& items) {
-  json snapshot = {{"Version", transaction.GetReadVersion().value()}};
+json EncodeSnapshot(std::optional<std::int64_t> read_version, const std::vector<seqkv::Item>& items) {
+  json snapshot = {{"Version", read_version.value()}};
   for (const auto& [key, value, version, expire_time] : items) {
     snapshot["Items"].push_back({{"Key", key},
                                  {"Value", value.value_or("")},
@@ -64,10 +64,11 @@ void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transac
       RunSteps(run, transaction, index + 1);
     };
     if (kind == "get") {
-      return transaction.Get(step["Keys"], [=](const auto& items) { add_read(EncodeSnapshot(transaction, items)); });
+      return transaction.Get(step["Keys"],
+                             [=](const auto& items) { add_read(EncodeSnapshot(transaction.GetReadVersion(), items)); });
     } else if (kind == "scan") {
       return transaction.Scan({"", {key, end}, step["Limit"], step["Reverse"]}, [=](const seqkv::Page& page) {
-        json snapshot = EncodeSnapshot(transaction, page.items);
+        json snapshot = EncodeSnapshot(transaction.GetReadVersion(), page.items);
         snapshot["More"] = page.continue_key.has_value();
         snapshot["ContinueKey"] = page.continue_key.value_or("");
         snapshot["Covered"] = EncodeRange(page.covered);
@@ -112,6 +113,36 @@ json EncodeEvent(const seqkv::Event& event) {
   return encoded;
 }
 
+seqkv::Client::ErrorCallback NewErrorPrinter(const std::shared_ptr<Run>& run) {
+  return [run](const seqkv::Error& error) {
+    run->result.update({{"Reason", error.reason}, {"Message", error.message}});
+    std::cout << run->result << std::endl;
+  };
+}
+
+void ScanSnapshot(const std::shared_ptr<Run>& run, const seqkv::Snapshot& snapshot) {
+  const json& scan = run->plan["Steps"][1];
+  auto on_page = [run, version = snapshot.GetVersion(), rows = std::vector<seqkv::Item>()](seqkv::Page page) mutable {
+    rows.insert(rows.end(), page.items.begin(), page.items.end());
+    if (page.continue_key) return true;
+    run->result["Attempts"][0]["Reads"].push_back(EncodeSnapshot(version, rows));
+    std::cout << run->result << std::endl;
+    return true;
+  };
+  snapshot.ScanAll({"", {scan["Key"], scan["End"]}, scan["Limit"], scan["Reverse"]}, on_page, NewErrorPrinter(run));
+}
+
+void StartSnapshot(seqkv::Client& client, const std::shared_ptr<Run>& run) {
+  auto on_snapshot = [run](const seqkv::Snapshot& snapshot) {
+    auto on_items = [run, snapshot](const std::vector<seqkv::Item>& items) {
+      run->result["Attempts"][0]["Reads"].push_back(EncodeSnapshot(snapshot.GetVersion(), items));
+      ScanSnapshot(run, snapshot);
+    };
+    snapshot.Get(run->plan["Steps"][0]["Keys"], on_items, NewErrorPrinter(run));
+  };
+  client.OpenSnapshot(on_snapshot, NewErrorPrinter(run));
+}
+
 void StartWatch(seqkv::Client& client, const json& plan) {
   auto run = std::make_shared<Run>(Run{plan["Watch"], {{"Tag", plan["Tag"]}}});
   auto on_event = [run](const seqkv::Event& event) {
@@ -120,16 +151,14 @@ void StartWatch(seqkv::Client& client, const json& plan) {
     if (is_done) std::cout << run->result << std::endl;
     return !is_done;
   };
-  auto on_error = [run](const seqkv::Error& error) {
-    run->result.update({{"Reason", error.reason}, {"Message", error.message}});
-    std::cout << run->result << std::endl;
-  };
-  client.Watch({run->plan["Prefix"], {}, GetOptional<std::int64_t>(run->plan["AfterVersion"])}, on_event, on_error);
+  client.Watch({run->plan["Prefix"], {}, GetOptional<std::int64_t>(run->plan["AfterVersion"])}, on_event,
+               NewErrorPrinter(run));
 }
 
 void StartPlan(seqkv::Client& client, const json& plan) {
   if (!plan["Watch"].is_null()) return StartWatch(client, plan);
   auto run = std::make_shared<Run>(Run{plan, {{"Tag", plan["Tag"]}}});
+  if (plan["ReadsSnapshot"]) return StartSnapshot(client, run);
   auto run_attempt = [run](const seqkv::Transaction& transaction) {
     run->result["Attempts"].push_back(json::object());
     RunSteps(run, transaction, 0);

@@ -123,6 +123,21 @@ def run_watch(client: seqkv.Client, plan: dict[str, Any]) -> None:
         print(json.dumps(result), flush=True)
 
 
+def run_snapshot(client: seqkv.Client, plan: dict[str, Any]) -> None:
+    (get, scan), result = plan["Steps"], {"Tag": plan["Tag"]}
+    try:
+        with client.open_snapshot() as snapshot:
+            rows = snapshot.scan_all(
+                start=scan["Key"], end=scan["End"], page_size=scan["Limit"], reverse=scan["Reverse"]
+            )
+            reads = (snapshot.get_many(get["Keys"]), list(rows))
+            result["Attempts"] = [{"Reads": [{"Version": snapshot.version, "Items": encode_items(r)} for r in reads]}]
+    except seqkv.Error as error:
+        result.update(Reason=error.reason, Message=str(error))
+    with output_lock:
+        print(json.dumps(result), flush=True)
+
+
 def run_plan(client: seqkv.Client, plan: dict[str, Any]) -> None:
     result: dict[str, Any] = {"Tag": plan["Tag"], "Attempts": []}
 
@@ -159,7 +174,8 @@ def main() -> None:
     with seqkv.Client(endpoints, token=token, tls=tls) as client:
         for line in sys.stdin:
             plan = json.loads(line)
-            threading.Thread(target=run_watch if plan["Watch"] else run_plan, args=(client, plan)).start()
+            run = run_watch if plan["Watch"] else run_snapshot if plan["ReadsSnapshot"] else run_plan
+            threading.Thread(target=run, args=(client, plan)).start()
 
 
 if __name__ == "__main__":

@@ -41,6 +41,15 @@ void TestUnfinishedFunctions(seqkv::Client& client) {
   RequireFirstCommit(client, "read");
 }
 
+// The node checks the release.
+void TestSnapshotThatOutlivesItsClient(const seqkv::ClientOptions& options) {
+  std::promise<seqkv::Snapshot> promise;
+  seqkv::Client client(options);
+  client.OpenSnapshot([&](seqkv::Snapshot snapshot) { promise.set_value(std::move(snapshot)); },
+                      [](const seqkv::Error& error) { Require(false, "a snapshot instead of " + error.message); });
+  promise.get_future().wait();
+}
+
 void TestFork(std::optional<seqkv::Client>& client, const seqkv::ClientOptions& options) {
   pid_t child_pid = fork();
   if (child_pid == 0) {
@@ -66,6 +75,7 @@ int RunMisuseTests() {
   options.endpoints = {std::getenv("SEQKV_RESP_ENDPOINT")};
   std::optional<seqkv::Client> client(options);
   TestUnfinishedFunctions(*client);
+  TestSnapshotThatOutlivesItsClient(options);
   TestFork(client, options);
   return 0;
 }

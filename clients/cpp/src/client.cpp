@@ -1,5 +1,6 @@
 #include <new>
 
+#include "snapshot.h"
 #include "transaction.h"
 
 namespace seqkv {
@@ -59,10 +60,12 @@ void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_res
 
 }  // namespace
 
-Client::Client(const ClientOptions& options) : nodes_(std::make_shared<NodeSet>(options)) {}
+Client::Client(const ClientOptions& options)
+    : nodes_(std::make_shared<NodeSet>(options)), snapshots_(std::make_shared<internal::SnapshotSet>(nodes_)) {}
 
 Client::~Client() {
   if (!nodes_->CheckProcess()) {
+    snapshots_->ReleaseAll();
     nodes_->GetTransport().Stop();
     return;
   }

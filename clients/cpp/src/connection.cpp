@@ -10,6 +10,7 @@
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <cstdlib>
+#include <list>
 #include <thread>
 #include <unordered_map>
 
@@ -224,8 +225,12 @@ class AsioTransport final : public Transport {
   void Post(std::function<void()> task) override { asio::post(context_, std::move(task)); }
 
   void PostAfter(Clock::duration delay, std::function<void()> task) override {
-    auto timer = std::make_shared<asio::steady_timer>(context_, delay);
-    timer->async_wait([timer, task = std::move(task)](asio::error_code) { task(); });
+    if (is_stopped_) return Post(std::move(task));
+    auto timer = timers_.emplace(timers_.end(), context_, delay);
+    timer->async_wait([this, timer, task = std::move(task)](asio::error_code) {
+      timers_.erase(timer);
+      task();
+    });
   }
 
   void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout, Clock::time_point deadline,
@@ -245,6 +250,7 @@ class AsioTransport final : public Transport {
       for (const std::shared_ptr<Connection>& connection : connections_) {
         if (connection) connection->Close(closed_error_);
       }
+      for (asio::steady_timer& timer : timers_) timer.cancel();
       work_.reset();
     });
     thread_.join();
@@ -258,6 +264,7 @@ class AsioTransport final : public Transport {
   std::string token_;
   std::vector<Endpoint> endpoints_;
   std::vector<std::shared_ptr<Connection>> connections_;
+  std::list<asio::steady_timer> timers_;
   bool is_stopped_ = false;
   std::thread thread_;
 };

@@ -25,6 +25,7 @@ class Transport {
   virtual ~Transport() = default;
 
   virtual void Post(std::function<void()> task) = 0;
+  // Stop ends the delay early.
   virtual void PostAfter(Clock::duration delay, std::function<void()> task) = 0;
   // Sends command to one endpoint, connecting first if necessary. It fails at deadline, or once the endpoint has
   // answered no command for timeout. Leaving a node that is only slow would add resends to the load.

@@ -11,12 +11,12 @@ namespace seqkv::internal {
 namespace {
 
 constexpr Clock::duration kCallTimeout = std::chrono::seconds(5);
-constexpr Clock::duration kResolveTimeout = std::chrono::seconds(30);
+constexpr Clock::duration kOutageTimeout = std::chrono::seconds(30);
 // How long a silent node delays a call when there is another node. It doubles with every attempt.
 constexpr Clock::duration kFirstAttemptTimeout = std::chrono::milliseconds(500);
 // The longest pause after every node has failed.
 constexpr Clock::duration kMaxRoundDelay = std::chrono::milliseconds(50);
-constexpr Clock::duration kFirstPollTimeout = std::chrono::seconds(3);
+constexpr Clock::duration kSlowAttemptTimeout = std::chrono::seconds(3);
 // The time between two probes of the first node while commands go to another one.
 constexpr Clock::duration kProbeInterval = std::chrono::seconds(2);
 
@@ -30,14 +30,14 @@ std::int64_t GetProcessId() {
 
 }  // namespace
 
-bool IsRetryable(std::string_view reason, bool is_resolving) {
+bool IsRetryable(std::string_view reason, bool outlasts_outage) {
   return reason == "UNAVAILABLE" || reason == "DEADLINE_EXCEEDED" || reason == "CANCELED" ||
-         reason == "OUTCOME_UNKNOWN" || (is_resolving && (reason == "OVERLOADED" || reason == "DISK_FULL"));
+         reason == "OUTCOME_UNKNOWN" || (outlasts_outage && (reason == "OVERLOADED" || reason == "DISK_FULL"));
 }
 
 struct NodeSet::Request {
   Command command;
-  bool is_resolving = false;
+  bool outlasts_outage = false;
   ResponseCallback on_response;
   Clock::time_point deadline;
   Clock::duration attempt_timeout{};
@@ -66,11 +66,11 @@ void NodeSet::Call(Command command, ResponseCallback on_response) {
   Start(std::move(command), false, kFirstAttemptTimeout, std::move(on_response));
 }
 
-void NodeSet::Poll(Command command, ResponseCallback on_response) {
-  Start(std::move(command), false, kFirstPollTimeout, std::move(on_response));
+void NodeSet::CallSlowCommand(Command command, ResponseCallback on_response) {
+  Start(std::move(command), false, kSlowAttemptTimeout, std::move(on_response));
 }
 
-void NodeSet::Resolve(Command command, ResponseCallback on_response) {
+void NodeSet::CallThroughOutage(Command command, ResponseCallback on_response) {
   Start(std::move(command), true, kFirstAttemptTimeout, std::move(on_response));
 }
 
@@ -78,10 +78,11 @@ Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
   return Clock::duration(std::uniform_int_distribution<Clock::rep>(0, limit.count())(random_));
 }
 
-void NodeSet::Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response) {
+void NodeSet::Start(Command command, bool outlasts_outage, Clock::duration first_timeout,
+                    ResponseCallback on_response) {
   if (std::optional<Error> error = CheckProcess()) return on_response({{}, error, false});
-  auto request = std::make_shared<Request>(Request{std::move(command), is_resolving, std::move(on_response),
-                                                   Clock::now() + (is_resolving ? kResolveTimeout : kCallTimeout),
+  auto request = std::make_shared<Request>(Request{std::move(command), outlasts_outage, std::move(on_response),
+                                                   Clock::now() + (outlasts_outage ? kOutageTimeout : kCallTimeout),
                                                    node_count_ > 1 ? first_timeout : kCallTimeout});
   transport_->Post([this, request] {
     if (options_error_) return request->on_response({{}, options_error_, false});
@@ -107,7 +108,7 @@ void NodeSet::SendAttempt(const std::shared_ptr<Request>& request) {
 void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response response) {
   // A refusal speaks only for the request that it answers, not for an earlier one.
   response.may_have_run = request->may_have_run = request->may_have_run || response.may_have_run;
-  if (!response.error || !IsRetryable(response.error->reason, request->is_resolving)) {
+  if (!response.error || !IsRetryable(response.error->reason, request->outlasts_outage)) {
     return request->on_response(std::move(response));
   }
   // The deadline shortens the last attempt, whose timeout says less than an earlier error.

@@ -17,16 +17,16 @@ class NodeSet {
   Transport& GetTransport() { return *transport_; }
   // Repeats command for up to 5 s, which is safe because an ID has one outcome. Any thread may call it.
   void Call(Command command, ResponseCallback on_response);
-  // Is like Call for a command that resolves an unanswered commit, but lasts 30 s and also retries refusals.
-  void Resolve(Command command, ResponseCallback on_response);
-  // Is like Call for a command that a node answers only after up to 1.5 s.
-  void Poll(Command command, ResponseCallback on_response);
+  // Is like Call for a command whose failure is costly, but lasts 30 s and also retries refusals.
+  void CallThroughOutage(Command command, ResponseCallback on_response);
+  // Is like Call for a command that a healthy node can take 1.5 s to answer.
+  void CallSlowCommand(Command command, ResponseCallback on_response);
 
  private:
   struct Request;
 
   Clock::duration GetRandomDelay(Clock::duration limit);
-  void Start(Command command, bool is_resolving, Clock::duration first_timeout, ResponseCallback on_response);
+  void Start(Command command, bool outlasts_outage, Clock::duration first_timeout, ResponseCallback on_response);
   void ProbeFirstNode();
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);
@@ -39,8 +39,8 @@ class NodeSet {
   std::minstd_rand random_{std::random_device()()};
 };
 
-// Reports whether another attempt may succeed. With is_resolving, that includes refusals.
-bool IsRetryable(std::string_view reason, bool is_resolving);
+// Reports whether another attempt may succeed. With outlasts_outage, that includes refusals.
+bool IsRetryable(std::string_view reason, bool outlasts_outage);
 
 // Returns the outcome in response, or its error.
 Result DecodeResult(const Response& response);

@@ -14,6 +14,13 @@ constexpr std::array<std::string_view, 5> kStatusNames = {"COMMITTED", "CONFLICT
 // Limits the allocation that an array header alone can cause.
 constexpr std::int64_t kMaxReservedElements = 256;
 
+// Sets the deadlines of items from fields[field_index], which a reply lacks if no key has one.
+void SetDeadlines(std::vector<Item>& items, const std::vector<internal::Reply>& fields, std::size_t field_index) {
+  for (std::size_t index = 0; index < items.size() && field_index < fields.size(); ++index) {
+    items[index].expire_time_microseconds = fields[field_index].elements.at(index).number;
+  }
+}
+
 }  // namespace
 
 std::string_view GetStatusName(Status status) { return kStatusNames.at(static_cast<std::size_t>(status)); }
@@ -79,6 +86,42 @@ std::optional<Reply> ReplyParser::TakeReply() {
     }
   }
   return std::nullopt;
+}
+
+Command EncodeRead(const std::vector<std::string>& keys) {
+  Command command;
+  command.Add("SEQKV.READ", static_cast<std::int64_t>(keys.size()));
+  for (const std::string& key : keys) command.Add(key);
+  return command;
+}
+
+Command EncodeScan(const ScanOptions& options) {
+  Command command;
+  command.Add("SEQKV.SCAN", "PREFIX", options.prefix, "RANGE", options.range.start, options.range.end);
+  command.Add("LIMIT", options.limit);
+  if (options.reverse) command.Add("REVERSE");
+  return command;
+}
+
+std::vector<Item> DecodeItems(std::vector<std::string> keys, std::vector<Reply>& fields) {
+  std::vector<Reply>& parts = fields.at(2).elements;
+  std::vector<Item> items;
+  items.reserve(keys.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    items.push_back({std::move(keys[index]), parts.at(2 * index).TakeOptionalText(), parts.at(2 * index + 1).number});
+  }
+  SetDeadlines(items, fields, 3);
+  return items;
+}
+
+Page DecodePage(std::vector<Reply>& fields) {
+  Page page{{}, fields.at(3).TakeOptionalText(), {fields.at(4).text, fields.at(5).text}};
+  std::vector<Reply>& parts = fields[2].elements;
+  for (std::size_t index = 0; index + 2 < parts.size(); index += 3) {
+    page.items.push_back({std::move(parts[index].text), std::move(parts[index + 1].text), parts[index + 2].number});
+  }
+  SetDeadlines(page.items, fields, 6);
+  return page;
 }
 
 Error DecodeError(const Reply& reply) {

@@ -54,6 +54,12 @@ class ReplyParser {
   std::vector<Reply> open_arrays_;
 };
 
+Command EncodeRead(const std::vector<std::string>& keys);
+Command EncodeScan(const ScanOptions& options);
+// These take the texts out of fields. They throw std::out_of_range unless fields are the reply to a read or a scan.
+std::vector<Item> DecodeItems(std::vector<std::string> keys, std::vector<Reply>& fields);
+Page DecodePage(std::vector<Reply>& fields);
+
 Error DecodeError(const Reply& reply);
 // Throws std::out_of_range unless reply is an outcome.
 Outcome DecodeOutcome(const Reply& reply);

@@ -82,7 +82,7 @@ void Attempt::SendCommit() {
 }
 
 void Attempt::ResolveOutcome(Command command, bool is_resend) {
-  nodes_->Resolve(std::move(command), [this, self = shared_from_this(), is_resend](const Response& response) {
+  nodes_->CallThroughOutage(std::move(command), [this, self = shared_from_this(), is_resend](const Response& response) {
     Result result = DecodeResult(response);
     if (result.error) result.error = {"OUTCOME_UNKNOWN", result.error->message, id_};
     // A query omits the add results for a token with prefixes. A resend gets them.
@@ -98,57 +98,28 @@ void Attempt::ResolveOutcome(Command command, bool is_resend) {
 using internal::Command;
 using internal::Reply;
 
-namespace {
-
-// Sets the deadlines of items from fields[field_index], which a reply lacks if no key has one.
-void SetDeadlines(std::vector<Item>& items, const std::vector<Reply>& fields, std::size_t field_index) {
-  for (std::size_t index = 0; index < items.size() && field_index < fields.size(); ++index) {
-    items[index].expire_time_microseconds = fields[field_index].elements.at(index).number;
-  }
-}
-
-}  // namespace
-
 void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items) const {
   if (!attempt_->CheckUsable()) return;
-  Command command;
-  command.Add("SEQKV.READ", static_cast<std::int64_t>(keys.size()));
+  Command command = internal::EncodeRead(keys);
   bool sees_own_writes = attempt_->deletes_range_;
   for (const std::string& key : keys) {
-    command.Add(key);
     sees_own_writes = sees_own_writes || attempt_->written_keys_.count(key) > 0;
     if (attempt_->read_keys_.insert(key).second) attempt_->reads_.Add("READ-KEY", key);
   }
   auto on_fields = [keys = std::move(keys), on_items = std::move(on_items)](std::vector<Reply>& fields) mutable {
-    std::vector<Reply>& parts = fields[2].elements;
-    std::vector<Item> items;
-    items.reserve(keys.size());
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      items.push_back({std::move(keys[index]), parts.at(2 * index).TakeOptionalText(), parts.at(2 * index + 1).number});
-    }
-    SetDeadlines(items, fields, 3);
-    on_items(std::move(items));
+    on_items(internal::DecodeItems(std::move(keys), fields));
   };
   attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
 }
 
 void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_page) const {
   if (!attempt_->CheckUsable()) return;
-  Command command;
-  command.Add("SEQKV.SCAN", "PREFIX", options.prefix, "RANGE", options.range.start, options.range.end);
-  command.Add("LIMIT", options.limit);
-  if (options.reverse) command.Add("REVERSE");
   auto on_fields = [attempt = attempt_.get(), on_page = std::move(on_page)](std::vector<Reply>& fields) {
-    Page page{{}, fields.at(3).TakeOptionalText(), {fields.at(4).text, fields.at(5).text}};
-    std::vector<Reply>& parts = fields[2].elements;
-    for (std::size_t index = 0; index + 2 < parts.size(); index += 3) {
-      page.items.push_back({std::move(parts[index].text), std::move(parts[index + 1].text), parts[index + 2].number});
-    }
-    SetDeadlines(page.items, fields, 6);
+    Page page = internal::DecodePage(fields);
     attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
     on_page(std::move(page));
   };
-  attempt_->Read(std::move(command), true, std::move(on_fields));
+  attempt_->Read(internal::EncodeScan(options), true, std::move(on_fields));
 }
 
 void Transaction::Put(std::string_view key, std::string_view value, const PutOptions& options) const {

@@ -43,8 +43,9 @@ struct Poller : std::enable_shared_from_this<Poller> {
     Command command;
     command.Add("SEQKV.WATCH", "PREFIX", options.prefix, "RANGE", options.range.start, options.range.end);
     if (options.after_version) command.Add("AFTER", *options.after_version);
-    nodes->Poll(std::move(command),
-                [self = shared_from_this()](internal::Response response) { self->HandleResponse(response); });
+    nodes->CallSlowCommand(std::move(command), [self = shared_from_this()](internal::Response response) {
+      self->HandleResponse(response);
+    });
   }
 
   void HandleResponse(internal::Response& response) {

@@ -81,6 +81,13 @@ namespace Seqkv
             QueryOutcomeAsync("SEQKV.LOOKUPOUTCOME", transactionId, cancellation);
 
         /// <summary>
+        /// Returns a view of every acknowledged commit, for reads that take longer than a transaction's 5 s. It throws
+        /// a SeqkvException with the reason INCOMPATIBLE on PostgreSQL, and OVERLOADED if 16 are open.
+        /// </summary>
+        public Task<Snapshot> OpenSnapshotAsync(CancellationToken cancellation = default) =>
+            Snapshot.OpenAsync(nodes, cancellation);
+
+        /// <summary>
         /// Yields each transaction that changes a prefix or a range exactly once, in version order, and a progress mark
         /// after at most 1.5 s without one. It resumes by itself after failures. It throws a SeqkvException with the
         /// reason HISTORY_TRUNCATED if the next changes are no longer retained.

@@ -12,7 +12,9 @@ namespace Seqkv
     /// </summary>
     internal sealed class NodeSet : IDisposable
     {
-        private const double CallTimeoutSeconds = 5, ResolveTimeoutSeconds = 30;
+        // The first attempt timeout of a command that a healthy node can take 1.5 s to answer.
+        public const double SlowAttemptTimeoutSeconds = 3;
+        private const double CallTimeoutSeconds = 5, OutageTimeoutSeconds = 30;
         // How long a silent node delays a call when there is another node. It doubles with every attempt.
         private const double FirstAttemptTimeoutSeconds = 0.5;
         // The longest pause after every node has failed.
@@ -103,16 +105,16 @@ namespace Seqkv
         }
 
         /// <summary>
-        /// Repeats command, which is safe because an ID has one outcome. The query after an unanswered commit, for
-        /// which isResolving is set, lasts longer and also retries refusals.
+        /// Repeats command, which is safe because an ID has one outcome. With outlastsOutage it lasts longer and also
+        /// retries refusals, for a command whose failure is costly.
         /// </summary>
         public async Task<Response> CallAsync(
-            Command command, CancellationToken cancellation, bool isResolving = false,
+            Command command, CancellationToken cancellation, bool outlastsOutage = false,
             double minTimeoutSeconds = FirstAttemptTimeoutSeconds)
         {
             var elapsed = Stopwatch.StartNew();
             TimeSpan GetRemaining() =>
-                TimeSpan.FromSeconds(isResolving ? ResolveTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed;
+                TimeSpan.FromSeconds(outlastsOutage ? OutageTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed;
             double timeoutSeconds = addresses.Length > 1 ? minTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
             SeqkvException? lastError = null;
@@ -129,7 +131,10 @@ namespace Seqkv
                 if (response.Error == null) return response;
                 // A refusal speaks only for the request that it answers, not for an earlier one.
                 mayHaveRun |= response.MayHaveRun;
-                if (!IsRetryable(response.Error.Reason, isResolving)) return new Response(response.Error, mayHaveRun);
+                if (!IsRetryable(response.Error.Reason, outlastsOutage))
+                {
+                    return new Response(response.Error, mayHaveRun);
+                }
                 // The deadline shortens the last attempt, whose timeout says less than an earlier error.
                 if (lastError == null || response.Error.Reason != "DEADLINE_EXCEEDED") lastError = response.Error;
                 if (index == 0)
@@ -150,8 +155,8 @@ namespace Seqkv
             }
         }
 
-        public static bool IsRetryable(string reason, bool isResolving) =>
+        public static bool IsRetryable(string reason, bool outlastsOutage) =>
             reason is "UNAVAILABLE" or "DEADLINE_EXCEEDED" or "CANCELED" or "OUTCOME_UNKNOWN" ||
-            (isResolving && reason is "OVERLOADED" or "DISK_FULL");
+            (outlastsOutage && reason is "OVERLOADED" or "DISK_FULL");
     }
 }

@@ -1,7 +1,6 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
-using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -50,9 +49,7 @@ namespace Seqkv
                 if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
             }
             bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
-            Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false), fields = reply[2];
-            return keys.Select((key, index) =>
-                new Item(key, fields[2 * index], fields[2 * index + 1], Item.GetDeadline(reply, 3, index))).ToArray();
+            return Item.DecodeItems(keys, await ReadAsync(command, seesOwnWrites).ConfigureAwait(false));
         }
 
         /// <summary>
@@ -61,10 +58,7 @@ namespace Seqkv
         public async Task<Page> ScanAsync(ScanOptions options)
         {
             ThrowIfReturned();
-            var command = new Command().Add("SEQKV.SCAN").Add("PREFIX").Add(options.Prefix)
-                .Add("RANGE").Add(options.Start).Add(options.End).Add("LIMIT").Add(options.Limit);
-            if (options.Reverse) command.Add("REVERSE");
-            var page = new Page(await ReadAsync(command, seesOwnWrites: true).ConfigureAwait(false));
+            var page = new Page(await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false));
             reads.Add("READ-RANGE").Add(page.CoveredStart).Add(page.CoveredEnd);
             return page;
         }
@@ -196,7 +190,8 @@ namespace Seqkv
 
         private async Task<Outcome> ResolveAsync(Command command)
         {
-            Response response = await nodes.CallAsync(command, cancellation, isResolving: true).ConfigureAwait(false);
+            Response response = await nodes.CallAsync(command, cancellation, outlastsOutage: true)
+                .ConfigureAwait(false);
             if (response.Error != null) throw new OutcomeUnknownException(Id!, response.Error);
             return new Outcome(response.Reply);
         }

@@ -40,6 +40,9 @@ namespace Seqkv
         internal static long GetDeadline(Reply reply, int index, int row) =>
             index < reply.Elements.Length ? reply[index][row].Number : 0;
 
+        internal static Item[] DecodeItems(Bytes[] keys, Reply reply) => keys.Select((key, index) =>
+            new Item(key, reply[2][2 * index], reply[2][2 * index + 1], GetDeadline(reply, 3, index))).ToArray();
+
         public Bytes Key { get; }
         /// <summary>Null if the key is absent.</summary>
         public byte[]? Value { get; }
@@ -60,6 +63,13 @@ namespace Seqkv
         /// <summary>The most rows, or 0 for the largest page.</summary>
         public int Limit { get; set; }
         public bool Reverse { get; set; }
+
+        internal Command BuildCommand()
+        {
+            var command = new Command().Add("SEQKV.SCAN").Add("PREFIX").Add(Prefix)
+                .Add("RANGE").Add(Start).Add(End).Add("LIMIT").Add(Limit);
+            return Reverse ? command.Add("REVERSE") : command;
+        }
     }
 
     /// <summary>One page of a scan, which read the keys from CoveredStart up to but excluding CoveredEnd.</summary>

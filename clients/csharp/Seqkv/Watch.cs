@@ -62,8 +62,6 @@ namespace Seqkv
 
     internal static class Watch
     {
-        // A node answers a poll within 1.5 s.
-        private const double PollTimeoutSeconds = 3;
         private static readonly TimeSpan RetryDelay = TimeSpan.FromMilliseconds(250);
 
         public static async IAsyncEnumerable<WatchEvent> PollEventsAsync(
@@ -76,7 +74,8 @@ namespace Seqkv
                 Command command = new Command().Add(range);
                 if (version != null) command.Add("AFTER").Add(version.Value);
                 Response response = await nodes
-                    .CallAsync(command, cancellation, minTimeoutSeconds: PollTimeoutSeconds).ConfigureAwait(false);
+                    .CallAsync(command, cancellation, minTimeoutSeconds: NodeSet.SlowAttemptTimeoutSeconds)
+                    .ConfigureAwait(false);
                 cancellation.ThrowIfCancellationRequested();
                 if (response.Error != null && NodeSet.IsRetryable(response.Error.Reason, true) && !nodes.IsDisposed)
                 {

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import threading
 import unittest
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -54,6 +56,37 @@ class MisuseTest(unittest.TestCase):
             statuses = [os.waitpid(pid, 0)[1] for pid in child_pids]
         self.assertEqual([0, 0, 0], statuses)
         self.assertEqual(b"fork/last", next(event for event in events if event.changes).changes[0].key)
+
+    def test_abandoned_snapshots_are_released(self) -> None:
+        """The node checks the releases."""
+        self.client.open_snapshot()
+        program = f"import seqkv; snapshot = seqkv.Client({ENDPOINT!r}).open_snapshot()"
+        subprocess.run([sys.executable, "-B", "-c", program], check=True)
+
+    def test_forked_process_does_not_release_a_snapshot(self) -> None:
+        self.put_own_name("pinned")
+        with self.client.open_snapshot() as snapshot:
+            if (pid := os.fork()) == 0:
+                snapshot.close()
+                os._exit(0)
+            os.waitpid(pid, 0)
+            self.assertEqual(b"pinned", snapshot.get("pinned").value)
+
+    def test_idle_snapshot_is_renewed(self) -> None:
+        is_renewed, call = threading.Event(), Connection.call
+
+        def observe_call(connection: Connection, command: bytes, timeout: float) -> Any:
+            reply = call(connection, command, timeout)
+            if b"SEQKV.READ" in command and b"SNAPSHOT" in command:
+                is_renewed.set()
+            return reply
+
+        with (
+            mock.patch("seqkv._snapshot.RENEWAL_INTERVAL", 0.01),
+            mock.patch.object(Connection, "call", observe_call),
+            self.client.open_snapshot(),
+        ):
+            self.assertTrue(is_renewed.wait(60))
 
     def test_interrupted_call_leaves_no_reply_for_the_next(self) -> None:
         for key in ("first", "second"):

@@ -1,7 +1,7 @@
 // A promise wrapper around the generated @grpc/grpc-js client that handles unknown outcomes.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type CallOptions, type ChannelCredentials, Metadata, type ServiceError, credentials, status } from "@grpc/grpc-js";
-import { CommitRequest, type CommitResponse, type DeepPartial, KVServiceClient, type Outcome, type ReadResponse } from "./gen/seqkv/v1/kv.js";
+import { CommitRequest, type CommitResponse, type CreateSnapshotResponse, type DeepPartial, type Entry, KVServiceClient, type Outcome, type ReadResponse, ScanRequest, type ScanResponse } from "./gen/seqkv/v1/kv.js";
 
 /** The server answers within 5 s, so a longer silence means that the node or the network failed. */
 const CALL_TIMEOUT_MS = 6_000;
@@ -33,6 +33,16 @@ export function getReason(error: unknown): string {
   return (error as Partial<ServiceError>).metadata?.get("seqkv-reason")[0]?.toString() ?? "";
 }
 
+/** Returns the first key after those with prefix, or an empty key if there is none. */
+function getPrefixEnd(prefix: Buffer): Buffer {
+  for (let index = prefix.length - 1; index >= 0; index--) {
+    if (prefix[index] !== 0xff) {
+      return Buffer.from([...prefix.subarray(0, index), prefix[index]! + 1]);
+    }
+  }
+  return Buffer.alloc(0);
+}
+
 export class Client {
   private readonly stub: KVServiceClient;
   private readonly metadata = new Metadata();
@@ -56,6 +66,27 @@ export class Client {
   /** Reads keys from one snapshot. The response has the transaction ID for a commit that follows. */
   read(keys: Buffer[]): Promise<ReadResponse> {
     return this.callMethod<ReadResponse>((options, callback) => this.stub.read({ keys }, this.metadata, options, callback));
+  }
+
+  /**
+   * Yields every entry with prefix from one long snapshot, which is released when the loop ends. It expires if the
+   * loop takes more than 5 minutes for one page, and so also if the process dies.
+   */
+  async *scanSnapshot(prefix: Buffer, pageSize = 0): AsyncGenerator<Entry> {
+    const { snapshotId } = await this.callMethod<CreateSnapshotResponse>((options, callback) =>
+      this.stub.createSnapshot({}, this.metadata, options, callback),
+    );
+    try {
+      const request = ScanRequest.fromPartial({ start: prefix, end: getPrefixEnd(prefix), limit: pageSize, snapshotId });
+      for (let hasMore = true; hasMore; ) {
+        const page = await this.callMethod<ScanResponse>((options, callback) => this.stub.scan(request, this.metadata, options, callback));
+        yield* page.entries;
+        [request.start, hasMore] = [page.continueKey, page.more];
+      }
+    } finally {
+      // After an error the snapshot expires by itself.
+      await this.callMethod((options, callback) => this.stub.releaseSnapshot({ snapshotId }, this.metadata, options, callback)).catch(() => {});
+    }
   }
 
   /**

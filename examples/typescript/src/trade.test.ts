@@ -1,5 +1,6 @@
 // Needs a running node at SEQKV_ENDPOINT; test.sh starts one.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { after, type TestContext, test } from "node:test";
 import { promisify } from "node:util";
@@ -64,6 +65,21 @@ test("a buyer without enough gold pays nothing", async () => {
   await prepareTrade(client, trade, 49n);
   assert.equal((await runTrade(client, trade)).kind, "condition failed");
   assert.equal(await getGold(client, trade.buyer), 49n);
+});
+
+test("a scan of a long snapshot does not see later commits", async () => {
+  const prefix = `${randomUUID()}/`;
+  const putAll = async (value: string) => {
+    const mutations = ["a", "b", "c"].map((name) => ({ put: { key: Buffer.from(prefix + name), value: Buffer.from(value) } }));
+    await client.commit({ transactionId: (await client.read([])).transactionId, mutations });
+  };
+  await putAll("old");
+  const values = [];
+  for await (const entry of client.scanSnapshot(Buffer.from(prefix), 1)) {
+    values.push(entry.value.toString());
+    await putAll("new");
+  }
+  assert.deepEqual(values, ["old", "old", "old"]);
 });
 
 test("an invalid request is refused with its reason", async () => {

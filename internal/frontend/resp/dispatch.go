@@ -94,6 +94,9 @@ var commandSpecs = map[string]*commandSpec{
 	"SEQKV.LOOKUPOUTCOME": {minArguments: 1, maxArguments: 1, serveNative: serveLookupOutcome},
 	"SEQKV.WATCH":         {maxArguments: unlimited, serveNative: serveNativeWatch},
 	"SEQKV.NEWID":         {serveNative: serveNewID},
+
+	"SEQKV.CREATESNAPSHOT":  {serveNative: serveCreateSnapshot},
+	"SEQKV.RELEASESNAPSHOT": {minArguments: 1, maxArguments: 1, serveNative: serveReleaseSnapshot},
 }
 
 func newArgumentCountError(name string) error {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -37,10 +38,11 @@ func newFailedOutcome(failure *txn.Failure) *txn.Outcome {
 // readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
 // snapshot decides the transaction.
 func readForTransaction(
-	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, keys [][]byte,
+	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, snapshotID string, keys [][]byte,
 ) (*txn.ReadResponse, *txn.Outcome, error) {
 	request := txn.ReadRequest{
 		Keys: keys, ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
+		SnapshotID: snapshotID,
 	}
 	if len(transaction.IdempotencyKey) > 0 {
 		request.Keys = append(slices.Clip(keys), transaction.IdempotencyKey)
@@ -88,7 +90,7 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 	if err := parser.parseStatements(&transaction, nil); err != nil {
 		return err
 	}
-	response, outcome, err := readForTransaction(ctx, session, &transaction, keys)
+	response, outcome, err := readForTransaction(ctx, session, &transaction, parser.snapshotID, keys)
 	if response == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
@@ -117,7 +119,7 @@ func scanForTransaction(
 		return nil, nil, err
 	}
 	if len(transaction.IdempotencyKey) > 0 {
-		response, outcome, err := readForTransaction(ctx, session, transaction, nil)
+		response, outcome, err := readForTransaction(ctx, session, transaction, request.SnapshotID, nil)
 		if response == nil {
 			return nil, outcome, err
 		}
@@ -127,6 +129,7 @@ func scanForTransaction(
 		page, err := session.Scan(ctx, txn.ScanRequest{
 			Start: pageRange.Start, End: pageRange.End, Limit: limit, Reverse: request.Reverse,
 			ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
+			SnapshotID: request.SnapshotID,
 		})
 		if err == nil {
 			transaction.ReadVersion, transaction.HasReadVersion = page.ReadVersion, true
@@ -146,12 +149,32 @@ func scanForTransaction(
 	return page, nil, err
 }
 
+// skipScannedKeys limits request to the keys that follow the page with continueKey, unless that is empty.
+func skipScannedKeys(request *txn.ScanRequest, continueKey []byte) error {
+	keyRange, err := request.GetRange()
+	if err != nil || len(continueKey) == 0 {
+		return err
+	}
+	if !keyRange.Contains(continueKey) && !bytes.Equal(continueKey, keyRange.End) {
+		return txn.ErrInvalidArgument.Withf("argument of CONTINUE is %.64q, expected a key in the range", continueKey)
+	}
+	request.Prefix, request.Start, request.End = nil, continueKey, keyRange.End
+	if request.Reverse {
+		request.Start, request.End = keyRange.Start, continueKey
+	}
+	return nil
+}
+
 // serveNativeScan serves "SEQKV.SCAN option... statement...".
 func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
 	var transaction txn.Transaction
 	var request txn.ScanRequest
 	parser := statementParser{arguments: arguments}
 	if err := parser.parseStatements(&transaction, &request); err != nil {
+		return err
+	}
+	request.SnapshotID = parser.snapshotID
+	if err := skipScannedKeys(&request, parser.continueKey); err != nil {
 		return err
 	}
 	page, outcome, err := scanForTransaction(ctx, session, &transaction, request)
@@ -188,6 +211,9 @@ func serveCommit(ctx context.Context, session *frontend.Session, arguments [][]b
 	parser := statementParser{arguments: arguments[1:]}
 	if err := parser.parseStatements(transaction, nil); err != nil {
 		return err
+	}
+	if parser.snapshotID != "" {
+		return txn.ErrInvalidArgument.Withf("SNAPSHOT is not valid in a commit, because a long snapshot is read-only")
 	}
 	outcome, err := session.Commit(ctx, transaction)
 	if err != nil && !isRefusal(err) && !errors.Is(err, txn.ErrIDExpired) {

@@ -13,6 +13,9 @@ type statementParser struct {
 	// name is the statement that is being parsed.
 	name []byte
 	err  error
+	// snapshotID and continueKey are the arguments of SNAPSHOT and CONTINUE.
+	snapshotID  string
+	continueKey []byte
 }
 
 func (p *statementParser) fail(format string, arguments ...any) {
@@ -82,6 +85,8 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 		case "READ-VERSION":
 			p.checkFirstUse(transaction.HasReadVersion)
 			transaction.ReadVersion, transaction.HasReadVersion = p.takeUnsigned(), true
+		case "SNAPSHOT":
+			p.takeSnapshot(transaction)
 		case "IDEMPOTENCY-KEY":
 			p.checkFirstUse(transaction.IdempotencyKey != nil)
 			transaction.IdempotencyKey = p.takeBytes()
@@ -153,6 +158,8 @@ func (p *statementParser) parseScanOption(name []byte, scan *txn.ScanRequest) bo
 		scan.Limit = int(p.takeInteger())
 	case "REVERSE":
 		scan.Reverse = true
+	case "CONTINUE":
+		p.continueKey = p.takeBytes()
 	default:
 		return false
 	}

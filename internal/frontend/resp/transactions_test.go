@@ -57,6 +57,33 @@ func TestNativeCommands(t *testing.T) {
 	}
 }
 
+func TestLongSnapshotCommands(t *testing.T) {
+	address := seqkvtest.StartCluster(t).RESPEndpoint
+	creator, client := connect(t, address), connect(t, address)
+	client.call("MSET p/a 1 p/b 2 p/c 3 q 4")
+	created := creator.call("SEQKV.CREATESNAPSHOT")
+	require.Regexp(t, `^\*2 :1 \$1-[0-9a-f]{16}$`, created)
+	require.NoError(t, creator.conn.Close())
+	id := strings.Fields(created)[2][1:]
+	client.call("MSET p/a 5 p/b 5 p/d 5")
+
+	require.Regexp(t, `^\*3 :1 \S+ \*4 \$1 :1 \$-1 :0$`, client.call("SEQKV.READ 2 p/a p/d SNAPSHOT "+id))
+	scan := "SEQKV.SCAN PREFIX p/ SNAPSHOT " + id
+	require.Regexp(t, ` \*6 \$p/b \$2 :1 \$p/c \$3 :1 \$-1 `, client.call(scan+" CONTINUE p/a\x00"))
+	require.Regexp(t, ` \*3 \$p/a \$1 :1 \$-1 `, client.call(scan+" REVERSE CONTINUE p/b"))
+	for _, command := range []string{
+		scan + " CONTINUE q", scan + " READ-VERSION 1", scan + " SNAPSHOT " + id, "SEQKV.READ 0 SNAPSHOT 1",
+		"SEQKV.READ 0 SNAPSHOT", "SEQKV.RELEASESNAPSHOT 1",
+		"SEQKV.COMMIT " + client.call("SEQKV.NEWID")[1:] + " SNAPSHOT " + id + " PUT a 1",
+	} {
+		require.Contains(t, client.call(command), "-INVALID_ARGUMENT ", command)
+	}
+	for range 2 {
+		require.Equal(t, "+OK", client.call("SEQKV.RELEASESNAPSHOT "+id))
+	}
+	require.Contains(t, client.call(scan), "-SNAPSHOT_EXPIRED ")
+}
+
 // TestConcurrentCommandsAreSerializable contends for one lock, one counter and two accounts.
 func TestConcurrentCommandsAreSerializable(t *testing.T) {
 	const clientCount, roundCount = 6, 25

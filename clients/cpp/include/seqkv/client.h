@@ -116,6 +116,8 @@ struct Result {
 namespace internal {
 class Attempt;
 class NodeSet;
+class SnapshotSet;
+struct SnapshotHandle;
 }  // namespace internal
 
 // A copyable handle to one attempt of a transaction. Its reads see one snapshot and its own writes. Writes and
@@ -168,6 +170,29 @@ struct TransactionOptions {
   std::optional<std::chrono::milliseconds> idempotency_ttl = std::nullopt;
 };
 
+// A copyable handle to a read-only view of one version that lasts up to 24 hours. Threads can share it.
+//
+// It is released when its last handle or its client is destroyed, or 5 minutes after the process is killed. Each read
+// ends with its result or with on_error, whose reason is "SNAPSHOT_EXPIRED" if the snapshot is gone.
+class Snapshot {
+ public:
+  explicit Snapshot(std::shared_ptr<internal::SnapshotHandle> handle) : handle_(std::move(handle)) {}
+
+  // Reads keys in one round trip.
+  void Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items,
+           std::function<void(Error)> on_error) const;
+  // Passes each page of options.limit rows to on_page, until it returns false. The last page has no continue_key.
+  void ScanAll(const ScanOptions& options, std::function<bool(Page)> on_page,
+               std::function<void(Error)> on_error) const;
+
+  std::string GetId() const;
+  // Returns the version of the last commit in the snapshot.
+  std::int64_t GetVersion() const;
+
+ private:
+  std::shared_ptr<internal::SnapshotHandle> handle_;
+};
+
 // Selects a prefix or a range.
 struct WatchOptions {
   std::string prefix;
@@ -216,7 +241,7 @@ class Client {
   // Connects on demand. With invalid options, every call fails with "INVALID_ARGUMENT".
   explicit Client(const ClientOptions& options);
   // Fails the calls in progress and waits for their callbacks, so a callback must not destroy the client.
-  // Destroy every Transaction first.
+  // Destroy every Transaction first, and do not read a Snapshot afterwards. Releasing those can take up to 5 s.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -231,6 +256,10 @@ class Client {
   // Gets the outcome of a transaction, or an empty Result while it is undecided. It changes nothing.
   void LookupOutcome(std::string_view transaction_id, ResultCallback on_result);
 
+  // Gets a view of every acknowledged commit, for reads that take longer than a transaction's 5 s. The reason of the
+  // error is "INCOMPATIBLE" on PostgreSQL, and "OVERLOADED" if 16 are open.
+  void OpenSnapshot(std::function<void(Snapshot)> on_snapshot, ErrorCallback on_error);
+
   // Passes each transaction that changes a prefix or a range to on_event exactly once, in version order, and a
   // progress mark after at most 1.5 s without one, until on_event returns false. It resumes by itself after
   // failures. on_error gets the error that ends it otherwise, such as "HISTORY_TRUNCATED" or "CLOSED".
@@ -238,6 +267,7 @@ class Client {
 
  private:
   std::shared_ptr<internal::NodeSet> nodes_;
+  std::shared_ptr<internal::SnapshotSet> snapshots_;
 };
 
 }  // namespace seqkv

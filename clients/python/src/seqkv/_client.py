@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 from ._nodes import Node, NodeSet
+from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._types import Outcome, OutcomeError, Status, decode_outcome
 from ._watch import Event, poll_events
@@ -81,6 +82,13 @@ class Client:
         """Returns the outcome of a transaction, or None while it is undecided. It changes nothing."""
         reply = self._nodes.call(["SEQKV.LOOKUPOUTCOME", transaction_id])
         return None if reply is None else decode_outcome(reply)
+
+    def open_snapshot(self) -> Snapshot:
+        """Returns a view of every acknowledged commit, for reads that take longer than a transaction's 5 s.
+
+        It raises `Error` with the reason INCOMPATIBLE on PostgreSQL, and OVERLOADED if 16 are open.
+        """
+        return Snapshot(self._nodes)
 
     def watch(
         self,

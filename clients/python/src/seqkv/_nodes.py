@@ -25,6 +25,11 @@ PROBE_COMMAND = encode_command(("SEQKV.READ", 0))
 MAX_IDLE_CONNECTIONS = 64
 # After these errors a command is sent to the next node.
 FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "OUTCOME_UNKNOWN"})
+# How long call_through_outage repeats a command, and after which errors.
+OUTAGE_TIMEOUT = 30.0
+OUTAGE_REASONS = FAILOVER_REASONS | {"OVERLOADED", "DISK_FULL"}
+# The first attempt timeout of a command that a healthy node can take 1.5 s to answer.
+SLOW_ATTEMPT_TIMEOUT = 3.0
 
 
 class UnansweredError(Error):
@@ -113,6 +118,10 @@ class NodeSet:
         with suppress(OSError, Error), closing(self.nodes[0].connect(FIRST_ATTEMPT_TIMEOUT)) as connection:
             connection.call(PROBE_COMMAND, FIRST_ATTEMPT_TIMEOUT)
             self.preferred_index = 0
+
+    def call_through_outage(self, arguments: Sequence[Argument]) -> Any:
+        """Is like `call`, but lasts longer and also retries refusals. It is for commands whose failure is costly."""
+        return self.call(arguments, OUTAGE_TIMEOUT, OUTAGE_REASONS)
 
     def call(
         self,

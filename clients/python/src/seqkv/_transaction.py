@@ -1,28 +1,18 @@
 """One attempt of a transaction."""
 
-import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
 from ._connection import Argument, encode_argument
-from ._nodes import FAILOVER_REASONS, NodeSet, RefusedError, UnansweredError
+from ._nodes import NodeSet, RefusedError, UnansweredError
+from ._reads import decode_items, decode_page, encode_keys, encode_scan
 from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
-
-# How long outcome queries follow a commit that got no answer.
-RESOLVE_TIMEOUT = 30.0
-RESOLVE_RETRY_REASONS = FAILOVER_REASONS | {"OVERLOADED", "DISK_FULL"}
 
 
 def convert_to_milliseconds(seconds: float) -> int:
     """Rounds a TTL, which the node checks."""
     return round(seconds * 1000)
-
-
-def get_deadlines(reply: Any, index: int) -> Iterable[int]:
-    """Returns the deadlines at `index` of a read's reply, which lacks them if no key has one."""
-    deadlines: Iterable[int] = reply[index] if len(reply) > index else itertools.repeat(0)
-    return deadlines
 
 
 def check_finished(result: object) -> None:
@@ -69,13 +59,11 @@ class Transaction:
 
     def get_many(self, keys: Iterable[bytes | str]) -> list[Item]:
         """Reads keys in one round trip. The transaction conflicts if another one writes any of them first."""
-        if isinstance(keys, str | bytes):
-            raise TypeError(f"keys is {keys!r}, expected a collection of keys")
-        encoded_keys = [encode_argument(key) for key in keys]
+        encoded_keys = encode_keys(keys)
         sees_own_writes = self._deletes_range or not self._written_keys.isdisjoint(encoded_keys)
         reply = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)
         self._read_keys.update(dict.fromkeys(encoded_keys))
-        return list(map(Item, encoded_keys, reply[2][0::2], reply[2][1::2], get_deadlines(reply, 3)))
+        return decode_items(encoded_keys, reply)
 
     def scan(
         self,
@@ -90,12 +78,9 @@ class Transaction:
 
         The transaction conflicts if another one first writes into the range that the page covered.
         """
-        command: list[Argument] = ["SEQKV.SCAN", "PREFIX", prefix, "RANGE", start, end, "LIMIT", limit]
-        reply = self._read([*command, "REVERSE"] if reverse else command, sees_own_writes=True)
-        fields, continue_key, covered_start, covered_end = reply[2:6]
-        self._read_ranges += ("READ-RANGE", covered_start, covered_end)
-        items = list(map(Item, fields[0::3], fields[1::3], fields[2::3], get_deadlines(reply, 6)))
-        return Page(items, continue_key, covered_start, covered_end)
+        page = decode_page(self._read(encode_scan(prefix, start, end, limit, reverse), sees_own_writes=True))
+        self._read_ranges += ("READ-RANGE", page.covered_start, page.covered_end)
+        return page
 
     def put(
         self, key: bytes | str, value: bytes | str, *, ttl: float | None = None, expire_time_microseconds: int = 0
@@ -226,8 +211,7 @@ class Transaction:
 
     def _resolve_outcome(self, transaction_id: str, statements: list[Argument]) -> Outcome:
         def call(name: str, *arguments: Argument) -> Outcome:
-            command = [name, transaction_id, *arguments]
-            return decode_outcome(self._nodes.call(command, RESOLVE_TIMEOUT, RESOLVE_RETRY_REASONS))
+            return decode_outcome(self._nodes.call_through_outage([name, transaction_id, *arguments]))
 
         try:
             outcome = call("SEQKV.GETOUTCOME")

@@ -6,11 +6,9 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 from ._connection import Argument
-from ._nodes import FAILOVER_REASONS, NodeSet
+from ._nodes import FAILOVER_REASONS, SLOW_ATTEMPT_TIMEOUT, NodeSet
 from ._types import Error
 
-# A node answers a poll within 1.5 s.
-POLL_TIMEOUT = 3.0
 RETRY_REASONS = FAILOVER_REASONS | {"OVERLOADED"}
 RETRY_DELAY = 0.25
 
@@ -49,7 +47,7 @@ def poll_events(nodes: NodeSet, range_options: list[Argument], after_version: in
         while True:
             cursor: list[Argument] = [] if after_version is None else ["AFTER", after_version]
             try:
-                reply = nodes.call(["SEQKV.WATCH", *range_options, *cursor], min_attempt_timeout=POLL_TIMEOUT)
+                reply = nodes.call(["SEQKV.WATCH", *range_options, *cursor], min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)
             except Error as error:
                 if error.reason not in RETRY_REASONS:
                     raise
