@@ -15,7 +15,7 @@ linters:
       forbid:
         - pattern: \.EstimateDiskUsage
           msg: it has a data race; use Engine.estimateSpanBytes
-    # The packages of the bundled store, from the lowest to the highest, as in docs/architecture.md. Each rule
+    # The packages of the bundled store, from the lowest to the highest, as in docs/internals/architecture.md. Each rule
     # denies one package to those below it. An import of bundled itself is a cycle, which the compiler refuses.
     depguard:
       rules:

@@ -109,6 +109,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Simulation of the whole cluster](simulation.md)
 - [Tests that failed now and then, and the order of CI](test-reliability.md)
 - [The load generator](load-generator.md)
+- [Runs behind the published figures](published-runs.md)
 - [Published figures, and those of 6c00ec4](figures.md)
 - [Comparison with PostgreSQL and Valkey](peers.md)
 - [Splitting the bundled store into packages](layout.md)

@@ -78,4 +78,4 @@ it wrote such files, changing the method every 0.3 s for 30 s on a shared disk:
 | 512 KiB every 4 ms, each synced | 1.0, 16.7 |
 | **512 KiB every 4 ms, each with `sync_file_range`** | 0.8, 2.7 |
 
-That the last row beats the first shows the noise. The commit p99 in docs/performance.md predates this change.
+That the last row beats the first shows the noise. The commit p99 in published-runs.md predates this change.

@@ -59,7 +59,7 @@ A repetition showed level 0 growing from 1 to 14 sublevels while the shard was s
 take a checkpoint and reopen its streams of entries, and so did every dropped copy. Splits and merges now do neither,
 and a drop takes no checkpoint.
 
-`scripts/bench-moves.sh` then gave the figures in [scaling.md](../docs/scaling.md#moves), with no failure. For `replace`,
+`scripts/bench-moves.sh` then gave the figures in [published-runs.md](published-runs.md#moves), with no failure. For `replace`,
 alternated with 630c42d, which lacks the changes in [shard-copies.md](shard-copies.md#what-32-stores-showed) and copies at
 half the rate:
 

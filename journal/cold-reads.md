@@ -28,7 +28,7 @@ cluster. `b5e2587` took 2,340 µs and 5 reads from the disk per login.
 
 ## One load per cluster
 
-All three ran on the same VMs of the [large cluster](../docs/scaling.md#data-larger-than-memory), once each and in this
+All three ran on the same VMs of the [large cluster](published-runs.md#data-larger-than-memory), once each and in this
 order, from cold caches. Failures are refusals plus errors.
 
 | Design | Failed in 0 to 30 s | In 30 to 100 s | Worst p99 of 10 s, 100 to 160 s | Loads per second at 140 s |

@@ -120,7 +120,7 @@ times per minute, against 20 to 43 at `6c00ec4`. Whether those moves help was no
 
 ## The result on one machine
 
-[docs/performance.md](../docs/performance.md) has the runs of `630c42d`. The three runs at the highest rates were a
+[published-runs.md](published-runs.md) has the runs of `630c42d`. The three runs at the highest rates were a
 bisection, so each rate ran once.
 
 | Target | Result |

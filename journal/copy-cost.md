@@ -2,7 +2,7 @@
 
 ## Problem
 
-While a lost store was rebuilt on the [large cluster](../docs/scaling.md#data-larger-than-memory), the median second's p99
+While a lost store was rebuilt on the [large cluster](published-runs.md#data-larger-than-memory), the median second's p99
 rose from 90 to 150 to 190 ms. The worst 10 s were 2.67, 1.17 and 1.82 times those of the warm row; the goal is 1.5.
 
 | The metrics of those runs | Conclusion |

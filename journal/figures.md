@@ -2,7 +2,7 @@
 
 The README quoted 161,000 tx/s from steps of 15 s, although the same commit missed the goal at 120,000 tx/s for
 60 s. It now quotes only runs of 60 s on default settings, and
-[docs/performance.md](../docs/performance.md) lists every run, including the misses.
+[published-runs.md](published-runs.md) lists every run, including the misses.
 
 | Figures of that page | Commit |
 |---|---|
@@ -81,14 +81,14 @@ Three short runs each, in which no transaction failed.
 | Workload | p50 | p99 | Longest | Most attempts | CPU per transaction |
 |---|---|---|---|---|---|
 | `ranking` | 5.9 to 7.1 ms | 12 to 17 ms | 44 to 51 ms | 3 | 319 to 340 µs |
-| `ranking`, with [fair retries](../docs/sequencer.md#fair-retries) compiled out | 7.0 to 9.7 ms | 16 to 66 ms | 89 to 720 ms | 14 to 32 | 343 to 353 µs |
+| `ranking`, with [fair retries](../docs/internals/sequencer.md#fair-retries) compiled out | 7.0 to 9.7 ms | 16 to 66 ms | 89 to 720 ms | 14 to 32 | 343 to 353 µs |
 | `market`, with fair retries compiled out | 14 to 26 ms | 33 to 72 ms | 164 to 606 ms | 10 to 22 | 406 to 424 µs |
 
 The 100-key transactions of `ranking` took at most 32 ms. One player can commit about one transaction per median latency, and the most popular one gets 60 per second here. With a median above about 15 ms, that player's transactions queue for seconds.
 
 ## Figures of 6c00ec4
 
-These were measured on the release `6c00ec4` and its predecessors, on the VM of [docs/performance.md](../docs/performance.md). Each row is one run unless it says otherwise.
+These were measured on the release `6c00ec4` and its predecessors, on the VM of [published-runs.md](published-runs.md). Each row is one run unless it says otherwise.
 
 ### Throughput and latency
 

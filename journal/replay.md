@@ -52,4 +52,4 @@ time, on a machine with a load average of 150. The runs alternated.
 
 With only the groups and the changes to reading, one pair of runs gave 19 s or more against 11.4 s. The machine
 was too noisy to separate the other changes: other runs of the new code took 9 to 16 s.
-[Performance](../docs/performance.md#stalls) has the figure under load.
+[Performance](published-runs.md#stalls) has the figure under load.

@@ -91,7 +91,7 @@ With them, 7 stores ran 10,000 tx/s for 110 s through three rounds of splits and
 
 ## Stalls
 
-On the one machine of [Performance](../docs/performance.md), conflict retries included. No transaction failed. Partitions and rolling restarts were not timed on this layout.
+On the one machine of [Performance](published-runs.md), conflict retries included. No transaction failed. Partitions and rolling restarts were not timed on this layout.
 
 ```sh
 seqkv bench --stores 6 --nodes 400 --players 400000 --rate 20000 --duration 3s --event E --trials 5

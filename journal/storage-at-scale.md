@@ -42,7 +42,7 @@ Index blocks are about 0.5% of the data and do not fit either, but they are part
 
 ## At a tenth of the size
 
-With `-divisor 10` on an idle machine, 5, 14 and 49 GB gave the figures in [storage.md](../docs/storage.md#size). The write
+With `-divisor 10` on an idle machine, 5, 14 and 49 GB gave the figures in [published-runs.md](published-runs.md#size-of-a-store). The write
 amplification was that of the hundredfold model: 11.2, 15.7 and 18.2. The p99 of a cold player rose from 2.0 to 3.0 ms.
 At 15,480 tables a few are opened again, because 20,000 descriptors keep only 15,000 open.
 

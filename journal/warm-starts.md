@@ -3,7 +3,7 @@
 ## Problem
 
 A restarted or rebuilt store was cold and said that it was ready. On the
-[large cluster](../docs/scaling.md#data-larger-than-memory), a rolling restart of `b5e2587` failed 567,000 transactions,
+[large cluster](published-runs.md#data-larger-than-memory), a rolling restart of `b5e2587` failed 567,000 transactions,
 a restart of all stores 531,000, and the loss of one 187,000.
 
 ## What to save

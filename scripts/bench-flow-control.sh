@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the flow control targets of docs/performance.md on one machine of 32 cores, and prints one line per row.
+# Measures the flow control targets on one machine of 32 cores, and prints one line per row.
 # Usage: scripts/bench-flow-control.sh SEQKV_BINARY ROW...   A ROW may be a pattern, such as 'flood-*'.
 # It needs jq; rows with a delay or a limited link also need what 'seqkv bench --event partition-sequencer' needs.
 # BENCH_FLAGS is appended to every run. Each run's report and progress go to REPORT_DIRECTORY, if that is set.

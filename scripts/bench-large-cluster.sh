@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures trade on data larger than memory, on separate machines, through restarts and lost stores. Every machine runs
-# its own steps with the same variables, and their clocks must agree. docs/benchmarking.md has the order of the steps.
+# its own steps with the same variables, and their clocks must agree. docs/internals/benchmarking.md has the order of the steps.
 set -euo pipefail
 
 usage="usage: SEQKV=BINARY STORES=HOST,... SPARES=HOST,... LOAD_MACHINES=N DIRECTORY=D RESULTS=D $0 STEP

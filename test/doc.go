@@ -1,2 +1,2 @@
-// Package test has the multi-process tests. docs/guarantees.md maps each promise to its test.
+// Package test has the multi-process tests. docs/internals/testing.md maps each promise to its test.
 package test

@@ -25,7 +25,7 @@ const (
 	defaultReplicaCount = 3
 )
 
-// Options describes a run. docs/benchmarking.md describes the flag for each field.
+// Options describes a run. docs/internals/benchmarking.md describes the flag for each field.
 type Options struct {
 	// Binary is the seqkv executable. OldBinary, if set, runs the processes until an upgrade event.
 	Binary, OldBinary string

@@ -3,7 +3,7 @@
 // checks the recorded history and the cluster's progress. A seed determines the whole run.
 //
 // To add a fault, define a Fault and list it in commonFaults or in a layout. To add a planted bug,
-// list it in planted_test.go. See docs/guarantees.md for the commands and journal/simulation.md for
+// list it in planted_test.go. See docs/internals/testing.md for the commands and journal/simulation.md for
 // the design.
 package simulation
 

@@ -12,7 +12,7 @@ const (
 	maxFailedFraction = 0.001
 )
 
-// Result summarizes a Measurement. docs/benchmarking.md defines the fields.
+// Result summarizes a Measurement. docs/internals/benchmarking.md defines the fields.
 type Result struct {
 	Rate                 float64            `json:"rate"`
 	DurationSeconds      float64            `json:"duration_s"`

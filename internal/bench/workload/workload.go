@@ -1,4 +1,4 @@
-// Package workload defines the benchmark's data set and transactions. docs/benchmarking.md
+// Package workload defines the benchmark's data set and transactions. docs/internals/benchmarking.md
 // describes each workload.
 package workload
 

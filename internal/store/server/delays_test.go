@@ -28,7 +28,7 @@ func (b *queuedBackend) MeasureQueues() flow.Delays {
 func (*queuedBackend) GetStatus(context.Context) *pb.StoreStatus { return &pb.StoreStatus{} }
 
 func TestQueueDelaysReachNodesAndStatus(t *testing.T) {
-	require.EqualValues(t, 41, store.TypeQueueDelays, "docs/protocol.md")
+	require.EqualValues(t, 41, store.TypeQueueDelays, "docs/internals/protocol.md")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	endpoint, backend := &wire.Endpoint{}, &queuedBackend{}
