@@ -66,7 +66,12 @@ func (g commandGenerator) pickDataCommand() string {
 	switch choice := g.IntN(100); {
 	case choice < 15:
 		return g.pick("GET ", "get ") + g.pickKey()
-	case choice < 35:
+	case choice < 19:
+		return "DELIFEQ " + g.pickKey() + " " + g.pick(g.pickValue(), "1", "1 1")
+	case choice < 25:
+		return "SET " + g.pickKey() + " " + g.pickValue() + g.pick("", "", "", " NX", " XX", " GET") + " IFEQ" +
+			g.pick(" "+g.pickValue(), " "+g.pickValue(), " 1", "") + g.pick("", "", "", " GET", " NX", " IFEQ 7")
+	case choice < 38:
 		return g.pick("MGET ", "EXISTS ", "DEL ", "DEL ", "UNLINK ") + g.pickKeys()
 	case choice < 58:
 		return "SET " + g.pickKey() + " " + g.pickValue() +

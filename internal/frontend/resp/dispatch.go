@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -64,6 +65,8 @@ var commandSpecs = map[string]*commandSpec{
 	"ECHO":   {minArguments: 1, maxArguments: 1, parse: parseEcho},
 	"SCAN":   {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScan},
 
+	"DELIFEQ": {minArguments: 2, maxArguments: 2, parse: parseDeleteIfEqual},
+
 	"SETEX":   {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("setex", time.Second)},
 	"PSETEX":  {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("psetex", time.Millisecond)},
 	"EXPIRE":  {minArguments: 2, maxArguments: unlimited, parse: newExpireParser("expire", time.Second)},
@@ -99,6 +102,12 @@ var commandSpecs = map[string]*commandSpec{
 	"SEQKV.RELEASESNAPSHOT": {minArguments: 1, maxArguments: 1, serveNative: serveReleaseSnapshot},
 }
 
+// scriptCommands get errNoScripts. Lock libraries send them to release a lock.
+var scriptCommands = []string{"EVAL", "EVAL_RO", "EVALSHA", "EVALSHA_RO", "SCRIPT", "FCALL", "FCALL_RO", "FUNCTION"}
+
+const errNoScripts redisError = "ERR seqkv does not run scripts; release a lock with 'DELIFEQ key token', renew it " +
+	"with 'SET key token IFEQ token PX milliseconds', and use WATCH and MULTI for other logic"
+
 func newArgumentCountError(name string) error {
 	return redisError(fmt.Sprintf("ERR wrong number of arguments for '%s' command", strings.ToLower(name)))
 }
@@ -109,10 +118,13 @@ func findCommand(arguments [][]byte, limitErr error) (*commandSpec, error) {
 		return nil, limitErr
 	}
 	var name keyword
-	spec := commandSpecs[string(name.convertToUpper(arguments[0]))]
+	upperName := name.convertToUpper(arguments[0])
+	spec := commandSpecs[string(upperName)]
 	switch count := len(arguments) - 1; {
 	case limitErr != nil:
 		return spec, limitErr
+	case spec == nil && slices.Contains(scriptCommands, string(upperName)):
+		return nil, errNoScripts
 	case spec == nil:
 		return nil, redisError(fmt.Sprintf("ERR unknown command %.64q; seqkv supports a subset of Redis", arguments[0]))
 	case count < spec.minArguments || count > spec.maxArguments:

@@ -6,9 +6,11 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/seqkvtest"
@@ -22,7 +24,7 @@ func (g commandGenerator) pickExpiryCommand() string {
 	switch choice := g.IntN(100); {
 	case choice < 25:
 		return "SET " + key + " 1 " + g.pick("EX "+seconds, "px "+milliseconds, "KEEPTTL", "EX", "EX 1 PX 1") +
-			g.pick("", "", "", " NX", " XX", " GET", " KEEPTTL")
+			g.pick("", "", "", " NX", " XX", " GET", " KEEPTTL", " IFEQ 1", " ifeq 2 GET")
 	case choice < 30:
 		return g.pick("SETEX "+key+" "+seconds, "PSETEX "+key+" "+milliseconds) + " 2"
 	case choice < 40:
@@ -37,7 +39,8 @@ func (g commandGenerator) pickExpiryCommand() string {
 	case choice < 80:
 		return "TTL " + key
 	default:
-		return g.pick("INCR "+key, "DEL "+key, "SET "+key+" 3", "MSET "+key+" 4", "GET "+key)
+		return g.pick("INCR "+key, "DEL "+key, "SET "+key+" 3", "MSET "+key+" 4", "GET "+key,
+			"DELIFEQ "+key+" 1")
 	}
 }
 
@@ -77,6 +80,34 @@ func TestLockExpires(t *testing.T) {
 	require.Equal(t, ":1", client.call("PEXPIRE lock 20"))
 	require.Eventually(t, func() bool { return client.call("SET lock b NX") == "+OK" }, testTimeout, time.Millisecond)
 	require.Equal(t, ":-1", client.call("TTL lock"))
+}
+
+func TestOnlyTheOwnerRenewsAndReleasesALock(t *testing.T) {
+	const clientCount, roundCount = 6, 10
+	address := seqkvtest.StartCluster(t).RESPEndpoint
+	var group sync.WaitGroup
+	for token := range clientCount {
+		client := connect(t, address)
+		acquire, release := fmt.Sprint("SET lock ", token, " NX PX 3600000"), fmt.Sprint("DELIFEQ lock ", token)
+		renew := fmt.Sprintf("SET lock %d IFEQ %d PX 3600000", token, token)
+		group.Go(func() {
+			for range roundCount {
+				for client.call(acquire) != "+OK" {
+					assert.Equal(t, []string{"$-1", ":0"}, client.callPipeline(renew, release))
+				}
+				number := max(parseNumber(client.call("GET n")), 0)
+				assert.Equal(t, "+OK", client.call(renew))
+				client.call(fmt.Sprint("SET n ", number+1))
+				assert.Equal(t, ":1", client.call(release))
+			}
+		})
+	}
+	group.Wait()
+	client := connect(t, address)
+	require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
+	for _, command := range []string{"EVAL return 0", "evalsha 00 0", "SCRIPT LOAD return", "FCALL f 0"} {
+		require.Regexp(t, "^-ERR seqkv does not run scripts; .*DELIFEQ", client.call(command))
+	}
 }
 
 func TestNativeCommandsCarryDeadlines(t *testing.T) {

@@ -35,13 +35,17 @@ type operation struct {
 	keys [][]byte
 	// values correspond to keys. For operationEcho it has the message, if there is one.
 	values [][]byte
-	delta  int64
+	// expectedValue is what the key must have if requiresEqual is set.
+	expectedValue []byte
+	delta         int64
 	// ttl is the unit of the reply for operationGetTTL.
 	ttl  time.Duration
 	err  error
 	kind operationKind
 	// These are the options of operationSet.
 	requiresAbsent, requiresExists, returnsOldValue, returnsCount, keepsTTL bool
+	// requiresEqual is an option of operationSet and operationDelete.
+	requiresEqual bool
 	// These are options of operationExpire, where requiresAbsent and requiresExists refer to the deadline.
 	requiresLater, requiresEarlier bool
 }
@@ -83,13 +87,20 @@ func parseSet(arguments [][]byte) (operation, error) {
 			set.requiresExists = true
 		case "GET":
 			set.returnsOldValue = true
-		case "EXAT", "PXAT", "IFEQ":
+		case "IFEQ":
+			index++
+			if index == len(arguments) || set.requiresEqual {
+				return operation{err: errSyntax}, nil
+			}
+			set.requiresEqual, set.expectedValue = true, arguments[index]
+		case "EXAT", "PXAT":
 			return set, txn.ErrInvalidArgument.Withf("option %s of SET is not supported", option)
 		default:
 			return operation{err: errSyntax}, nil
 		}
 	}
-	if (set.requiresAbsent && set.requiresExists) || (set.keepsTTL && unit != 0) {
+	if (set.requiresAbsent && set.requiresExists) || (set.keepsTTL && unit != 0) ||
+		(set.requiresEqual && (set.requiresAbsent || set.requiresExists)) {
 		return operation{err: errSyntax}, nil
 	}
 	if unit != 0 {
@@ -102,6 +113,11 @@ func parseSetIfAbsent(arguments [][]byte) (operation, error) {
 	set, err := parseSet(arguments)
 	set.requiresAbsent, set.returnsCount = true, true
 	return set, err
+}
+
+func parseDeleteIfEqual(arguments [][]byte) (operation, error) {
+	o := operation{kind: operationDelete, keys: arguments[:1], requiresEqual: true, expectedValue: arguments[1]}
+	return o, txn.ValidateKeys(o.keys)
 }
 
 func parseSetMany(arguments [][]byte) (operation, error) {

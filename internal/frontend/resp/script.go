@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/budget"
@@ -63,13 +64,18 @@ func (s *script) getState(key []byte) *keyState {
 func (o *operation) getDependency() dependency {
 	switch {
 	case o.kind == operationGet || o.kind == operationGetMany || o.kind == operationWatch || o.returnsOldValue,
-		o.kind == operationGetTTL || o.kind == operationExpire || o.keepsTTL:
+		o.kind == operationGetTTL || o.kind == operationExpire || o.keepsTTL || o.requiresEqual:
 		return dependsOnValue
 	case o.kind == operationExists || o.kind == operationDelete || o.requiresAbsent || o.requiresExists:
 		return dependsOnExistence
 	default:
 		return dependsOnNothing
 	}
+}
+
+// matchesValue reports whether state meets the IFEQ condition of o, if it has one.
+func (o *operation) matchesValue(state *keyState) bool {
+	return !o.requiresEqual || state.exists && bytes.Equal(state.value, o.expectedValue)
 }
 
 // planReads returns the keys that the script must read. With readsIncrements, they include every
@@ -85,7 +91,7 @@ func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 	for index := range s.operations {
 		o := &s.operations[index]
 		overwrites := o.kind.canWrite() && o.kind != operationIncrement && o.kind != operationExpire &&
-			!o.requiresAbsent && !o.requiresExists
+			!o.requiresAbsent && !o.requiresExists && !o.requiresEqual
 		for _, key := range o.keys {
 			if state := s.getState(key); !state.isOverwritten {
 				state.dependency, state.isOverwritten = max(state.dependency, o.getDependency()), overwrites
@@ -154,7 +160,7 @@ func (s *script) evaluateOperation(o *operation) {
 	case operationExists, operationDelete:
 		var count int64
 		for _, key := range o.keys {
-			if s.getState(key).exists {
+			if state := s.getState(key); state.exists && o.matchesValue(state) {
 				count++
 				if o.kind == operationDelete {
 					s.deleteKey(key)
@@ -209,8 +215,8 @@ func (s *script) putValue(key, value []byte, deadline expiry) {
 }
 
 func (s *script) evaluateSet(o *operation) {
-	exists := s.getState(o.keys[0]).exists
-	isSkipped := o.requiresAbsent && exists || o.requiresExists && !exists
+	state := s.getState(o.keys[0])
+	isSkipped := o.requiresAbsent && state.exists || o.requiresExists && !state.exists || !o.matchesValue(state)
 	switch {
 	case o.returnsOldValue:
 		s.writeValue(o.keys[0])
@@ -225,7 +231,7 @@ func (s *script) evaluateSet(o *operation) {
 	}
 	deadline := expiry{ttl: o.ttl}
 	if o.keepsTTL {
-		deadline = s.getState(o.keys[0]).expiry
+		deadline = state.expiry
 	}
 	if !isSkipped {
 		s.putValue(o.keys[0], o.values[0], deadline)
