@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -250,7 +251,8 @@ func archiveThreeCommits(t *testing.T, objects objectstore.Store) (outcomes []*s
 }
 
 func readHistory(t *testing.T, objects objectstore.Store, prefix string, since int64) (ids []txn.ID, err error) {
-	err = ReadHistory(t.Context(), objects, txn.PrefixRange([]byte(prefix)), time.UnixMicro(since), func(Position) {},
+	query := HistoryQuery{Range: txn.PrefixRange([]byte(prefix)), Since: since, Until: math.MaxInt64}
+	err = ReadHistory(t.Context(), objects, query, func(Position) {},
 		func(event *txn.Event) error {
 			ids = append(ids, event.ID)
 			return nil

@@ -6,18 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// ReadHistory passes visit each archived transaction that changed keyRange at or after since, in version
-// order, with only those changes. It calls onStart first, with the position at which the log begins. It
+// HistoryQuery selects the transactions that changed Range, with commit times from Since through Until.
+type HistoryQuery struct {
+	Range txn.Range
+	// Since and Until are Unix microseconds.
+	Since, Until int64
+}
+
+var errPastUntil = errors.New("the log has passed the end of the query")
+
+// ReadHistory passes visit each archived transaction that query selects, in version order, with only
+// its changes in the range. It calls onStart first, with the position at which the log begins. It
 // goes on past a gap or a damaged segment, and then returns an error that names the missing versions.
 func ReadHistory(
-	ctx context.Context, objects objectstore.Store, keyRange txn.Range, since time.Time,
+	ctx context.Context, objects objectstore.Store, query HistoryQuery,
 	onStart func(Position), visit func(*txn.Event) error,
 ) error {
 	r, err := openRepository(ctx, objects)
@@ -39,7 +47,7 @@ func ReadHistory(
 	}
 	onStart(position)
 	segments := c.segments
-	for ; len(segments) > 0 && segments[0].end.Time < since.UnixMicro(); segments = segments[1:] {
+	for ; len(segments) > 0 && segments[0].end.Time < query.Since; segments = segments[1:] {
 		position = segments[0].end
 	}
 	var failure error
@@ -65,16 +73,20 @@ func ReadHistory(
 			}
 			skipTo(batch.FirstVersion - 1)
 			position = getPositionAfter(batch)
-			if batch.Time < since.UnixMicro() {
+			if batch.Time > query.Until {
+				return errPastUntil
+			} else if batch.Time < query.Since {
 				continue
 			}
-			if err := visitChanges(batch, keyRange, visit); err != nil {
+			if err := visitChanges(batch, query.Range, visit); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err != nil {
+	if errors.Is(err, errPastUntil) {
+		return failure
+	} else if err != nil {
 		return err
 	}
 	skipTo(c.head.Version)

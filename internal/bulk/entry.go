@@ -9,16 +9,17 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/timestamp"
 )
 
 // entry is one line, in the form of an entry of 'seqkv scan --json'.
 type entry struct {
-	Key         *string    `json:"key"`
-	KeyBase64   *[]byte    `json:"key_base64"`
-	Value       *string    `json:"value"`
-	ValueBase64 *[]byte    `json:"value_base64"`
-	ExpireTime  *time.Time `json:"expire_time"`
-	Exists      *bool      `json:"exists"`
+	Key         *string `json:"key"`
+	KeyBase64   *[]byte `json:"key_base64"`
+	Value       *string `json:"value"`
+	ValueBase64 *[]byte `json:"value_base64"`
+	ExpireTime  *string `json:"expire_time"`
+	Exists      *bool   `json:"exists"`
 	// Version is ignored: an imported key gets the version of its transaction.
 	Version uint64 `json:"version"`
 }
@@ -47,9 +48,12 @@ func parseEntry(line []byte) (put seqkv.Mutation, err error) {
 	case e.Exists != nil && !*e.Exists:
 		return put, errors.New("exists is false; an import cannot delete keys")
 	case e.ExpireTime != nil:
-		put.ExpireTime = e.ExpireTime.UnixMicro()
-		if put.ExpireTime <= 0 {
-			return put, fmt.Errorf("expire_time is %s, expected a time after 1970", e.ExpireTime.Format(time.RFC3339))
+		expireTime, err := timestamp.Parse(*e.ExpireTime)
+		if err != nil {
+			return put, fmt.Errorf(`field "expire_time": %w`, err)
+		}
+		if put.ExpireTime = expireTime.UnixMicro(); put.ExpireTime <= 0 {
+			return put, fmt.Errorf("expire_time is %s, expected a time after 1970", expireTime.Format(time.RFC3339))
 		}
 	}
 	return put, nil

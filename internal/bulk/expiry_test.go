@@ -36,7 +36,7 @@ func TestImportComparesDeadlinesWithExpiryClock(t *testing.T) {
 	t.Parallel()
 	db := newFakeDatabase()
 	summary, err := runImport(t, db, `{"key":"a","value":"1","expire_time":"2020-01-01T10:59:00Z"}
-		{"key":"b","value":"2","expire_time":"2020-01-01T11:01:00Z"}
+		{"key":"b","value":"2","expire_time":"2020-01-01 12:01:00.5+01:00"}
 		{"key":"c","value":"3"}`, 0)
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"b": "2", "c": "3"}, db.rows)

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
-	"errors"
-	"fmt"
 	"os"
 	"time"
 
@@ -12,7 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
-	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/timestamp"
 )
 
 const (
@@ -22,10 +19,7 @@ const (
 	minArchivePeriod = time.Second
 )
 
-func init() {
-	registerCommand(newArchiveCommand)
-	registerCommand(newHistoryCommand)
-}
+func init() { registerCommand(newArchiveCommand) }
 
 // locationFlags select a directory or a bucket.
 type locationFlags struct {
@@ -60,7 +54,7 @@ func (f *locationFlags) openStore() (objectstore.Store, error) {
 }
 
 func parseTimeFlag(name, text string) (time.Time, error) {
-	parsed, err := time.Parse(time.RFC3339Nano, text)
+	parsed, err := timestamp.Parse(text)
 	if err != nil {
 		return parsed, newUsageError("--%s is %q, expected a time such as 2027-01-08T14:02:00Z", name, text)
 	}
@@ -110,40 +104,6 @@ func newArchiveCommand(app *application) *cobra.Command {
 		}
 		defer stopAdmin()
 		return archiver.Run(command.Context())
-	}
-	return command
-}
-
-func newHistoryCommand(*application) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "history PREFIX --from DIRECTORY_OR_URL",
-		Short:   "Print the archived changes under a prefix",
-		Long:    "Print each archived transaction that changed a key under PREFIX, as 'seqkv watch' does.",
-		Example: "  seqkv history player/alice/ --from /srv/archive --since 2027-01-08T14:00:00Z",
-		GroupID: groupData,
-		Args:    cobra.ExactArgs(1),
-	}
-	source := addLocationFlags(command, "from")
-	sinceText := command.Flags().String("since", "", "omit commits before this time (RFC 3339)")
-	isJSON := command.Flags().Bool("json", false, "print one JSON object per transaction")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		objects, err := source.openStore()
-		since := time.UnixMicro(0)
-		if err == nil && *sinceText != "" {
-			since, err = parseTimeFlag("since", *sinceText)
-		}
-		if err != nil {
-			return err
-		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		reportStart := func(start archive.Position) {
-			if start.Version > 0 && start.Time > since.UnixMicro() {
-				fmt.Fprintf(command.ErrOrStderr(), "the archived log begins after %s\n", start)
-			}
-		}
-		err = archive.ReadHistory(command.Context(), objects, txn.PrefixRange([]byte(arguments[0])), since, reportStart,
-			func(event *txn.Event) error { return printEvent(output, *isJSON, event) })
-		return errors.Join(output.Flush(), err)
 	}
 	return command
 }

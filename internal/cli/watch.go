@@ -32,6 +32,8 @@ func newWatchCommand(app *application) *cobra.Command {
 	end := flags.String("end", "", "key after the last one")
 	afterVersion := flags.Uint64("after-version", 0, "print the changes after this version (default: from now on)")
 	limit := flags.Uint("limit", 0, "exit after this many transactions; 0 never exits")
+	hasProgress := flags.Bool("progress", false,
+		"print progress marks, whose version is a value for --after-version (default: with --json and no --limit)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := seqkv.WatchRequest{
 			Prefix: []byte(strings.Join(arguments, "")), Start: []byte(*start), End: []byte(*end),
@@ -40,26 +42,38 @@ func newWatchCommand(app *application) *cobra.Command {
 		if _, err := request.GetRange(); err != nil {
 			return err
 		}
+		if !flags.Changed("progress") {
+			*hasProgress = client.isJSON && *limit == 0
+		}
 		return client.runSession(command, func(ctx context.Context, s *session) error {
-			return s.printWatch(ctx, request, *limit)
+			return s.printWatch(ctx, request, *limit, *hasProgress)
 		})
 	}
 	return command
 }
 
-// printWatch prints up to limit transactions, or all for 0. An interrupt is its normal end.
-func (s *session) printWatch(ctx context.Context, request seqkv.WatchRequest, limit uint) error {
+// printWatch prints up to limit transactions, or all for 0. An interrupt is its normal end. With hasProgress it also
+// prints each progress mark whose version the consumer does not know yet.
+func (s *session) printWatch(ctx context.Context, request seqkv.WatchRequest, limit uint, hasProgress bool) error {
 	watcher, err := s.db.Watch(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer watcher.Close()
 	output := bufio.NewWriter(s.stdout)
+	knownVersion, isVersionKnown := request.AfterVersion, request.HasAfterVersion
 	for count := uint(0); err == nil && (limit == 0 || count < limit); {
 		var event *seqkv.Event
-		if event, err = watcher.Next(ctx); err == nil && len(event.Changes) > 0 {
-			count, err = count+1, printEvent(output, s.isJSON, event)
+		if event, err = watcher.Next(ctx); err != nil {
+			break
 		}
+		if len(event.Changes) > 0 {
+			count, err = count+1, printEvent(output, s.isJSON, event)
+		} else if hasProgress && (!isVersionKnown || event.Version > knownVersion) {
+			err = printResult(output, s.isJSON, jsonObject{"version": event.Version, "changes": []jsonObject{}},
+				fmt.Sprintf("version=%d", event.Version))
+		}
+		knownVersion, isVersionKnown = event.Version, true
 		if err == nil && watcher.Buffered() == 0 {
 			err = output.Flush()
 		}
