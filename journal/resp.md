@@ -75,3 +75,17 @@ its first read, but a node admitted only the commit, so it spent its CPU on read
 - The libraries first reported the error of a call's last attempt. The deadline shortens that attempt, so an
   untrusted certificate sometimes appeared as "no answer". The conformance suite found it on a loaded machine.
 - The .NET 10 SDK has no reference assemblies for netstandard2.1, and fetches them from NuGet. Version 8 has them.
+
+## INCR with EXPIRE
+
+A rate limiter sends `MULTI`, `INCR`, `EXPIRE`, `EXEC`. `EXPIRE` read the value and put it again, so concurrent ones
+conflicted, and one key took one commit per round trip.
+
+| Option | Consequence |
+|---|---|
+| Merge the waiting transactions of one key in the node | Nodes would still conflict with each other. |
+| Skip the `EXPIRE` if the deadline is nearly right | A wrong TTL. |
+| An add that carries a TTL (chosen) | A new entry format, so cluster version 5. A batch already records the deadline of each add's result, so stores and replay are unchanged. |
+
+It is not in the network API, where an older node would ignore the field and leave a key without a deadline.
+`EXPIRE` with `NX`, `XX`, `GT` or `LT` still reads, because its reply depends on the old deadline.

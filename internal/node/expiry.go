@@ -20,9 +20,14 @@ func (n *Node) checkExpirySupport(transaction *txn.Transaction) error {
 	if !transaction.HasExpiry() {
 		return nil
 	}
-	if version := n.store.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
+	version := n.store.GetView().GetState().GetClusterVersion()
+	if version < wire.ClusterVersion4 {
 		return txn.ErrInvalidArgument.Withf("a TTL requires cluster version %d, but the cluster has version %d; "+
 			"run 'seqkv upgrade finalize'", wire.ClusterVersion4, version)
+	}
+	if version < wire.ClusterVersion5 && txn.HasExpiringAdd(transaction) {
+		return txn.ErrInvalidArgument.Withf("an add with a TTL requires cluster version %d, but the cluster has "+
+			"version %d", wire.ClusterVersion5, version)
 	}
 	return nil
 }

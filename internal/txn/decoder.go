@@ -179,7 +179,7 @@ func (d *Decoder) readMutation(m *Mutation) {
 	case MutationDelete:
 	case MutationDeleteRange:
 		m.End = d.readKey()
-	case MutationAdd:
+	case MutationAdd, MutationAdd | flagExpiry:
 		m.HasMin, m.HasMax, m.Clamp = tag&flagMin != 0, tag&flagMax != 0, tag&flagClamp != 0
 		m.Delta = d.reader.ReadVarint()
 		if m.HasMin {
@@ -187,6 +187,10 @@ func (d *Decoder) readMutation(m *Mutation) {
 		}
 		if m.HasMax {
 			m.Max = d.reader.ReadVarint()
+		}
+		if tag&flagExpiry != 0 {
+			m.TTL = time.Duration(d.reader.ReadVarint())
+			m.isExpiringAdd = m.TTL != 0
 		}
 	default:
 		d.reader.fail()

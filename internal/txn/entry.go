@@ -30,7 +30,8 @@ const (
 	flagMin          = 1 << 4
 	flagMax          = 1 << 5
 	flagClamp        = 1 << 6
-	// flagExpiry marks a put whose value is followed by its TTL and its ExpireTime.
+	// flagExpiry marks a put whose value is followed by its TTL and its ExpireTime, or an add whose
+	// operands are followed by its TTL.
 	flagExpiry = 1 << 7
 )
 
@@ -181,6 +182,9 @@ func (e *bodyEncoder) writeMutation(m *Mutation) {
 		}
 		if m.HasMax {
 			e.writeVarint(m.Max)
+		}
+		if m.HasExpiry() {
+			e.writeVarint(int64(m.TTL))
 		}
 	}
 }

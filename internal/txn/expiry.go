@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,16 @@ func (t *Transaction) HasExpiry() bool {
 		}
 	}
 	return t.IdempotencyTTL != 0
+}
+
+// NewExpiringAdd returns an add that also replaces the deadline of key. It requires cluster version 5.
+func NewExpiringAdd(key []byte, delta int64, ttl time.Duration) Mutation {
+	return Mutation{Kind: MutationAdd, Key: key, Delta: delta, TTL: ttl, isExpiringAdd: true}
+}
+
+// HasExpiringAdd reports whether t has a mutation from NewExpiringAdd.
+func HasExpiringAdd(t *Transaction) bool {
+	return slices.ContainsFunc(t.Mutations, func(m Mutation) bool { return m.isExpiringAdd })
 }
 
 // ValidateTTL checks a TTL that the caller has given in field.
@@ -39,7 +50,7 @@ func (t *Transaction) validateIdempotencyTTL() error {
 
 func (m *Mutation) validateExpiry() error {
 	switch {
-	case m.Kind != MutationPut:
+	case m.Kind != MutationPut && !m.isExpiringAdd:
 		return errors.New("ttl and expire_time are valid only in a put")
 	case m.TTL != 0 && m.ExpireTime != 0:
 		return errors.New("ttl cannot be combined with expire_time")

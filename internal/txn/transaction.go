@@ -101,6 +101,9 @@ type Mutation struct {
 	Delta, Min, Max       int64
 	HasMin, HasMax, Clamp bool
 	Kind                  MutationKind
+	// isExpiringAdd allows TTL in an add. Only NewExpiringAdd and the decoder set it, because the network API
+	// cannot carry such an add.
+	isExpiringAdd bool
 }
 
 // maxIntegerBytes is the length of the longest decimal int64.

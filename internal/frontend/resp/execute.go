@@ -31,7 +31,7 @@ type execution struct {
 	operations []operation
 	// watches is nil except for EXEC after WATCH.
 	watches *watchSet
-	// readsIncrements is set once an add has failed, to find out which reply is the error.
+	// readsIncrements is set once an add has failed or was refused, to find out which reply is the error.
 	readsIncrements bool
 	// script and addResults belong to the last attempt.
 	script     script
@@ -86,6 +86,9 @@ func (c *connection) executeAttempt(e *execution) error {
 	s.addChecks(transaction)
 	outcome, err := c.commitAndResolve(transaction)
 	switch {
+	case errors.Is(err, txn.ErrInvalidArgument) && txn.HasExpiringAdd(transaction):
+		// Below cluster version 5, the next attempt reads the counter and puts it with the TTL.
+		e.readsIncrements = true
 	case err != nil:
 		return err
 	case outcome.Status == txn.StatusCommitted:

@@ -123,9 +123,22 @@ func (s *script) evaluateGetTTL(o *operation) {
 	}
 }
 
+// isUnconditionalExpire reports whether o gives any existing key a TTL.
+func (o *operation) isUnconditionalExpire() bool {
+	return o.kind == operationExpire && o.ttl > 0 &&
+		!o.requiresAbsent && !o.requiresExists && !o.requiresLater && !o.requiresEarlier
+}
+
 // evaluateExpire writes the value again with another deadline. PERSIST is an operation without a TTL.
 func (s *script) evaluateExpire(o *operation) {
 	state := s.getState(o.keys[0])
+	if !state.isKnown {
+		// The plan reads every key but one that was incremented before.
+		add := &s.mutations[state.lastAddIndex]
+		*add = txn.NewExpiringAdd(add.Key, add.Delta, o.ttl)
+		s.replies.writeInteger(1)
+		return
+	}
 	hasDeadline, remaining := state.expiry.isSet(), time.Duration(math.MaxInt64)
 	if hasDeadline {
 		remaining = s.getRemainingTime(state.expiry)

@@ -1,18 +1,23 @@
 package resp_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -36,6 +41,10 @@ func (g commandGenerator) pickExpiryCommand() string {
 			"TTL " + key + ";EXPIRE " + key + " 10000 XX"
 	case choice < 50:
 		return "PERSIST " + key
+	case choice < 60:
+		return g.pick("INCR ", "DECR ") + key + ";EXPIRE " + key + " " + seconds + g.pick("", "", "", " NX", " XX")
+	case choice < 62:
+		return "SET " + key + " text"
 	case choice < 80:
 		return "TTL " + key
 	default:
@@ -107,6 +116,50 @@ func TestOnlyTheOwnerRenewsAndReleasesALock(t *testing.T) {
 	require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
 	for _, command := range []string{"EVAL return 0", "evalsha 00 0", "SCRIPT LOAD return", "FCALL f 0"} {
 		require.Regexp(t, "^-ERR seqkv does not run scripts; .*DELIFEQ", client.call(command))
+	}
+}
+
+// readCounter counts reads. With refusesExpiringAdds, it is a node below cluster version 5.
+type readCounter struct {
+	frontend.Database
+	readCount           atomic.Int64
+	refusesExpiringAdds bool
+}
+
+func (d *readCounter) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	d.readCount.Add(1)
+	return d.Database.Read(ctx, request)
+}
+
+func (d *readCounter) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+	if d.refusesExpiringAdds && txn.HasExpiringAdd(transaction) {
+		return nil, txn.ErrInvalidArgument
+	}
+	return d.Database.Commit(ctx, transaction)
+}
+
+func TestIncrementWithExpireReadsNothing(t *testing.T) {
+	const clientCount, roundCount = 4, 10
+	db := seqkvtest.StartCluster(t).DB
+	for _, isOldCluster := range []bool{false, true} {
+		database := &readCounter{Database: db, refusesExpiringAdds: isOldCluster}
+		address := startServer(t, security.Policy{}, database).address
+		var group sync.WaitGroup
+		for range clientCount {
+			client := connect(t, address)
+			group.Go(func() {
+				for range roundCount {
+					assert.Regexp(t, `^\*2 :\d+ :1$`, client.callPipeline("MULTI", "INCR n", "EXPIRE n 10000", "EXEC")[3])
+				}
+			})
+		}
+		group.Wait()
+		require.Equal(t, isOldCluster, database.readCount.Load() > 0)
+		client := connect(t, address)
+		require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
+		require.Equal(t, ":10000", roundTTLs(client.call("TTL n")))
+		client.callPipeline("MULTI", "INCR n", "PEXPIRE n 20", "EXEC")
+		require.Eventually(t, func() bool { return client.call("EXISTS n") == ":0" }, testTimeout, time.Millisecond)
 	}
 }
 

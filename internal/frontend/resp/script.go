@@ -28,6 +28,8 @@ type keyState struct {
 	isKnown, exists bool
 	value           []byte
 	expiry          expiry
+	// lastAddIndex is the index in script.mutations of the last add to the key, if it has one.
+	lastAddIndex int
 }
 
 // script is one attempt to run operations as one transaction. It reads only what the replies depend
@@ -60,9 +62,12 @@ func (s *script) getState(key []byte) *keyState {
 	return &s.states[index]
 }
 
-// getDependency returns how the reply and the effect of o depend on the state of its keys.
-func (o *operation) getDependency() dependency {
+// getDependency returns how the reply and the effect of o depend on the state of one of its keys.
+func (o *operation) getDependency(state *keyState) dependency {
 	switch {
+	case state.isIncremented && o.isUnconditionalExpire():
+		// The key exists after the add, which can also set the TTL.
+		return dependsOnNothing
 	case o.kind == operationGet || o.kind == operationGetMany || o.kind == operationWatch || o.returnsOldValue,
 		o.kind == operationGetTTL || o.kind == operationExpire || o.keepsTTL || o.requiresEqual:
 		return dependsOnValue
@@ -94,7 +99,7 @@ func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 			!o.requiresAbsent && !o.requiresExists && !o.requiresEqual
 		for _, key := range o.keys {
 			if state := s.getState(key); !state.isOverwritten {
-				state.dependency, state.isOverwritten = max(state.dependency, o.getDependency()), overwrites
+				state.dependency, state.isOverwritten = max(state.dependency, o.getDependency(state)), overwrites
 				state.isIncremented = state.isIncremented || o.kind == operationIncrement
 			}
 		}
@@ -240,7 +245,8 @@ func (s *script) evaluateSet(o *operation) {
 
 func (s *script) evaluateIncrement(o *operation) {
 	add := txn.Mutation{Kind: txn.MutationAdd, Key: o.keys[0], Delta: o.delta}
-	if state := s.getState(add.Key); state.isKnown {
+	state := s.getState(add.Key)
+	if state.isKnown {
 		switch number, reason := add.EvaluateAdd(state.value, state.exists); reason {
 		case txn.FailureNone:
 			state.exists, state.value = true, strconv.AppendInt(nil, number, 10)
@@ -252,6 +258,7 @@ func (s *script) evaluateIncrement(o *operation) {
 			return
 		}
 	}
+	state.lastAddIndex = len(s.mutations)
 	s.mutations, s.addOffsets = append(s.mutations, add), append(s.addOffsets, len(s.replies.data))
 }
 

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"bytes"
+	"cmp"
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -117,9 +118,9 @@ func (r *Resolver) evaluateAdds(b *Batch, it *item, operandIndex int) {
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
 			summary = strconv.AppendInt(buffer[:0], number, 10)
-			if expireTime = current.expireTime; expireTime != 0 {
-				kept := &pb.AddExpiry{Version: r.window.version + 1, Index: uint32(index), ExpireTime: expireTime}
-				r.addExpiries = append(r.addExpiries, kept)
+			if expireTime = cmp.Or(expireTime, current.expireTime); expireTime != 0 {
+				addExpiry := &pb.AddExpiry{Version: r.window.version + 1, Index: uint32(index), ExpireTime: expireTime}
+				r.addExpiries = append(r.addExpiries, addExpiry)
 			}
 		}
 		if it.hasDependentAdd {

@@ -129,10 +129,15 @@ func (g *Generator) drawTTL() time.Duration {
 	return time.Duration(1+g.random.IntN(1<<g.random.IntN(13))) * time.Millisecond
 }
 
-// addDeadlines gives deadlines to some puts of t and to its idempotency key.
+// addDeadlines gives deadlines to some puts and adds of t and to its idempotency key.
 func (g *Generator) addDeadlines(t *txn.Transaction, now int64) {
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
+		if g.HasExpiringAdds && mutation.Kind == txn.MutationAdd && g.isChosen(30) {
+			if ttl := g.drawTTL(); ttl != 0 {
+				*mutation = txn.NewExpiringAdd(mutation.Key, mutation.Delta, ttl)
+			}
+		}
 		if mutation.Kind != txn.MutationPut {
 			continue
 		}

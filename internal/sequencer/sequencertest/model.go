@@ -176,7 +176,11 @@ func (m *model) applyMutations(
 				continue
 			}
 			outcome.AddResults = append(outcome.AddResults, txn.AddResult{Index: index, Number: number})
-			rows[key] = row{strconv.AppendInt(nil, number, 10), version, current.expireTime}
+			expireTime := current.expireTime
+			if mutation.TTL != 0 {
+				expireTime = getExpireTime(expiryClock, mutation.TTL, 0)
+			}
+			rows[key] = row{strconv.AppendInt(nil, number, 10), version, expireTime}
 		}
 		written = append(written, keyRange)
 	}
