@@ -98,6 +98,12 @@ func (db *DB) GetStatus(ctx context.Context) (*ClusterStatus, error) {
 	return db.backend.GetStatus(ctx)
 }
 
+// GetTop reports the busiest keys and the slowest stages of the whole cluster in the last 15 to 30 s.
+// The result has a warning for each store that did not answer.
+func (db *DB) GetTop(ctx context.Context, request TopRequest) (*Top, error) {
+	return db.backend.GetTop(ctx, request)
+}
+
 // CheckReady returns nil if an embedded node can serve transactions, for use in a readiness
 // endpoint. After Dial it only checks that db is open.
 func (db *DB) CheckReady() error {

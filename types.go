@@ -2,6 +2,7 @@ package seqkv
 
 import (
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -51,6 +52,10 @@ type (
 
 	// ClusterStatus is what `seqkv status` shows.
 	ClusterStatus = seqkvv1.ClusterStatus
+	// TopRequest has an optional key Prefix, and a Limit of rows per measure, which is 10 by default and at most 100.
+	TopRequest = activity.Request
+	// Top is what `seqkv top` shows.
+	Top = seqkvv1.Top
 )
 
 // Statuses of an Outcome. Only StatusCommitted has an effect.

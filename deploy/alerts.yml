@@ -42,7 +42,7 @@ groups:
         expr: histogram_quantile(0.99, sum by (le) (rate(seqkv_node_request_seconds_bucket{stage="commit"}[5m]))) > 0.05
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "Commit p99 is above 50 ms. Compare the stages of seqkv_sequencer_stage_seconds."}
+        annotations: {summary: "Commit p99 is above 50 ms. 'seqkv top' has the slowest stage and the busiest keys."}
       - alert: SeqkvOverloaded
         expr: sum(rate(seqkv_admission_refusals_total[5m])) > 1
         for: 5m
@@ -97,7 +97,7 @@ groups:
         expr: sum(rate(seqkv_sequencer_entries_total{result="conflict"}[5m])) / sum(rate(seqkv_sequencer_entries_total[5m])) > 0.1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Over 10% of commits conflict. 'seqkv status' lists the keys."}
+        annotations: {summary: "Over 10% of commits conflict. 'seqkv top' lists the keys."}
       - alert: SeqkvVerdictsNotPushed
         expr: sum(rate(seqkv_fallback_lookups_total[5m])) + sum(rate(seqkv_unparseable_verdicts_total[5m])) > 0
         for: 10m

@@ -74,10 +74,12 @@ func TestMonitorTokenSeesNoKeysOrValues(t *testing.T) {
 	waitForStatus("secret/key")
 
 	outputs := monitor.requireExit(0, "status") + monitor.requireExit(0, "status", "--json")
+	outputs += monitor.requireExit(0, "top") + monitor.requireExit(0, "top", "secret/", "--json")
+	require.Contains(t, game.requireExit(0, "top"), "secret/key")
 	for _, arguments := range [][]string{{"get", "a"}, {"scan", ""}, {"watch", ""}, {"export", ""}, {"put", "a", "b"}} {
 		outputs += monitor.requireExit(9, arguments...)
 	}
-	for method, expected := range map[string]int{"GetStatus": http.StatusOK, "Scan": http.StatusForbidden} {
+	for method, expected := range map[string]int{"GetStatus": 200, "GetTop": 200, "Scan": 403} {
 		status, text := sendHTTPRequest(t, "http://"+node.Address+"/seqkv.v1.KVService/"+method, token, "{}")
 		require.Equal(t, expected, status, text)
 		outputs += text
@@ -88,7 +90,7 @@ func TestMonitorTokenSeesNoKeysOrValues(t *testing.T) {
 
 	cluster.Stores[2].Kill()
 	waitForStatus("shard .* has 2 of 3 copies")
-	outputs += monitor.requireExit(0, "status")
+	outputs += monitor.requireExit(0, "status") + monitor.requireExit(1, "top")
 	for _, process := range []*devcluster.Process{node, cluster.Stores[0], cluster.Stores[1]} {
 		status, metrics := sendHTTPRequest(t, "http://"+process.AdminAddress+"/metrics", token, "")
 		require.Equal(t, http.StatusOK, status)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -26,6 +27,7 @@ type Database interface {
 	CreateSnapshot(context.Context) (txn.SnapshotID, error)
 	ReleaseSnapshot(context.Context, txn.SnapshotID) error
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
+	GetTop(context.Context, activity.Request) (*seqkvv1.Top, error)
 	// NewID returns the zero ID until CheckReady has returned nil once.
 	NewID() txn.ID
 	CheckReady() error

@@ -24,6 +24,7 @@ const (
 	MethodGetStatus
 	MethodCreateSnapshot
 	MethodReleaseSnapshot
+	MethodGetTop
 	// MethodCount is the number of methods with one response.
 	MethodCount
 	// MethodWatch is a stream, which the framed protocol does not carry.
@@ -60,6 +61,7 @@ var methods = [...]struct {
 	MethodCreateSnapshot:  {"CreateSnapshot", security.RoleReadOnly},
 	MethodReleaseSnapshot: {"ReleaseSnapshot", security.RoleReadOnly},
 	MethodGetStatus:       {"GetStatus", security.RoleMonitor},
+	MethodGetTop:          {"GetTop", security.RoleMonitor},
 	// Dial calls NewTransactionID, which reveals only cluster time.
 	MethodNewTransactionID: {"NewTransactionID", security.RoleMonitor},
 }

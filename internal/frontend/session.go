@@ -6,6 +6,7 @@ import (
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -168,6 +169,21 @@ func (s *Session) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error)
 			return status, nil
 		},
 	)
+}
+
+// GetTop implements Database. It omits the keys and prefixes that the token may not use.
+func (s *Session) GetTop(ctx context.Context, request activity.Request) (*seqkvv1.Top, error) {
+	return runCall(s, MethodGetTop, false, func(database Database, principal *security.Principal) (*seqkvv1.Top, error) {
+		top, err := database.GetTop(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		top.Keys = slices.DeleteFunc(top.Keys, func(row *seqkvv1.Top_Usage) bool { return !principal.AllowsKey(row.Key) })
+		top.Prefixes = slices.DeleteFunc(top.Prefixes, func(row *seqkvv1.Top_Usage) bool {
+			return !principal.AllowsRange(txn.PrefixRange(row.Key))
+		})
+		return top, nil
+	})
 }
 
 // NewTransactionID is NewID as a call of the API, with its checks.

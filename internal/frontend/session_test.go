@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
@@ -123,10 +125,24 @@ func TestMonitorMayCallOnlyMethodsWithoutData(t *testing.T) {
 			allowed = append(allowed, method.String())
 		}
 	}
-	require.ElementsMatch(t, []string{"GetStatus", "NewTransactionID"}, allowed)
+	require.ElementsMatch(t, []string{"GetStatus", "GetTop", "NewTransactionID"}, allowed)
 	status, err := session.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, status.HotKeys)
+	top, err := session.GetTop(t.Context(), activity.Request{})
+	require.NoError(t, err)
+	require.Empty(t, top.Keys)
+	require.Empty(t, top.Prefixes)
+}
+
+func TestTopOmitsRowsOutsidePrefixes(t *testing.T) {
+	database := &frontendtest.Database{HotKeys: [][]byte{[]byte("game/"), []byte("game/eu/"), forbiddenKey}}
+	top, err := newSession(t, database, security.RoleReadOnly, "game/eu/").GetTop(t.Context(), activity.Request{})
+	require.NoError(t, err)
+	for _, rows := range [][]*seqkvv1.Top_Usage{top.Keys, top.Prefixes} {
+		require.Len(t, rows, 1)
+		require.Equal(t, "game/eu/", string(rows[0].Key))
+	}
 }
 
 func TestRevocationAffectsOpenSession(t *testing.T) {

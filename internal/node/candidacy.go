@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -24,8 +26,9 @@ func newOrigin() uint64 { return rand.Uint64() | 1 }
 // calls SetCandidate before the first offer.
 func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
 	c := &candidacy{}
+	stages := activity.NewStageMeter(endpoint.Name, machine.StageSeconds)
 	c.publisher = verdict.NewPublisher(endpoint, origin, func() *pb.SequencerStatus {
-		return &pb.SequencerStatus{HotKeys: c.GetHotKeys(), QueueDelay: c.GetQueueDelay().Microseconds()}
+		return &pb.SequencerStatus{Stages: stages.GetStages(), QueueDelay: c.GetQueueDelay().Microseconds()}
 	})
 	onSequencing := config.OnSequencing
 	config.Publish = c.publisher.Publish

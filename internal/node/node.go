@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
@@ -46,6 +48,7 @@ type Node struct {
 	waiters   waiterTable
 	lookups   lookupQueue
 	limiter   *flow.Limiter
+	top       *activity.Fetcher
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter
@@ -69,6 +72,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS}
+	n.top = activity.NewFetcher(endpoint)
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
 		OpenLog: func() sequencer.Log { return n.store.OpenLog() }, OnSequencing: config.OnSequencing,
 	})
@@ -146,4 +150,12 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.StoreStatus, *pb.SequencerSta
 		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: no link to a sequencer")
 	}
 	return storeStatus, storeStatus.Sequencer, nil
+}
+
+// GetTop reports the busiest keys and the slowest stages of the cluster.
+func (n *Node) GetTop(ctx context.Context, request activity.Request) (*seqkvv1.Top, error) {
+	if err := n.CheckOpen(); err != nil {
+		return nil, err
+	}
+	return n.top.FetchTop(ctx, n.store.GetView(), request)
 }

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	v1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -2639,9 +2640,11 @@ func (x *StoreStatus) GetSequencer() *SequencerStatus {
 type SequencerStatus struct {
 	state    protoimpl.MessageState     `protogen:"open.v1"`
 	Versions []*SequencerStatus_Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	HotKeys  []*SequencerStatus_HotKey  `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	// The sum of RelayReport.hot_keys.
+	HotKeys []*SequencerStatus_HotKey `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	// The standing wait of entries for a batch, in microseconds.
-	QueueDelay    int64 `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
+	QueueDelay    int64           `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
+	Stages        []*v1.Top_Stage `protobuf:"bytes,10,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2698,13 @@ func (x *SequencerStatus) GetQueueDelay() int64 {
 		return x.QueueDelay
 	}
 	return 0
+}
+
+func (x *SequencerStatus) GetStages() []*v1.Top_Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
 }
 
 // Announcement opens a sequencer's link to a store process, and keeps it alive.
@@ -2775,7 +2785,9 @@ type RelayReport struct {
 	// The high 40 bits of the origins that the store process gives to entries.
 	RelayId uint64 `protobuf:"fixed64,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	// The nodes that are connected to the store process.
-	Versions      []*SequencerStatus_Version `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*SequencerStatus_Version `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The keys with the most conflicts among the verdicts for those nodes.
+	HotKeys       []*SequencerStatus_HotKey `protobuf:"bytes,3,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2820,6 +2832,13 @@ func (x *RelayReport) GetRelayId() uint64 {
 func (x *RelayReport) GetVersions() []*SequencerStatus_Version {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *RelayReport) GetHotKeys() []*SequencerStatus_HotKey {
+	if x != nil {
+		return x.HotKeys
 	}
 	return nil
 }
@@ -3038,7 +3057,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\"\xac\x01\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xac\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3280,12 +3299,14 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"queueDepth\x12/\n" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
-	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\xdc\x02\n" +
+	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\x89\x03\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +
 	"\vqueue_delay\x18\x03 \x01(\x03R\n" +
-	"queueDelay\x1a_\n" +
+	"queueDelay\x12+\n" +
+	"\x06stages\x18\n" +
+	" \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x1a_\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\rR\n" +
@@ -3300,10 +3321,11 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12\x1d\n" +
 	"\n" +
 	"loss_count\x18\x03 \x01(\x04R\tlossCount\x126\n" +
-	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\"l\n" +
+	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\"\xae\x01\n" +
 	"\vRelayReport\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12B\n" +
-	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\")\n" +
+	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
+	"\bhot_keys\x18\x03 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\")\n" +
 	"\n" +
 	"RelayState\x12\x1b\n" +
 	"\tis_linked\x18\x01 \x01(\bR\bisLinked\"f\n" +
@@ -3363,6 +3385,7 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*UpdateResult)(nil),            // 34: seqkv.wire.v1.UpdateResult
 	(*SequencerStatus_Version)(nil), // 35: seqkv.wire.v1.SequencerStatus.Version
 	(*SequencerStatus_HotKey)(nil),  // 36: seqkv.wire.v1.SequencerStatus.HotKey
+	(*v1.Top_Stage)(nil),            // 37: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
@@ -3395,15 +3418,17 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	30, // 27: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
 	35, // 28: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
 	36, // 29: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	30, // 30: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 31: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	7,  // 32: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 33: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	37, // 30: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	30, // 31: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	35, // 32: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	36, // 33: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	7,  // 34: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 35: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }

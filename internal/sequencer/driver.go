@@ -18,7 +18,6 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -41,7 +40,6 @@ type driver struct {
 	requests sync.WaitGroup
 	// done is closed when the driver has made its last call to a function of config.
 	done    chan struct{}
-	hotKeys atomic.Pointer[[]*pb.SequencerStatus_HotKey]
 	hadSlot bool
 	// queueDelay is the last result of Machine.GetQueueDelay.
 	queueDelay atomic.Int64
@@ -103,7 +101,7 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 	d.machine = m
 	timer := time.NewTimer(time.Hour)
 	var events []machine.Event
-	var timerDeadline, nextHotKeyCopy time.Duration
+	var timerDeadline time.Duration
 	for d.ctx.Err() == nil {
 		events = d.takeEvents(events)
 		now := getTime()
@@ -112,10 +110,6 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 			break
 		}
 		d.queueDelay.Store(int64(m.GetQueueDelay()))
-		if now.Monotonic >= nextHotKeyCopy {
-			d.hotKeys.Store(new(m.GetHotKeys()))
-			nextHotKeyCopy = now.Monotonic + timing.MaintenanceInterval
-		}
 		elapsed := time.Since(start)
 		busySeconds.Add((elapsed - now.Monotonic).Seconds())
 		if deadline <= elapsed {

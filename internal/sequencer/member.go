@@ -153,17 +153,3 @@ func (m *Member) GetQueueDelay() time.Duration {
 	}
 	return time.Duration(m.driver.queueDelay.Load())
 }
-
-// GetHotKeys returns the keys that conflicted most in the recent past, in descending order.
-func (m *Member) GetHotKeys() []*pb.SequencerStatus_HotKey {
-	m.mutex.Lock()
-	d := m.driver
-	m.mutex.Unlock()
-	if d == nil {
-		return nil
-	}
-	if keys := d.hotKeys.Load(); keys != nil {
-		return *keys
-	}
-	return nil
-}

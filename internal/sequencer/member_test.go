@@ -306,9 +306,6 @@ func TestHandoffKeepsTheConflictWindow(t *testing.T) {
 
 		time.Sleep(time.Second)
 		require.Nil(t, c.getState().Standby, "a member that has shut down must refuse offers")
-		hotKeys := second.member.GetHotKeys()
-		require.Len(t, hotKeys, 1)
-		require.Equal(t, counterKey, hotKeys[0].Key)
 	})
 }
 
@@ -435,7 +432,7 @@ func TestMemberWithoutOfferOpensNothing(t *testing.T) {
 			return nil
 		}})
 		member.ObserveView(&pb.View{State: &pb.State{}})
-		require.Empty(t, member.GetHotKeys())
+		require.Zero(t, member.GetQueueDelay())
 		member.Shutdown(t.Context())
 		member.AcceptOffer()
 	})

@@ -71,6 +71,8 @@ const (
 
 	// TypeQueueDelays pushes a flow.Delays.EncodeReport that has changed, from protocol version 5.
 	TypeQueueDelays
+	// TypeTop is a seqkvv1.GetTopRequest, answered with this process's seqkvv1.Top, from protocol version 5.
+	TypeTop
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

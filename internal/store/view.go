@@ -20,3 +20,10 @@ func IsEquivalentView(left, right *pb.View) bool {
 		slices.Equal(left.GetLogAddresses(), right.GetLogAddresses()) &&
 		slices.Equal(left.GetLeaderAddresses(), right.GetLeaderAddresses())
 }
+
+// ListAddresses returns the address of each store process of view once, in ascending order.
+func ListAddresses(view *pb.View) []string {
+	addresses := slices.Concat(view.GetStoreAddresses(), view.GetLogAddresses())
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -32,6 +33,8 @@ type Publisher struct {
 	addresses []string
 	stops     map[string]context.CancelFunc
 	relays    map[uint64]*relayLink
+	// hotKeys is the sum of those of relays.
+	hotKeys []*pb.SequencerStatus_HotKey
 }
 
 type relayLink struct {
@@ -39,7 +42,7 @@ type relayLink struct {
 	// These are guarded by Publisher.mutex.
 	body      []byte
 	lossCount uint64
-	versions  []*pb.SequencerStatus_Version
+	report    *pb.RelayReport
 }
 
 // NewPublisher returns an inactive Publisher for the candidate with origin. getStatus returns a new message.
@@ -54,7 +57,7 @@ func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.S
 func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.addresses = slices.Concat(view.StoreAddresses, view.LogAddresses)
+	p.addresses = store.ListAddresses(view)
 	p.reconcileLinks()
 }
 
@@ -149,9 +152,7 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 		caller.Start(wire.Frame{Type: store.TypeAnnounce}, p.newAnnouncement(report.RelayId, link),
 			func(frame wire.Frame, err error) {
 				if reply := (&pb.RelayReport{}); err == nil && conn.Parse(frame, reply) == nil {
-					p.mutex.Lock()
-					defer p.mutex.Unlock()
-					link.versions = reply.Versions
+					p.storeReport(link, reply)
 				}
 			})
 		caller.Flush()
@@ -176,14 +177,34 @@ func (p *Publisher) removeLink(relayID uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.relays, relayID)
+	p.mergeHotKeys()
+}
+
+func (p *Publisher) storeReport(link *relayLink, report *pb.RelayReport) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !report.EqualVT(link.report) {
+		link.report = report
+		p.mergeHotKeys()
+	}
+}
+
+// mergeHotKeys requires p.mutex.
+func (p *Publisher) mergeHotKeys() {
+	var hotKeys []*pb.SequencerStatus_HotKey
+	for _, relay := range p.relays {
+		hotKeys = append(hotKeys, relay.report.GetHotKeys()...)
+	}
+	p.hotKeys = activity.MergeHotKeys(hotKeys)
 }
 
 func (p *Publisher) newAnnouncement(relayID uint64, link *relayLink) *pb.Announcement {
 	status := p.getStatus()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	status.HotKeys = p.hotKeys
 	for _, relay := range p.relays {
-		for _, count := range relay.versions {
+		for _, count := range relay.report.GetVersions() {
 			status.Versions = addVersionCount(status.Versions, count.MaxVersion, count.Build, count.NodeCount)
 		}
 	}

@@ -108,8 +108,8 @@ func (r *Relay) HandleAnnouncement(conn *wire.Conn, announcement *pb.Announcemen
 }
 
 // HandleVerdicts passes on the verdicts of a store.TypePublish frame. They are durable, so it does
-// not matter whether their sender still holds the lease.
-func (r *Relay) HandleVerdicts(conn *wire.Conn, frame wire.Frame) {
+// not matter whether their sender still holds the lease. It returns them, and they alias frame.
+func (r *Relay) HandleVerdicts(conn *wire.Conn, frame wire.Frame) []store.Verdict {
 	verdicts, err := decodePublication(r.id, frame.Body)
 	r.nodes.publish(verdicts)
 	r.mutex.Lock()
@@ -125,6 +125,7 @@ func (r *Relay) HandleVerdicts(conn *wire.Conn, frame wire.Frame) {
 			r.announceState()
 		}
 	}
+	return verdicts
 }
 
 // GetSequencerStatus returns the holder's last report, or nil without a link to it.

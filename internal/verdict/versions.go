@@ -24,9 +24,7 @@ func CountVersions(connections []*wire.Conn) (counts []*pb.SequencerStatus_Versi
 // omit those of a store process to which it has no link, and all of them while there is no sequencer.
 func FetchNodeVersions(ctx context.Context, endpoint *wire.Endpoint, view *pb.View,
 ) (counts []*pb.SequencerStatus_Version, err error) {
-	addresses := slices.Concat(view.StoreAddresses, view.LogAddresses)
-	slices.Sort(addresses)
-	for _, address := range slices.Compact(addresses) {
+	for _, address := range store.ListAddresses(view) {
 		report, err := fetchRelayReport(ctx, endpoint, address)
 		if err != nil {
 			return nil, fmt.Errorf("ask store %s for the versions of its nodes: %w", address, err)

@@ -2197,6 +2197,177 @@ func (x *ClusterStatus) GetWarnings() []string {
 	return nil
 }
 
+type GetTopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the keys that start with prefix, which has up to 256 bytes.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The number of keys, and of prefixes, per measure, up to 100. Zero means 10.
+	Limit         int32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTopRequest) Reset() {
+	*x = GetTopRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTopRequest) ProtoMessage() {}
+
+func (x *GetTopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTopRequest.ProtoReflect.Descriptor instead.
+func (*GetTopRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetTopRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *GetTopRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type GetTopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Top           *Top                   `protobuf:"bytes,1,opt,name=top,proto3" json:"top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTopResponse) Reset() {
+	*x = GetTopResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTopResponse) ProtoMessage() {}
+
+func (x *GetTopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTopResponse.ProtoReflect.Descriptor instead.
+func (*GetTopResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetTopResponse) GetTop() *Top {
+	if x != nil {
+		return x.Top
+	}
+	return nil
+}
+
+// Estimates from samples. It omits the keys and prefixes that the token may not use.
+type Top struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first rows of each measure, in the order of their best rank.
+	Keys []*Top_Usage `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A prefix ends with "/" or ":", up to three levels below the requested one.
+	Prefixes []*Top_Usage `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The slowest is first.
+	Stages []*Top_Stage `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	// One for each store whose requests are omitted.
+	Warnings      []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Top) Reset() {
+	*x = Top{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Top) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Top) ProtoMessage() {}
+
+func (x *Top) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Top.ProtoReflect.Descriptor instead.
+func (*Top) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Top) GetKeys() []*Top_Usage {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Top) GetPrefixes() []*Top_Usage {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Top) GetStages() []*Top_Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *Top) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type ErrorDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For example "OVERLOADED" or "SNAPSHOT_EXPIRED".
@@ -2209,7 +2380,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2392,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2405,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -2266,7 +2437,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2449,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2462,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -2340,7 +2511,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2523,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2536,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchResponse) GetVersion() uint64 {
@@ -2419,7 +2590,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2602,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2615,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2506,7 +2677,7 @@ type ClusterStatus_Store struct {
 
 func (x *ClusterStatus_Store) Reset() {
 	*x = ClusterStatus_Store{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2689,7 @@ func (x *ClusterStatus_Store) String() string {
 func (*ClusterStatus_Store) ProtoMessage() {}
 
 func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2765,7 @@ type ClusterStatus_NodeVersion struct {
 
 func (x *ClusterStatus_NodeVersion) Reset() {
 	*x = ClusterStatus_NodeVersion{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2777,7 @@ func (x *ClusterStatus_NodeVersion) String() string {
 func (*ClusterStatus_NodeVersion) ProtoMessage() {}
 
 func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2824,7 @@ type ClusterStatus_HotKey struct {
 
 func (x *ClusterStatus_HotKey) Reset() {
 	*x = ClusterStatus_HotKey{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2836,7 @@ func (x *ClusterStatus_HotKey) String() string {
 func (*ClusterStatus_HotKey) ProtoMessage() {}
 
 func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,6 +2862,155 @@ func (x *ClusterStatus_HotKey) GetKey() []byte {
 func (x *ClusterStatus_HotKey) GetConflictCount() uint64 {
 	if x != nil {
 		return x.ConflictCount
+	}
+	return 0
+}
+
+type Top_Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key or prefix, truncated to 256 bytes. A range counts for its start, and a scan for its rows.
+	Key            []byte  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ReadsPerSecond float64 `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	// Includes transactions that did not commit.
+	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// The values that were read and written.
+	BytesPerSecond     float64 `protobuf:"fixed64,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	ConflictsPerSecond float64 `protobuf:"fixed64,5,opt,name=conflicts_per_second,json=conflictsPerSecond,proto3" json:"conflicts_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Top_Usage) Reset() {
+	*x = Top_Usage{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Top_Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Top_Usage) ProtoMessage() {}
+
+func (x *Top_Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Top_Usage.ProtoReflect.Descriptor instead.
+func (*Top_Usage) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *Top_Usage) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Top_Usage) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *Top_Usage) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *Top_Usage) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Top_Usage) GetConflictsPerSecond() float64 {
+	if x != nil {
+		return x.ConflictsPerSecond
+	}
+	return 0
+}
+
+type Top_Stage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "read", "large_read" or "enqueue" in a store, and "queue", "prefetch" or "commit" in the sequencer.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The process with the highest p99_seconds. Both durations are its own.
+	Process       string  `protobuf:"bytes,2,opt,name=process,proto3" json:"process,omitempty"`
+	MeanSeconds   float64 `protobuf:"fixed64,3,opt,name=mean_seconds,json=meanSeconds,proto3" json:"mean_seconds,omitempty"`
+	P99Seconds    float64 `protobuf:"fixed64,4,opt,name=p99_seconds,json=p99Seconds,proto3" json:"p99_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Top_Stage) Reset() {
+	*x = Top_Stage{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Top_Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Top_Stage) ProtoMessage() {}
+
+func (x *Top_Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Top_Stage.ProtoReflect.Descriptor instead.
+func (*Top_Stage) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32, 1}
+}
+
+func (x *Top_Stage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Top_Stage) GetProcess() string {
+	if x != nil {
+		return x.Process
+	}
+	return ""
+}
+
+func (x *Top_Stage) GetMeanSeconds() float64 {
+	if x != nil {
+		return x.MeanSeconds
+	}
+	return 0
+}
+
+func (x *Top_Stage) GetP99Seconds() float64 {
+	if x != nil {
+		return x.P99Seconds
 	}
 	return 0
 }
@@ -2886,7 +3206,29 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"L\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"=\n" +
+	"\rGetTopRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\"1\n" +
+	"\x0eGetTopResponse\x12\x1f\n" +
+	"\x03top\x18\x01 \x01(\v2\r.seqkv.v1.TopR\x03top\"\xf1\x03\n" +
+	"\x03Top\x12'\n" +
+	"\x04keys\x18\x01 \x03(\v2\x13.seqkv.v1.Top.UsageR\x04keys\x12/\n" +
+	"\bprefixes\x18\x02 \x03(\v2\x13.seqkv.v1.Top.UsageR\bprefixes\x12+\n" +
+	"\x06stages\x18\x03 \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x1a\xcb\x01\n" +
+	"\x05Usage\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
+	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
+	"\x14conflicts_per_second\x18\x05 \x01(\x01R\x12conflictsPerSecond\x1ay\n" +
+	"\x05Stage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aprocess\x18\x02 \x01(\tR\aprocess\x12!\n" +
+	"\fmean_seconds\x18\x03 \x01(\x01R\vmeanSeconds\x12\x1f\n" +
+	"\vp99_seconds\x18\x04 \x01(\x01R\n" +
+	"p99Seconds\"L\n" +
 	"\vErrorDetail\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\"\x8a\x01\n" +
@@ -2917,7 +3259,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fSTATUS_CONFLICT\x10\x02\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x03\x12\x14\n" +
 	"\x10STATUS_DUPLICATE\x10\x04\x12\x12\n" +
-	"\x0eSTATUS_ABORTED\x10\x052\xdb\x05\n" +
+	"\x0eSTATUS_ABORTED\x10\x052\x98\x06\n" +
 	"\tKVService\x125\n" +
 	"\x04Read\x12\x15.seqkv.v1.ReadRequest\x1a\x16.seqkv.v1.ReadResponse\x125\n" +
 	"\x04Scan\x12\x15.seqkv.v1.ScanRequest\x1a\x16.seqkv.v1.ScanResponse\x12S\n" +
@@ -2928,7 +3270,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.seqkv.v1.GetOutcomeRequest\x1a\x1c.seqkv.v1.GetOutcomeResponse\x12P\n" +
 	"\rLookupOutcome\x12\x1e.seqkv.v1.LookupOutcomeRequest\x1a\x1f.seqkv.v1.LookupOutcomeResponse\x12Y\n" +
 	"\x10NewTransactionID\x12!.seqkv.v1.NewTransactionIDRequest\x1a\".seqkv.v1.NewTransactionIDResponse\x12D\n" +
-	"\tGetStatus\x12\x1a.seqkv.v1.GetStatusRequest\x1a\x1b.seqkv.v1.GetStatusResponse\x12:\n" +
+	"\tGetStatus\x12\x1a.seqkv.v1.GetStatusRequest\x1a\x1b.seqkv.v1.GetStatusResponse\x12;\n" +
+	"\x06GetTop\x12\x17.seqkv.v1.GetTopRequest\x1a\x18.seqkv.v1.GetTopResponse\x12:\n" +
 	"\x05Watch\x12\x16.seqkv.v1.WatchRequest\x1a\x17.seqkv.v1.WatchResponse0\x01B-Z+github.com/seqkv/seqkv/gen/seqkv/v1;seqkvv1b\x06proto3"
 
 var (
@@ -2944,7 +3287,7 @@ func file_seqkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_seqkv_v1_kv_proto_goTypes = []any{
 	(Status)(0),                       // 0: seqkv.v1.Status
 	(Conflict_Reason)(0),              // 1: seqkv.v1.Conflict.Reason
@@ -2979,23 +3322,28 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 30: seqkv.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 31: seqkv.v1.GetStatusResponse
 	(*ClusterStatus)(nil),             // 32: seqkv.v1.ClusterStatus
-	(*ErrorDetail)(nil),               // 33: seqkv.v1.ErrorDetail
-	(*WatchRequest)(nil),              // 34: seqkv.v1.WatchRequest
-	(*WatchResponse)(nil),             // 35: seqkv.v1.WatchResponse
-	(*Change)(nil),                    // 36: seqkv.v1.Change
-	(*ClusterStatus_Store)(nil),       // 37: seqkv.v1.ClusterStatus.Store
-	(*ClusterStatus_NodeVersion)(nil), // 38: seqkv.v1.ClusterStatus.NodeVersion
-	(*ClusterStatus_HotKey)(nil),      // 39: seqkv.v1.ClusterStatus.HotKey
-	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 41: google.protobuf.Duration
+	(*GetTopRequest)(nil),             // 33: seqkv.v1.GetTopRequest
+	(*GetTopResponse)(nil),            // 34: seqkv.v1.GetTopResponse
+	(*Top)(nil),                       // 35: seqkv.v1.Top
+	(*ErrorDetail)(nil),               // 36: seqkv.v1.ErrorDetail
+	(*WatchRequest)(nil),              // 37: seqkv.v1.WatchRequest
+	(*WatchResponse)(nil),             // 38: seqkv.v1.WatchResponse
+	(*Change)(nil),                    // 39: seqkv.v1.Change
+	(*ClusterStatus_Store)(nil),       // 40: seqkv.v1.ClusterStatus.Store
+	(*ClusterStatus_NodeVersion)(nil), // 41: seqkv.v1.ClusterStatus.NodeVersion
+	(*ClusterStatus_HotKey)(nil),      // 42: seqkv.v1.ClusterStatus.HotKey
+	(*Top_Usage)(nil),                 // 43: seqkv.v1.Top.Usage
+	(*Top_Stage)(nil),                 // 44: seqkv.v1.Top.Stage
+	(*timestamppb.Timestamp)(nil),     // 45: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 46: google.protobuf.Duration
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
-	40, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
+	45, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
 	4,  // 1: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
 	4,  // 2: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
 	3,  // 3: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	41, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
-	40, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	46, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
+	45, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
 	14, // 6: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
 	15, // 7: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
 	3,  // 8: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
@@ -3003,10 +3351,10 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	3,  // 10: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
 	13, // 11: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
 	17, // 12: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	41, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
+	46, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
 	20, // 14: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
 	0,  // 15: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	40, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	45, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
 	21, // 17: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
 	22, // 18: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
 	23, // 19: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
@@ -3016,37 +3364,43 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	20, // 23: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	20, // 24: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	32, // 25: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	37, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	38, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	39, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
-	40, // 29: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
-	36, // 30: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
-	40, // 31: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
-	5,  // 32: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
-	7,  // 33: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	8,  // 34: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
-	10, // 35: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
-	18, // 36: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	24, // 37: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	26, // 38: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	28, // 39: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	30, // 40: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	34, // 41: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
-	6,  // 42: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	12, // 43: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	9,  // 44: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
-	11, // 45: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
-	19, // 46: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	25, // 47: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	27, // 48: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	29, // 49: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	31, // 50: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	35, // 51: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	40, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	41, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	42, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	35, // 29: seqkv.v1.GetTopResponse.top:type_name -> seqkv.v1.Top
+	43, // 30: seqkv.v1.Top.keys:type_name -> seqkv.v1.Top.Usage
+	43, // 31: seqkv.v1.Top.prefixes:type_name -> seqkv.v1.Top.Usage
+	44, // 32: seqkv.v1.Top.stages:type_name -> seqkv.v1.Top.Stage
+	45, // 33: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
+	39, // 34: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
+	45, // 35: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
+	5,  // 36: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
+	7,  // 37: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
+	8,  // 38: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 39: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	18, // 40: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	24, // 41: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	26, // 42: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	28, // 43: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	30, // 44: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	33, // 45: seqkv.v1.KVService.GetTop:input_type -> seqkv.v1.GetTopRequest
+	37, // 46: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
+	6,  // 47: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 48: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 49: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 50: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	19, // 51: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	25, // 52: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	27, // 53: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	29, // 54: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	31, // 55: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	34, // 56: seqkv.v1.KVService.GetTop:output_type -> seqkv.v1.GetTopResponse
+	38, // 57: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
+	47, // [47:58] is the sub-list for method output_type
+	36, // [36:47] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_v1_kv_proto_init() }
@@ -3069,14 +3423,14 @@ func file_seqkv_v1_kv_proto_init() {
 		(*Mutation_Add)(nil),
 	}
 	file_seqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seqkv_v1_kv_proto_msgTypes[31].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_v1_kv_proto_rawDesc), len(file_seqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

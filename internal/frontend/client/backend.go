@@ -4,6 +4,7 @@ import (
 	"context"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -18,6 +19,7 @@ type Backend interface {
 	CreateSnapshot(context.Context) (txn.SnapshotID, error)
 	ReleaseSnapshot(context.Context, txn.SnapshotID) error
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
+	GetTop(context.Context, activity.Request) (*seqkvv1.Top, error)
 	NewID() txn.ID
 	Close() error
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -154,4 +155,14 @@ func (c *Client) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, er
 func (c *Client) GetStatus(ctx context.Context) (*seqkvv1.ClusterStatus, error) {
 	message, err := call[seqkvv1.GetStatusResponse](ctx, c, frontend.MethodGetStatus, &seqkvv1.GetStatusRequest{})
 	return message.GetStatus(), err
+}
+
+// GetTop calls KVService.GetTop.
+func (c *Client) GetTop(ctx context.Context, request activity.Request) (*seqkvv1.Top, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	encoded := &seqkvv1.GetTopRequest{Prefix: request.Prefix, Limit: int32(request.Limit)}
+	message, err := call[seqkvv1.GetTopResponse](ctx, c, frontend.MethodGetTop, encoded)
+	return message.GetTop(), err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -106,4 +107,14 @@ func (d *Database) GetStatus(context.Context) (*seqkvv1.ClusterStatus, error) {
 		status.HotKeys = append(status.HotKeys, &seqkvv1.ClusterStatus_HotKey{Key: key})
 	}
 	return status, nil
+}
+
+// GetTop implements frontend.Database. Each of HotKeys is both a key and a prefix.
+func (d *Database) GetTop(context.Context, activity.Request) (*seqkvv1.Top, error) {
+	top := &seqkvv1.Top{}
+	for _, key := range d.HotKeys {
+		row := &seqkvv1.Top_Usage{Key: key}
+		top.Keys, top.Prefixes = append(top.Keys, row), append(top.Prefixes, row)
+	}
+	return top, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -25,6 +26,7 @@ var handlers = [...]handler{
 	frontend.MethodCreateSnapshot:   newHandler(serveCreateSnapshot),
 	frontend.MethodReleaseSnapshot:  newHandler(serveReleaseSnapshot),
 	frontend.MethodGetStatus:        newHandler(serveGetStatus),
+	frontend.MethodGetTop:           newHandler(serveGetTop),
 	// Each protocol serves the stream itself.
 	frontend.MethodWatch: {newRequest: func() convert.Message { return &seqkvv1.WatchRequest{} }},
 }
@@ -135,4 +137,12 @@ func serveGetStatus(ctx context.Context, call *Call, _ *seqkvv1.GetStatusRequest
 		return nil, err
 	}
 	return chargeResponse(call, &seqkvv1.GetStatusResponse{Status: status})
+}
+
+func serveGetTop(ctx context.Context, call *Call, request *seqkvv1.GetTopRequest) (convert.Message, error) {
+	top, err := call.session.GetTop(ctx, activity.Request{Prefix: request.Prefix, Limit: int(request.Limit)})
+	if err != nil {
+		return nil, err
+	}
+	return chargeResponse(call, &seqkvv1.GetTopResponse{Top: top})
 }

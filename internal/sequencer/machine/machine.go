@@ -138,14 +138,6 @@ func (m *Machine) Step(now resolver.Time, events []Event) time.Duration {
 // GetPhase returns the current phase.
 func (m *Machine) GetPhase() Phase { return m.phase }
 
-// GetHotKeys returns the keys with the most recent conflicts.
-func (m *Machine) GetHotKeys() []*pb.SequencerStatus_HotKey {
-	if m.resolver == nil {
-		return nil
-	}
-	return m.resolver.GetHotKeys()
-}
-
 // Close stops the streams and frees the memory of m.
 func (m *Machine) Close() {
 	m.phase = PhaseEnded

@@ -10,15 +10,16 @@ import (
 )
 
 var (
-	stageSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
+	// StageSeconds has the durations of batches by stage.
+	StageSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "seqkv_sequencer_stage_seconds",
 		Help: "Time of a batch in each stage: queue (its oldest entry, from enqueue to cut), prefetch, and commit " +
 			"(including resolve).",
 		Buckets: metrics.LatencyBuckets,
 	}, []string{"stage"})
-	queueSeconds    = stageSeconds.WithLabelValues("queue")
-	prefetchSeconds = stageSeconds.WithLabelValues("prefetch")
-	commitSeconds   = stageSeconds.WithLabelValues("commit")
+	queueSeconds    = StageSeconds.WithLabelValues("queue")
+	prefetchSeconds = StageSeconds.WithLabelValues("prefetch")
+	commitSeconds   = StageSeconds.WithLabelValues("commit")
 
 	batchEntries = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "seqkv_sequencer_batch_entries", Help: "Queue entries per batch.",

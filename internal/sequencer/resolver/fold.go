@@ -32,12 +32,6 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		if conflict := outcome.Conflict; conflict.Version != 0 && r.clusterVersion >= txn.WinnerIDVersion {
 			conflict.WinnerID = *r.window.getWinnerID(conflict.Version)
 		}
-		switch conflict := outcome.Conflict; conflict.Reason {
-		case txn.ConflictKey:
-			r.hotKeys.countConflict(conflict.Key)
-		case txn.ConflictRange:
-			r.hotKeys.countConflict(conflict.Range.Start)
-		}
 		return
 	}
 	if it.hasUncheckedRange && r.isExpiryBehind {

@@ -89,7 +89,6 @@ type Resolver struct {
 	ids     idFilter
 	cache   recordLog
 	scratch writeLog
-	hotKeys hotKeys
 
 	deadlines deadlineQueue
 	// clusterTime and isExpiryBehind are set by ObserveTime.
@@ -194,7 +193,6 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	}
 	r.prepared = slices.Delete(r.prepared, 0, 1)
 	r.now = now.Monotonic
-	r.hotKeys.decay(now.Monotonic)
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -26,11 +27,13 @@ func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result 
 	if store.ExceedsMaxBytes(request, result, byteCount) {
 		result = store.NewFailedResult(store.ErrLargeResult)
 	}
+	s.server.activity.ObserveRead(request, result, byteCount)
 	s.conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestID}, result)
 	return int64(byteCount)
 }
 
 func (s *session) serveLargeRead(reply wire.Frame, request *pb.ReadRequest) {
+	defer func(startTime time.Time) { largeReadSeconds.Observe(time.Since(startTime).Seconds()) }(time.Now())
 	deadline, cancel := context.WithTimeout(context.Background(), timing.RequestTimeout)
 	defer cancel()
 	for _, maxBytes := range []uint32{lane.MaxMediumBytes, txn.MaxReadBytes} {
@@ -59,9 +62,11 @@ func (s *session) attemptLargeRead(deadline context.Context, reply wire.Frame, r
 	}
 	defer release()
 	result := s.server.read(s.conn.Context(), []*pb.ReadRequest{request})[0]
-	if store.ExceedsMaxBytes(request, result, result.SizeVT()) {
+	byteCount := result.SizeVT()
+	if store.ExceedsMaxBytes(request, result, byteCount) {
 		return false, nil
 	}
+	s.server.activity.ObserveRead(request, result, byteCount)
 	sending, finishSending := context.WithCancel(context.Background())
 	defer finishSending()
 	go s.conn.WatchStall(sending, release)

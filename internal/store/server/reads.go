@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -160,7 +161,10 @@ func (s *Server) readGroup(ctx context.Context, requests []*pb.ReadRequest) []*p
 	for _, request := range requests {
 		request.IsMemoryOnly = len(requests) > 1 && store.CanDeferMiss(request)
 	}
-	return s.read(ctx, requests)
+	startTime := time.Now()
+	results := s.read(ctx, requests)
+	readSeconds.Observe(time.Since(startTime).Seconds())
+	return results
 }
 
 // serveMiss answers request on a goroutine of its own, unless the connection has too many of those.

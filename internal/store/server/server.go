@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -42,6 +43,7 @@ type Server struct {
 
 	progress  progressTracker
 	relay     *verdict.Relay
+	activity  *activity.Recorder
 	hub       *changefeed.Hub
 	loops     []*receiveLoop
 	joinCount atomic.Uint64
@@ -74,6 +76,7 @@ func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
 	s.hub, s.loops = changefeed.NewHub(backend), newReceiveLoops(s)
+	s.activity = activity.NewRecorder(activity.NewStageMeter(endpoint.Name, stageSeconds))
 	s.isAvoided.Store(true)
 	endpoint.HandleNodes(store.Service, s.serveConnection)
 	return s
@@ -90,6 +93,7 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { s.watchBarrier(ctx) })
 	tasks.Go(func() { s.measureQueues(ctx) })
 	tasks.Go(func() { s.hub.Run(ctx) })
+	tasks.Go(func() { s.activity.Run(ctx) })
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })
 	}

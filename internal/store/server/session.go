@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -47,6 +49,8 @@ type session struct {
 	// decoder and transaction validate entries on the receiving goroutine.
 	decoder     txn.Decoder
 	transaction txn.Transaction
+	// enqueueCount belongs to that goroutine too.
+	enqueueCount uint64
 
 	slotMutex sync.Mutex
 	// slot is the lease slot as this connection last wrote it.
@@ -139,10 +143,12 @@ func (s *session) handleFrame(frame wire.Frame) error {
 			return err
 		}
 		relayID := s.server.relay.HandleAnnouncement(s.conn, announcement)
-		s.conn.Reply(frame, &pb.RelayReport{RelayId: relayID, Versions: s.server.countNodeVersions()}, nil)
+		s.conn.Reply(frame, &pb.RelayReport{
+			RelayId: relayID, Versions: s.server.countNodeVersions(), HotKeys: s.server.activity.GetHotKeys(),
+		}, nil)
 		return nil
 	case store.TypePublish:
-		s.server.relay.HandleVerdicts(s.conn, frame)
+		s.server.activity.ObserveVerdicts(s.server.relay.HandleVerdicts(s.conn, frame))
 		return nil
 	case store.TypeUpdate:
 		update := &pb.Update{}
@@ -170,6 +176,16 @@ func (s *session) handleFrame(frame wire.Frame) error {
 			status.Sequencer = s.server.relay.GetSequencerStatus()
 			status.Warnings = append(status.Warnings, s.server.queueReport.Load().getWarnings()...)
 			return status, nil
+		})
+	case store.TypeTop:
+		request := &seqkvv1.GetTopRequest{}
+		if err := s.conn.Parse(frame, request); err != nil {
+			return err
+		}
+		return s.startCall(frame, func(context.Context) (wire.Message, error) {
+			report := s.server.activity.NewReport(request.Prefix)
+			report.Stages = slices.Concat(report.Stages, s.server.relay.GetSequencerStatus().GetStages())
+			return report, nil
 		})
 	case store.TypeDrain:
 		return startRequestStream(s, frame, &pb.DrainRequest{}, backend.Drain)
@@ -251,10 +267,18 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 	txn.Entry(frame.Body).SetOrigin(s.origin)
 	entry := frame.Body
 	frame.Body = nil
+	s.server.activity.ObserveCommit(&s.transaction, len(entry))
+	var startTime time.Time
+	if s.enqueueCount%enqueueTimingInterval == 0 {
+		startTime = time.Now()
+	}
+	s.enqueueCount++
 	s.server.backend.Enqueue(entry, func(err error) {
 		frame.Release()
 		if err != nil {
 			s.conn.Reply(frame, nil, err)
+		} else if !startTime.IsZero() {
+			enqueueSeconds.Observe(time.Since(startTime).Seconds())
 		}
 	})
 	return nil

@@ -57,6 +57,8 @@ const (
 	KVServiceNewTransactionIDProcedure = "/seqkv.v1.KVService/NewTransactionID"
 	// KVServiceGetStatusProcedure is the fully-qualified name of the KVService's GetStatus RPC.
 	KVServiceGetStatusProcedure = "/seqkv.v1.KVService/GetStatus"
+	// KVServiceGetTopProcedure is the fully-qualified name of the KVService's GetTop RPC.
+	KVServiceGetTopProcedure = "/seqkv.v1.KVService/GetTop"
 	// KVServiceWatchProcedure is the fully-qualified name of the KVService's Watch RPC.
 	KVServiceWatchProcedure = "/seqkv.v1.KVService/Watch"
 )
@@ -83,6 +85,8 @@ type KVServiceClient interface {
 	NewTransactionID(context.Context, *connect.Request[v1.NewTransactionIDRequest]) (*connect.Response[v1.NewTransactionIDResponse], error)
 	// Reports the health of the cluster.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// Reports the busiest keys and the slowest stages of the last 15 to 30 s.
+	GetTop(context.Context, *connect.Request[v1.GetTopRequest]) (*connect.Response[v1.GetTopResponse], error)
 	// Streams the transactions that change a key range, each once and in version order, with a progress mark
 	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
@@ -153,6 +157,12 @@ func NewKVServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(kVServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		getTop: connect.NewClient[v1.GetTopRequest, v1.GetTopResponse](
+			httpClient,
+			baseURL+KVServiceGetTopProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("GetTop")),
+			connect.WithClientOptions(opts...),
+		),
 		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
 			httpClient,
 			baseURL+KVServiceWatchProcedure,
@@ -173,6 +183,7 @@ type kVServiceClient struct {
 	lookupOutcome    *connect.Client[v1.LookupOutcomeRequest, v1.LookupOutcomeResponse]
 	newTransactionID *connect.Client[v1.NewTransactionIDRequest, v1.NewTransactionIDResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getTop           *connect.Client[v1.GetTopRequest, v1.GetTopResponse]
 	watch            *connect.Client[v1.WatchRequest, v1.WatchResponse]
 }
 
@@ -221,6 +232,11 @@ func (c *kVServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1
 	return c.getStatus.CallUnary(ctx, req)
 }
 
+// GetTop calls seqkv.v1.KVService.GetTop.
+func (c *kVServiceClient) GetTop(ctx context.Context, req *connect.Request[v1.GetTopRequest]) (*connect.Response[v1.GetTopResponse], error) {
+	return c.getTop.CallUnary(ctx, req)
+}
+
 // Watch calls seqkv.v1.KVService.Watch.
 func (c *kVServiceClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, req)
@@ -248,6 +264,8 @@ type KVServiceHandler interface {
 	NewTransactionID(context.Context, *connect.Request[v1.NewTransactionIDRequest]) (*connect.Response[v1.NewTransactionIDResponse], error)
 	// Reports the health of the cluster.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// Reports the busiest keys and the slowest stages of the last 15 to 30 s.
+	GetTop(context.Context, *connect.Request[v1.GetTopRequest]) (*connect.Response[v1.GetTopResponse], error)
 	// Streams the transactions that change a key range, each once and in version order, with a progress mark
 	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
 	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
@@ -314,6 +332,12 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 		connect.WithSchema(kVServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVServiceGetTopHandler := connect.NewUnaryHandler(
+		KVServiceGetTopProcedure,
+		svc.GetTop,
+		connect.WithSchema(kVServiceMethods.ByName("GetTop")),
+		connect.WithHandlerOptions(opts...),
+	)
 	kVServiceWatchHandler := connect.NewServerStreamHandler(
 		KVServiceWatchProcedure,
 		svc.Watch,
@@ -340,6 +364,8 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 			kVServiceNewTransactionIDHandler.ServeHTTP(w, r)
 		case KVServiceGetStatusProcedure:
 			kVServiceGetStatusHandler.ServeHTTP(w, r)
+		case KVServiceGetTopProcedure:
+			kVServiceGetTopHandler.ServeHTTP(w, r)
 		case KVServiceWatchProcedure:
 			kVServiceWatchHandler.ServeHTTP(w, r)
 		default:
@@ -385,6 +411,10 @@ func (UnimplementedKVServiceHandler) NewTransactionID(context.Context, *connect.
 
 func (UnimplementedKVServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.GetStatus is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) GetTop(context.Context, *connect.Request[v1.GetTopRequest]) (*connect.Response[v1.GetTopResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.GetTop is not implemented"))
 }
 
 func (UnimplementedKVServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
