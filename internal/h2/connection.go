@@ -34,9 +34,11 @@ const (
 	headerLimitFactor = 4
 	// drainPingTimeout limits the wait for the streams that a client started before it learned of a drain.
 	drainPingTimeout = time.Second
-	// lingerTimeout is how long a client may take to close a connection that has no further use. Closing
-	// it here with unread input would discard the last response.
+	// lingerTimeout is how long a client may take to close a connection or a stream that has no further use.
+	// Closing it here with unread input would discard the last response.
 	lingerTimeout = 250 * time.Millisecond
+	// maxRecentResets limits connection.recentResets.
+	maxRecentResets = 64
 )
 
 var errStreamClosed = errors.New("HTTP/2 stream is closed")
@@ -72,6 +74,8 @@ type connection struct {
 	backlog      budget.Backlog
 	streams      map[uint32]*stream
 	lastStreamID uint32
+	// recentResets has the last streams that this side has reset, whose frames may still be on their way.
+	recentResets []uint32
 	// spareBody is the empty buffer of a request body that has been read.
 	spareBody bytes.Buffer
 	// receiveWindow is what the client may still send, and unreturnedBytes what has been consumed since

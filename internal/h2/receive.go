@@ -2,6 +2,7 @@ package h2
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/net/http2"
 )
@@ -40,7 +41,7 @@ func (c *connection) receiveFrame() error {
 		if header.Type == http2.FrameHeaders {
 			c.lastStreamID = max(c.lastStreamID, header.StreamID)
 		}
-		_ = c.writer.WriteRSTStream(streamErr.StreamID, streamErr.Code)
+		c.writeReset(streamErr.StreamID, streamErr.Code)
 		c.streams[streamErr.StreamID].abort()
 		return nil
 	}
@@ -72,6 +73,11 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 		}
 		if c.isDrainAnnounced && frame.Data == drainPing {
 			c.refuseFurtherStreams()
+		}
+	case *http2.PriorityFrame:
+		// The stream may be idle, and then must not be reset.
+		if frame.StreamDep == id {
+			return errProtocol
 		}
 	case *http2.PushPromiseFrame:
 		return errProtocol
@@ -130,6 +136,8 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case id%2 == 0:
 		return errProtocol
+	case frame.Priority.StreamDep == id:
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	case s != nil && (s.hasRequestEnded || s.isAborted):
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
 	case s != nil && (!frame.StreamEnded() || len(frame.PseudoFields()) > 0):
@@ -164,10 +172,10 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 	s := c.streams[frame.StreamID]
 	if s == nil || s.isAborted || s.hasRequestEnded {
 		c.returnWindow(0, &c.unreturnedBytes, length)
-		if s != nil && !s.isAborted {
-			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+		if slices.Contains(c.recentResets, frame.StreamID) {
+			return nil
 		}
-		return nil
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
 	}
 	s.returnWindows(length - len(data))
 	return s.receiveBody(data, frame.StreamEnded())

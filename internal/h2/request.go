@@ -39,6 +39,8 @@ type stream struct {
 	// isHeaderTooLarge says that the request exceeds Limits.MaxHeaderBytes.
 	isHeaderTooLarge bool
 	headerBytes      int
+	// isDiscarding marks the stream of discardRequest.
+	isDiscarding bool
 	// hasSlot says that the stream counts toward maxUnadmittedStreams.
 	hasSlot bool
 	response
@@ -141,25 +143,31 @@ func (s *stream) Run() {
 }
 
 func (s *stream) receiveBody(data []byte, isLast bool) error {
-	if c := s.connection; s.body.Cap() == 0 && len(data) > 0 {
-		s.body, c.spareBody = c.spareBody, bytes.Buffer{}
+	if c := s.connection; s.isDiscarding {
+		s.returnWindows(len(data))
+	} else {
+		if s.body.Cap() == 0 && len(data) > 0 {
+			s.body, c.spareBody = c.spareBody, bytes.Buffer{}
+		}
+		s.body.Write(data)
+		s.changed.Broadcast()
 	}
-	s.body.Write(data)
-	s.changed.Broadcast()
 	if s.expectedBytes >= 0 {
 		s.expectedBytes -= int64(len(data))
 		if s.expectedBytes < 0 || isLast && s.expectedBytes > 0 {
 			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 		}
 	}
-	s.hasRequestEnded = isLast
+	if s.hasRequestEnded = isLast; isLast && s.isDiscarding {
+		s.abort()
+	}
 	return nil
 }
 
 func (s *stream) returnWindows(count int) {
 	c := s.connection
 	c.returnWindow(0, &c.unreturnedBytes, count)
-	if !s.hasRequestEnded && !s.isAborted {
+	if !s.hasRequestEnded && !s.isAborted && !s.isDiscarding {
 		c.returnWindow(s.id, &s.unreturnedBytes, count)
 	}
 }

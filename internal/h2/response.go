@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -62,9 +63,17 @@ func (c *connection) wakeWriters() {
 
 func (s *stream) reset(code http2.ErrCode) {
 	if !s.isAborted {
-		_ = s.connection.writer.WriteRSTStream(s.id, code)
+		s.connection.writeReset(s.id, code)
 		s.abort()
 	}
+}
+
+func (c *connection) writeReset(id uint32, code http2.ErrCode) {
+	_ = c.writer.WriteRSTStream(id, code)
+	if len(c.recentResets) == maxRecentResets {
+		c.recentResets = slices.Delete(c.recentResets, 0, 1)
+	}
+	c.recentResets = append(c.recentResets, id)
 }
 
 // writeHeaders does not wait, so a stream ends with its handler. The reader starts no stream while the output is full.
@@ -142,12 +151,32 @@ func (s *stream) finish(hasPanicked bool) {
 		}
 		s.writeTrailers()
 	}
-	if !s.hasRequestEnded {
-		s.reset(http2.ErrCodeNo)
+	delete(c.streams, s.id)
+	if !s.hasRequestEnded && !s.isAborted {
+		s.discardRequest()
 	}
 	s.abort()
-	delete(c.streams, s.id)
 	c.flushShared()
+}
+
+// discardRequest replaces s, which has been answered, by a stream without a handler, headers or a buffer. That checks
+// the rest of the request, and is reset unless the request ends within lingerTimeout.
+func (s *stream) discardRequest() {
+	c := s.connection
+	discarding := &stream{
+		connection: c, id: s.id, isDiscarding: true, expectedBytes: s.expectedBytes, sendWindow: s.sendWindow,
+	}
+	timer := time.AfterFunc(lingerTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		discarding.reset(http2.ErrCodeNo)
+		c.flush()
+	})
+	discarding.cancel = func() {
+		timer.Stop()
+		delete(c.streams, discarding.id)
+	}
+	c.streams[s.id] = discarding
 }
 
 func (s *stream) writeTrailers() {

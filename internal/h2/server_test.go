@@ -199,14 +199,16 @@ func TestRequestBodyIsBounded(t *testing.T) {
 			require.NoError(t, c.WriteDataPadded(streamID, false, chunk[:10_000], chunk[:200]))
 			require.NoError(t, c.WriteRSTStream(streamID, http2.ErrCodeCancel))
 			require.NoError(t, c.WriteData(streamID, false, chunk))
-			c.requireEvents(streamID)
+			c.requireEvents(streamID, "reset STREAM_CLOSED")
 		}
 	})
 	runInBubble(t, "timeout", func(t *testing.T) {
 		c := startClient(t, echoBody)
 		c.sendRequest(1, true)
 		time.Sleep(testLimits.RequestTimeout)
-		c.requireEvents(1, ":status 400", "end", "reset NO_ERROR")
+		c.requireEvents(1, ":status 400", "end")
+		time.Sleep(lingerTimeout)
+		c.requireEvents(1, "reset NO_ERROR")
 	})
 	runInBubble(t, "short body", func(t *testing.T) {
 		c := startClient(t, echoBody)
@@ -279,6 +281,74 @@ func TestBadRequestsEndOnlyTheirStream(t *testing.T) {
 		c.sendRequest(11, false)
 		c.requireEvents(11, ":status 200", "end")
 	})
+}
+
+func answerAtOnce(http.ResponseWriter, *http.Request) {}
+
+func TestDataOnClosedStreamIsRefusedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, answerAtOnce)
+		c.sendRequest(1, false)
+		c.requireEvents(1, ":status 200", "end")
+		for _, expected := range [][]string{{"reset STREAM_CLOSED"}, nil} {
+			require.NoError(t, c.WriteData(1, false, []byte("a")))
+			c.requireEvents(1, expected...)
+		}
+	})
+}
+
+func TestStreamMustNotDependOnItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, answerAtOnce)
+		require.NoError(t, c.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: 1, BlockFragment: []byte{0x83, 0x86, 0x84}, EndStream: true, EndHeaders: true,
+			Priority: http2.PriorityParam{StreamDep: 1},
+		}))
+		c.requireEvents(1, "reset PROTOCOL_ERROR")
+		require.NoError(t, c.WritePriority(3, http2.PriorityParam{StreamDep: 1}))
+		c.requireEvents(0)
+		require.NoError(t, c.WritePriority(3, http2.PriorityParam{StreamDep: 3}))
+		c.requireEvents(0, "goaway PROTOCOL_ERROR", "closed")
+	})
+}
+
+func TestRequestIsCheckedAfterEarlyResponse(t *testing.T) {
+	sendBody := func(c *testClient, id uint32) error { return c.WriteData(id, true, []byte("ab")) }
+	for name, test := range map[string]struct {
+		send     func(c *testClient, id uint32) error
+		expected []string
+	}{
+		"complete": {sendBody, nil},
+		"canceled": {func(c *testClient, id uint32) error { return c.WriteRSTStream(id, http2.ErrCodeCancel) }, nil},
+		"too long": {
+			func(c *testClient, id uint32) error { return c.WriteData(id, false, []byte("abc")) },
+			[]string{"reset PROTOCOL_ERROR"},
+		},
+		"window overflow": {
+			func(c *testClient, id uint32) error { return c.WriteWindowUpdate(id, maxWindowBytes) },
+			[]string{"reset FLOW_CONTROL_ERROR"},
+		},
+		"late": {
+			func(c *testClient, id uint32) error {
+				time.Sleep(2 * lingerTimeout)
+				return sendBody(c, id)
+			},
+			[]string{"reset NO_ERROR"},
+		},
+	} {
+		runInBubble(t, name, func(t *testing.T) {
+			c := startClient(t, answerAtOnce)
+			// A stream that stayed would exceed Limits.MaxStreams.
+			for id := uint32(1); id < 10; id += 2 {
+				c.sendRequest(id, true, "content-length", "2")
+				c.requireEvents(id, ":status 200", "end")
+				require.NoError(t, test.send(c, id))
+				c.requireEvents(id, test.expected...)
+			}
+			time.Sleep(2 * lingerTimeout)
+			c.requireEvents(0)
+		})
+	}
 }
 
 func TestDrainFinishesStreamsAndRefusesNewOnes(t *testing.T) {
