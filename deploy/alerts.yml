@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster whose processes are scraped as the jobs seqkv-store, seqkv-node
-# and, if there is an archiver, seqkv-archive. Scrape them with a token from 'seqkv token monitor'.
+# and, if there is an archiver, seqkv-archive. prometheus.yml has those jobs.
 groups:
   - name: seqkv
     rules:

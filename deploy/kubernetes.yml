@@ -1,4 +1,4 @@
-# Three stores and two nodes, for Kubernetes 1.30 or later. docs/kubernetes.md has the steps.
+# Three stores, two nodes and an archiver, for Kubernetes 1.30 or later. docs/kubernetes.md has the steps.
 apiVersion: v1
 kind: Service
 metadata:
@@ -201,3 +201,89 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: seqkv-node}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: seqkv-archive
+spec:
+  clusterIP: None
+  # Prometheus must reach an archiver that is behind.
+  publishNotReadyAddresses: true
+  selector: {app: seqkv-archive}
+  ports:
+    - {name: admin, port: 7420}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: seqkv-archive
+spec:
+  serviceName: seqkv-archive
+  replicas: 1
+  # Otherwise an update would wait for an archiver that is not ready.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: seqkv-archive}
+  template:
+    metadata:
+      labels: {app: seqkv-archive}
+    spec:
+      automountServiceAccountToken: false
+      # The variables of a Service named seqkv-* could be taken for flags.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        # It exits, and is restarted, until 'seqkv init' has run.
+        - name: archive
+          image: seqkv:v1.0.0
+          args: [archive]
+          env:
+            # For a bucket, set s3://BUCKET/PREFIX and the AWS_* variables, and remove the volume.
+            - {name: SEQKV_TO, value: /var/lib/seqkv/archive}
+            - {name: SEQKV_ADMIN_LISTEN, value: ":7420"}
+            - name: SEQKV_STORES
+              value: seqkv-store-0.seqkv-store:7500,seqkv-store-1.seqkv-store:7500,seqkv-store-2.seqkv-store:7500
+            - {name: SEQKV_TLS_DIR, value: /etc/seqkv/tls}
+            - {name: SEQKV_TOKENS, value: /etc/seqkv/tokens/tokens}
+            - {name: SEQKV_LOG_FORMAT, value: json}
+          ports:
+            - {name: admin, containerPort: 7420}
+          startupProbe:
+            httpGet: {path: /healthz, port: admin, scheme: HTTPS}
+            periodSeconds: 2
+            failureThreshold: 30
+          livenessProbe:
+            httpGet: {path: /healthz, port: admin, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # Passes while the archive has a base and is at most 5 s behind.
+          readinessProbe:
+            httpGet: {path: /readyz, port: admin, scheme: HTTPS}
+            timeoutSeconds: 2
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/seqkv/tls, readOnly: true}
+            - {name: tokens, mountPath: /etc/seqkv/tokens, readOnly: true}
+            - {name: archive, mountPath: /var/lib/seqkv}
+      volumes:
+        # The archiver needs a cluster certificate.
+        - {name: tls, secret: {secretName: seqkv-store-tls}}
+        - {name: tokens, secret: {secretName: seqkv-tokens}}
+  volumeClaimTemplates:
+    - metadata:
+        name: archive
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          # Has to hold nine bases and eight days of the log. Use a storage class that outlives the stores' disks.
+          requests: {storage: 1Ti}

@@ -100,6 +100,7 @@ headers, the message and the trailers of a response separately, which also wakes
   lines of protocol state to maintain. h2spec passes 138 of its 145 cases and skips one. Of the rest, three
   expect an error for frames on a stream that has closed or been answered, which are ignored; two concern
   priorities, which RFC 9113 deprecates; and one gets an HTTP/1.1 error for a bad preface.
+  [The others pass now](#h2spec).
 - **Frames for `Dial`**: an HTTP/1.1 upgrade on the same port, so TLS, tokens, the connection limit and
   the refusal of web pages are shared, and any other answer selects gRPC. Bodies are the public
   protobuf messages. Requests over 64 KiB use gRPC, so they delay no small one and frames need no
@@ -239,3 +240,19 @@ The bottleneck is the cores that nodes and stores share: 14.4 of 17 are busy for
 that arithmetic, without a comparison. Not tried on a quiet machine: 13 or 14 cores for the clients, fewer or
 single-threaded nodes, and the poll loop on the API port. My trials of those ran beside other programs that took up to half
 of the CPU, and showed nothing. The poll loop deserves another one, because it restores batching.
+
+## h2spec
+
+h2spec 2.2.1 with `--strict` failed 7 to 9 of 146 cases against a node, depending on the path and on a race.
+
+- DATA on a closed stream was ignored. It now gets `STREAM_CLOSED`, unless the server itself reset the stream, in which
+  case RFC 9113 requires ignoring it. The connection remembers its last 64 resets; beyond them the client gets one more.
+- A stream that depended on itself was accepted. A PRIORITY frame may name an idle stream, which must not be reset, so
+  there it is a connection error.
+- Three cases depended on the race: the handler answered 404 without reading the body, and the server sent
+  `RST_STREAM(NO_ERROR)` before the bad frame arrived. That is legal, but no error could follow it. An answered stream now
+  stays for up to 250 ms, without its headers or a buffer, and gets no further window.
+
+With TLS all 146 cases passed, in three runs. Without it one fails in every run: the port also serves HTTP/1.1, so the
+line `INVALID CONNECTION PREFACE` gets a 400 before the connection closes, and h2spec expects no bytes. Closing silently
+would take that answer from every client that has the wrong protocol or port, so it stays.

@@ -35,3 +35,10 @@ for the product, which does not know what else runs on its machine.
 
 A fixed small GOMAXPROCS would cap a store on a machine of its own, and its replay after a start. So the limit
 starts at all cores, follows the highest usage of the last 5 s, and grows by a quarter per 100 ms under saturation.
+
+## systemd
+
+The units set `Nice=-10`. With the CPU controller on, the kernel divides a CPU between the cgroups of services by their
+weights, and a nice value orders only the threads within one. The units now set `CPUWeight=1000`, which is about the ratio
+of nice -10 to 0 (9,548 to 1,024). That follows from the scheduler's design and was not timed. `--nice` stays, because
+`seqkv dev`, the benchmark, and a node in its game server's container share a cgroup, as in the runs above.

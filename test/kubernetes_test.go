@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -121,11 +122,11 @@ func (p *localPod) waitForProbe(t *testing.T, probe manifestProbe, expectedStatu
 }
 
 // TestKubernetesProbes requires that, while one store is down, the others fail readiness, which
-// exhausts the disruption budget, but pass liveness and serve.
+// exhausts the disruption budget, but pass liveness and serve, and that the archiver continues.
 func TestKubernetesProbes(t *testing.T) {
 	t.Parallel()
 	directory, pods := createDirectory(t), loadPods(t)
-	stores, nodes := pods[:3], pods[3:]
+	stores, nodes, archiver := pods[:3], pods[3:5], pods[5]
 	runCommand := func(environment []string, arguments ...string) string {
 		output, err := devcluster.NewCommand(append([]string{getBinary(t)}, arguments...), environment).Output()
 		require.NoError(t, err, arguments)
@@ -148,7 +149,7 @@ func TestKubernetesProbes(t *testing.T) {
 	runCommand(nil, "certs", "--tls-dir", tlsDirectory)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "tokens"), 0o700))
 	token := runCommand(nil, "token", "read-write", "--tokens", filepath.Join(directory, "tokens", "tokens"))
-	for _, pod := range pods {
+	for _, pod := range slices.Concat(stores, nodes) {
 		startPod(pod)
 	}
 	var addresses []string
@@ -157,6 +158,11 @@ func TestKubernetesProbes(t *testing.T) {
 		addresses = append(addresses, store.ports["store"].Address)
 	}
 	runCommand(stores[0].getEnvironment(directory, stores), "init", "--stores", strings.Join(addresses, ","))
+	for _, store := range stores {
+		store.waitForProbe(t, store.Readiness, http.StatusOK)
+	}
+	// The kubelet would have restarted it until now.
+	startPod(archiver)
 	waitForAllReady()
 
 	stores[0].child.Kill()
@@ -172,6 +178,10 @@ func TestKubernetesProbes(t *testing.T) {
 	}
 	startPod(stores[0])
 	waitForAllReady()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		return devcluster.NewCommand([]string{getBinary(t), "restore", "--verify-only", "--until-version", "2",
+			"--from", filepath.Join(directory, archiver.name, "archive")}, nil).Run()
+	}), "the archive must have both commits")
 	runCommand(stores[0].getEnvironment(directory, stores),
 		"cluster", "can-stop", stores[1].name, "--wait", "45s", "--stores", strings.Join(addresses, ","))
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,9 +19,7 @@ func TestDashboardQueriesParse(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/dashboard.json")), &dashboard))
 	require.NotEmpty(t, dashboard.Panels)
-	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("SEQKV_REQUIRE_PROMTOOL") == "" {
-		t.Skip("promtool is not on PATH")
-	}
+	skipWithoutPromtool(t)
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
@@ -31,4 +30,21 @@ func TestDashboardQueriesParse(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(rules), 0o600))
 	result := newRunner(t).runProgram("promtool", "check", "rules", "--lint=none", path)
 	require.Zero(t, result.exitCode, result.stdout+result.stderr)
+}
+
+func TestPrometheusScrapesEveryJobOfAlerts(t *testing.T) {
+	configuration := readRepositoryFile(t, "deploy/prometheus.yml")
+	for _, match := range regexp.MustCompile(`job="([^"]+)"`).FindAllStringSubmatch(
+		readRepositoryFile(t, "deploy/alerts.yml"), -1) {
+		require.Contains(t, configuration, "job_name: "+match[1]+"\n")
+	}
+	skipWithoutPromtool(t)
+	result := newRunner(t).runProgram("promtool", "check", "config", "--syntax-only", "../../deploy/prometheus.yml")
+	require.Zero(t, result.exitCode, result.stdout+result.stderr)
+}
+
+func skipWithoutPromtool(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("SEQKV_REQUIRE_PROMTOOL") == "" {
+		t.Skip("promtool is not on PATH")
+	}
 }

@@ -59,7 +59,8 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
-	nice := flags.Int("nice", defaultNodeNice, "nice value that the node takes if it may and was started without one")
+	nice := flags.Int("nice", defaultNodeNice,
+		"nice value that the node takes if it may and was started without one; counts only within its cgroup")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {

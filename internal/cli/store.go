@@ -116,7 +116,8 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	flags.Uint32Var(&settings.sequencerPriority, "sequencer-priority", 1,
 		"priority of this store for the sequencer lease, which it wins over a node of equal --priority; 0 excludes it")
 	nice := flags.Int("nice", defaultStoreNice,
-		"nice value that the store takes once it has caught up, if it may and was started without one")
+		"nice value that the store takes once it has caught up, if it may and was started without one; "+
+			"counts only within its cgroup")
 	openers := make(map[string]openBackendFunc)
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
