@@ -27,7 +27,7 @@ for transport in "${!capacity_by_transport[@]}"; do
   flags_by_row[overload-$transport-retries]="${flags_by_row[overload-$transport]} --retry-refusals 3s"
 done
 
-# With three stores, each has every row and any two are a quorum, so no transaction needs the victim.
+# With three stores, each has every row and any two are a quorum, so no transaction needs the target.
 for layout in "" "-sharded"; do
   common="${layout:+--stores 6} --nodes 100 --rate 40000 --warmup 5s --duration 5s --event-duration 5s"
   flags_by_row[store-slow$layout]="$common --event delay-store-follower"

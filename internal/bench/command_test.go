@@ -175,7 +175,7 @@ func TestCheckStaysExactThroughEvents(t *testing.T) {
 		"--old-binary="+os.Args[0],
 		nodeSequencerFlag)
 	require.Len(t, report.Events, 4)
-	require.Len(t, report.Events[0].Trials[0].Victims, 2)
+	require.Len(t, report.Events[0].Trials[0].TargetNames, 2)
 	require.Greater(t, report.Events[1].Longest, takeoverMilliseconds,
 		"a paused sequencer must stall commits until its standby takes over")
 	require.Positive(t, report.ExcludedCount)
@@ -183,18 +183,18 @@ func TestCheckStaysExactThroughEvents(t *testing.T) {
 	require.NotNil(t, report.Events[3].Trials[0].RecoverySeconds)
 }
 
-func TestSequencerInStoreLeaderIsOneVictim(t *testing.T) {
+func TestSequencerInStoreLeaderIsOneTarget(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--event=kill-both,pause-sequencer", "--event-duration=1s")
-	require.Len(t, report.Events[0].Trials[0].Victims, 1)
+	require.Len(t, report.Events[0].Trials[0].TargetNames, 1)
 	require.Greater(t, report.Events[1].Longest, electionMilliseconds)
 }
 
-func TestSequencerNodeIsAVictimOfItsOwn(t *testing.T) {
+func TestSequencerNodeIsASeparateTarget(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--event=kill-both", "--event-duration=1s", "--sequencer-nodes=1")
-	require.Len(t, report.Events[0].Trials[0].Victims, 2)
-	require.Contains(t, report.Events[0].Trials[0].Victims, "node-1")
+	require.Len(t, report.Events[0].Trials[0].TargetNames, 2)
+	require.Contains(t, report.Events[0].Trials[0].TargetNames, "node-1")
 }
 
 func TestCheckStaysExactWithBusySequencer(t *testing.T) {
@@ -221,7 +221,7 @@ func TestLoginStormReportsPlayersAlreadyOnline(t *testing.T) {
 func TestCheckStaysExactThroughRestartOfAllStores(t *testing.T) {
 	t.Parallel()
 	trial := runBench(t, "--event=restart-all").Events[0].Trials[0]
-	require.Len(t, trial.Victims, 3)
+	require.Len(t, trial.TargetNames, 3)
 	require.Positive(t, trial.ReadySeconds)
 	require.Equal(t, []string{"restart", "recovered"}, []string{trial.Phases[0].Name, trial.Phases[1].Name})
 	require.GreaterOrEqual(t, trial.Phases[0].Seconds, 20.0)

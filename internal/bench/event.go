@@ -61,11 +61,11 @@ type PhaseResult struct {
 // TrialResult is one injection of an event.
 type TrialResult struct {
 	// Second is the index of the interval in which the trial began.
-	Second  int           `json:"second"`
-	Victims []string      `json:"victims,omitempty"`
-	Phases  []PhaseResult `json:"phases"`
-	// RoleMoveSeconds is the time until no slow victim was the sequencer or the store leader, or zero if that did
-	// not happen. ReadySeconds is the time that the stopped victims took from their start to readiness.
+	Second      int           `json:"second"`
+	TargetNames []string      `json:"victims,omitempty"`
+	Phases      []PhaseResult `json:"phases"`
+	// RoleMoveSeconds is the time until no slow target was the sequencer or the store leader, or zero if that did
+	// not happen. ReadySeconds is the time that the stopped targets took from their start to readiness.
 	RoleMoveSeconds float64 `json:"role_move_s,omitempty"`
 	ReadySeconds    float64 `json:"ready_s,omitempty"`
 	// RecoverySeconds is how long after an overload or a CPU hog p99 stayed at or above 50 ms.
@@ -295,7 +295,7 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 }
 
 func (t *TrialResult) getSummary() string {
-	parts := slices.Clone(t.Victims)
+	parts := slices.Clone(t.TargetNames)
 	for _, phase := range t.Phases {
 		summary := fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s "+
 			"(%s in the worst 10 s), failed %d, refused %d",

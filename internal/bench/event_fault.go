@@ -71,8 +71,8 @@ func parseFaults(name string) (faults []fault, ok bool) {
 	return faults, true
 }
 
-// victim is a worker, a store or a "seqkv node".
-type victim interface {
+// targetProcess is a worker, a store or a "seqkv node".
+type targetProcess interface {
 	GetChild() *devcluster.Child
 	Kill()
 	Stop() error
@@ -82,12 +82,12 @@ type victim interface {
 	ExcludeUntil(until loadgen.Time)
 }
 
-type serverVictim struct{ *devcluster.Process }
+type serverProcess struct{ *devcluster.Process }
 
-func (s serverVictim) Start(ctx context.Context) error { return s.Restart(ctx) }
-func (s serverVictim) ExcludeUntil(loadgen.Time)       {}
+func (s serverProcess) Start(ctx context.Context) error { return s.Restart(ctx) }
+func (s serverProcess) ExcludeUntil(loadgen.Time)       {}
 
-func (t *trial) findVictim(target string) (string, victim, error) {
+func (t *trial) findTarget(target string) (string, targetProcess, error) {
 	name := t.status.GetStoreLeader()
 	switch target {
 	case targetSequencer:
@@ -105,34 +105,34 @@ func (t *trial) findVictim(target string) (string, victim, error) {
 		return name, worker, nil
 	}
 	if server := t.cluster.FindProcess(name); server != nil {
-		return name, serverVictim{server}, nil
+		return name, serverProcess{server}, nil
 	}
 	return "", nil, fmt.Errorf("the %s is %q, which is not a process of the benchmark", target, name)
 }
 
 // runFaults injects faults at once. It undoes them only after the cluster has recovered without the
-// victims, so that their return cannot shorten the stall.
+// targets, so that their return cannot shorten the stall.
 func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 	var injections, repairs []func() error
 	for _, fault := range faults {
-		name, victim, err := t.findVictim(fault.target)
+		name, process, err := t.findTarget(fault.target)
 		if err != nil {
 			return err
 		}
-		if _, isWorker := victim.(*loadgen.Worker); fault.action == actionBusy && !isWorker {
+		if _, isWorker := process.(*loadgen.Worker); fault.action == actionBusy && !isWorker {
 			return fmt.Errorf("action %s needs a node that embeds the library, but the %s is %q; "+
 				"add --store-flag=--sequencer-priority=0", actionBusy, fault.target, name)
 		}
-		if server, _ := victim.(serverVictim); fault.action == actionEvict &&
+		if server, _ := process.(serverProcess); fault.action == actionEvict &&
 			(server.Process == nil || server.DataDirectory == "") {
 			return fmt.Errorf("action %s needs a bundled store, but the %s is %q", actionEvict, fault.target, name)
 		}
-		if slices.Contains(t.result.Victims, name) {
+		if slices.Contains(t.result.TargetNames, name) {
 			// The sequencer is in the store leader's process.
 			continue
 		}
-		t.result.Victims = append(t.result.Victims, name)
-		inject, repair := t.prepareFault(ctx, fault.action, name, victim)
+		t.result.TargetNames = append(t.result.TargetNames, name)
+		inject, repair := t.prepareFault(ctx, fault.action, name, process)
 		injections, repairs = append(injections, inject), append(repairs, repair)
 	}
 	t.beginPhase("fault")
@@ -157,7 +157,7 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 	return err
 }
 
-// awaitRoleMove waits until no victim is the sequencer or the store leader, and for at least roleMoveTime.
+// awaitRoleMove waits until no target is the sequencer or the store leader, and for at least roleMoveTime.
 func (t *trial) awaitRoleMove(ctx context.Context) error {
 	start := loadgen.Now()
 	for loadgen.Now().Sub(start) < roleMoveTimeout {
@@ -166,7 +166,7 @@ func (t *trial) awaitRoleMove(ctx context.Context) error {
 			return err
 		}
 		hasRole := func(name string) bool { return name == status.GetSequencer() || name == status.GetStoreLeader() }
-		if !slices.ContainsFunc(t.result.Victims, hasRole) {
+		if !slices.ContainsFunc(t.result.TargetNames, hasRole) {
 			t.result.RoleMoveSeconds = loadgen.Now().Sub(start).Seconds()
 			break
 		}
@@ -175,17 +175,19 @@ func (t *trial) awaitRoleMove(ctx context.Context) error {
 }
 
 // prepareFault returns the functions that inject and repair a fault.
-func (t *trial) prepareFault(ctx context.Context, action, name string, victim victim) (func() error, func() error) {
-	inject, repair := victim.Stop, func() error { return victim.Start(ctx) }
+func (t *trial) prepareFault(
+	ctx context.Context, action, name string, process targetProcess,
+) (func() error, func() error) {
+	inject, repair := process.Stop, func() error { return process.Start(ctx) }
 	switch action {
 	case actionRestart:
 		// A node that is stopped with SIGTERM must finish its transactions, so they are timed.
 		return inject, repair
 	case actionKill:
-		inject = func() error { victim.Kill(); return nil }
+		inject = func() error { process.Kill(); return nil }
 	case actionPause:
-		inject = func() error { return pauseChild(victim.GetChild()) }
-		repair = func() error { return resumeChild(victim.GetChild()) }
+		inject = func() error { return pauseChild(process.GetChild()) }
+		repair = func() error { return resumeChild(process.GetChild()) }
 	case actionPartition:
 		inject = func() error { return t.network.SetPartitioned(name, true) }
 		repair = func() error { return t.network.SetPartitioned(name, false) }
@@ -196,7 +198,7 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 		inject = func() error { return t.network.SetDelay(name, faultDelay) }
 		repair = func() error { return t.network.SetDelay(name, t.options.getDelay(name)) }
 	case actionStarve:
-		child := victim.GetChild()
+		child := process.GetChild()
 		cpus := child.ListCPUs()
 		inject = func() error { return child.SetAffinity(cpus[max(len(cpus)-1, 0):]) }
 		repair = func() error { return child.SetAffinity(cpus) }
@@ -210,12 +212,12 @@ func (t *trial) prepareFault(ctx context.Context, action, name string, victim vi
 		inject, repair = func() error { return setBusy(true) }, func() error { return setBusy(false) }
 	}
 	excludeAndInject := func() error {
-		victim.ExcludeUntil(loadgen.Never)
+		process.ExcludeUntil(loadgen.Never)
 		return inject()
 	}
 	repairAndInclude := func() error {
-		// The victim's own clients wait while it reconnects and works off its backlog.
-		defer func() { victim.ExcludeUntil(loadgen.Now().Add(settleTime)) }()
+		// The target's own clients wait while it reconnects and works off its backlog.
+		defer func() { process.ExcludeUntil(loadgen.Now().Add(settleTime)) }()
 		return repair()
 	}
 	return excludeAndInject, repairAndInclude

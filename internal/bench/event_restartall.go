@@ -17,7 +17,7 @@ func (t *trial) runRestartAll(ctx context.Context) error {
 	var kills, starts []func() error
 	group, ctx := errgroup.WithContext(ctx)
 	for _, store := range t.cluster.Stores {
-		t.result.Victims = append(t.result.Victims, store.Name)
+		t.result.TargetNames = append(t.result.TargetNames, store.Name)
 		kills = append(kills, func() error { store.Kill(); return nil })
 		starts = append(starts, func() error { return store.Restart(ctx) })
 	}

@@ -15,7 +15,7 @@ func TestEachTransportPassesItsCheckThroughNodeFailures(t *testing.T) {
 		report := runBench(t, "--transport="+transport, "--api-nodes=3", "--tls", "--workload=inventory",
 			"--event=kill-sequencer,rolling-restart", "--event-duration=1s", nodeSequencerFlag)
 		require.Equal(t, transport, report.Transport)
-		require.Equal(t, "node-", report.Events[0].Trials[0].Victims[0][:5])
+		require.Equal(t, "node-", report.Events[0].Trials[0].TargetNames[0][:5])
 		if cpu := report.Usage.CPUMicroseconds; len(cpu) > 0 {
 			for _, role := range []string{"clients", "nodes", "sequencer"} {
 				require.Contains(t, cpu, role)

@@ -53,8 +53,8 @@ type Fragment struct {
 	byteCount                  int
 	start                      time.Time
 	queueShare, toleratedDelay time.Duration
-	// isAlone says that the window was empty, and isLimited that it was at least half full.
-	isAlone, isLimited bool
+	// wasWindowEmpty is as of start. isLimited says that the window was at least half full.
+	wasWindowEmpty, isLimited bool
 }
 
 // GetFragmentBytes returns the size that the next fragment should have.
@@ -130,9 +130,9 @@ func (w *Window) isJointProbeDue(now time.Time) bool {
 	return w.lastIdle.Before(now.Truncate(period))
 }
 
-func (w *Window) addFragment(byteCount int, now time.Time, isAlone bool) Fragment {
+func (w *Window) addFragment(byteCount int, now time.Time, wasWindowEmpty bool) Fragment {
 	w.inFlightBytes += byteCount
-	return Fragment{byteCount: byteCount, start: now, isAlone: isAlone, isLimited: 2*w.inFlightBytes >= w.getLimit()}
+	return Fragment{byteCount: byteCount, start: now, wasWindowEmpty: wasWindowEmpty, isLimited: 2*w.inFlightBytes >= w.getLimit()}
 }
 
 // advancePace returns the time until it is the turn of byteCount more bytes.
@@ -149,8 +149,8 @@ func (w *Window) advancePace(byteCount int) time.Duration {
 func (w *Window) tryReserve(byteCount int) (Fragment, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now, isAlone := time.Now(), w.inFlightBytes == 0
-	if isAlone {
+	now, wasWindowEmpty := time.Now(), w.inFlightBytes == 0
+	if wasWindowEmpty {
 		w.lastIdle = now
 	} else if w.isProbeDue(now) || w.inFlightBytes+byteCount > w.getLimit() {
 		if w.acknowledged == nil {
@@ -158,7 +158,7 @@ func (w *Window) tryReserve(byteCount int) (Fragment, <-chan struct{}) {
 		}
 		return Fragment{}, w.acknowledged
 	}
-	return w.addFragment(byteCount, now, isAlone), nil
+	return w.addFragment(byteCount, now, wasWindowEmpty), nil
 }
 
 // Acknowledge reports that fragment has left the path.
@@ -177,7 +177,7 @@ func (w *Window) Acknowledge(fragment Fragment) {
 	w.minDelay = min(w.minDelay, delay)
 	// A long path needs a larger margin to tell its queue from its jitter.
 	margin := fragment.queueShare + w.minDelay/4
-	if fragment.isAlone {
+	if fragment.wasWindowEmpty {
 		// One stall must not raise the target for long.
 		w.idleDelay += (min(delay, 2*w.idleDelay+margin) - w.idleDelay) / idleSampleCount
 	}
@@ -197,7 +197,7 @@ func (w *Window) Acknowledge(fragment Fragment) {
 // limit does not end, is probed in every round trip until the idle delay has followed it.
 func (w *Window) scheduleProbe(fragment Fragment, delay, margin time.Duration) {
 	w.isNearTarget = 2*delay > fragment.toleratedDelay
-	if fragment.isAlone {
+	if fragment.wasWindowEmpty {
 		w.idleDelay = min(w.idleDelay, delay)
 		w.isIdleDelayRising = w.isIdleDelayRising && delay > w.idleDelay+margin/4
 	} else if 2*delay > 3*max(w.idleDelay+margin, fragment.toleratedDelay) || w.limitBytes == minFragmentBytes {

@@ -25,8 +25,8 @@ const (
 	// in which an entry can be deferred again.
 	MaxDelay = 250 * time.Millisecond
 	// maxWait limits the time for which a conflict verdict is withheld, and maxExclusiveAge the age at
-	// which losses make a reservation exclusive. Longer times mean that a key has more demand than turns.
-	// Its retries then race, which commits more of them, because a race waits for no verdict.
+	// which losses make a reservation exclusive. Longer times mean that retries exceed the commit rate of a key.
+	// They then race, which commits more of them, because a race waits for no verdict.
 	maxWait         = 100 * time.Millisecond
 	maxExclusiveAge = 2 * maxWait
 	// minTimeout is the shortest time for which a reservation is active.

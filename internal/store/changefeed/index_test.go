@@ -29,9 +29,9 @@ func TestIndexMatchesLinearSearch(t *testing.T) {
 	var watches []*watch
 	for id := range uint64(3000) {
 		if len(watches) > 0 && random.IntN(100) < 48 {
-			victim := random.IntN(len(watches))
-			index.remove(watches[victim])
-			watches = slices.Delete(watches, victim, victim+1)
+			removedIndex := random.IntN(len(watches))
+			index.remove(watches[removedIndex])
+			watches = slices.Delete(watches, removedIndex, removedIndex+1)
 		} else {
 			watches = append(watches, &watch{id: id, keyRange: pickRange()})
 			index.insert(watches[len(watches)-1])

@@ -144,7 +144,7 @@ func (g *Gateway) runEntryAppender() {
 	probeTimer := time.NewTimer(0)
 	defer probeTimer.Stop()
 	for g.ctx.Err() == nil {
-		entries := g.entries.take(maxAppendBytes)
+		entries := g.entries.takeItems(maxAppendBytes)
 		if len(entries) == 0 {
 			select {
 			case <-probeTimer.C:
@@ -186,7 +186,7 @@ func (g *Gateway) runBatchAppender() {
 	defer a.session.close()
 	defer func() { g.batches.stop(g.getStopError()) }()
 	for g.ctx.Err() == nil {
-		batches := g.batches.take(maxAppendBytes)
+		batches := g.batches.takeItems(maxAppendBytes)
 		if len(batches) == 0 {
 			_ = g.waitFor(g.ctx, g.batches.wake)
 		}

@@ -73,8 +73,8 @@ func (q *waitQueue[T]) add(item T, admit func(byteCount int64) error) {
 	wakeup.Notify(q.wake)
 }
 
-// take removes the leading items, until they have at least maxBytes.
-func (q *waitQueue[T]) take(maxBytes int) []T {
+// takeItems removes the leading items, until they have at least maxBytes.
+func (q *waitQueue[T]) takeItems(maxBytes int) []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count, byteCount := 0, 0
@@ -91,7 +91,7 @@ func (q *waitQueue[T]) take(maxBytes int) []T {
 }
 
 // failAll finishes every queued item with err.
-func (q *waitQueue[T]) failAll(err error) { finishAll(q.take(math.MaxInt), err) }
+func (q *waitQueue[T]) failAll(err error) { finishAll(q.takeItems(math.MaxInt), err) }
 
 // stop is failAll, also for later items.
 func (q *waitQueue[T]) stop(err error) {

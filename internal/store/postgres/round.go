@@ -59,8 +59,8 @@ func (r *roundRequests) announce(position int64) {
 	wakeup.Notify(r.wake)
 }
 
-// take begins a round, or returns nil if a gateway that has read up to position needs none.
-func (r *roundRequests) take(position int64) *barrier {
+// beginRound begins a round, or returns nil if a gateway that has read up to position needs none.
+func (r *roundRequests) beginRound(position int64) *barrier {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isRequested && r.announcedPosition <= position {
@@ -86,7 +86,7 @@ func (g *Gateway) runRounds() {
 	defer s.close()
 	hostIndex := g.database.primary.Load().hostIndex
 	for g.ctx.Err() == nil {
-		barrier := g.rounds.take(g.replica.Load().position)
+		barrier := g.rounds.beginRound(g.replica.Load().position)
 		if barrier == nil {
 			_ = g.waitFor(g.ctx, g.rounds.wake)
 			continue

@@ -134,8 +134,8 @@ func (q *readQueue) close() {
 	q.available.Broadcast()
 }
 
-// take waits for reads and appends a group of them to the given slices. It appends none after close.
-func (q *readQueue) take(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb.ReadRequest, []uint64) {
+// takeGroup waits for reads and appends a group of them to the given slices. It appends none after close.
+func (q *readQueue) takeGroup(requests []*pb.ReadRequest, requestIDs []uint64) ([]*pb.ReadRequest, []uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.requests) == 0 && !q.isClosed {
@@ -197,7 +197,7 @@ func (q *readQueue) serveReads() {
 	var requests []*pb.ReadRequest
 	var requestIDs []uint64
 	for {
-		if requests, requestIDs = q.take(requests[:0], requestIDs[:0]); len(requests) == 0 {
+		if requests, requestIDs = q.takeGroup(requests[:0], requestIDs[:0]); len(requests) == 0 {
 			return
 		}
 		results := server.readGroup(conn.Context(), requests)

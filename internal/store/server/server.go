@@ -33,8 +33,8 @@ type Server struct {
 	isAvoided atomic.Bool
 	// lastPreferred belongs to the goroutine of Run.
 	lastPreferred time.Time
-	// isCutOff says that the last freshness barrier of watchBarrier failed.
-	isCutOff atomic.Bool
+	// hasBarrierFailed says that the last freshness barrier of watchBarrier failed.
+	hasBarrierFailed atomic.Bool
 
 	// requestGate admits large requests, and readGate reads with large results.
 	requestGate, readGate *lane.Gate
@@ -127,11 +127,11 @@ func (s *Server) isBackendAvoided() bool {
 	return s.backend.CheckReady() != nil
 }
 
-// watchBarrier maintains isCutOff until ctx ends.
+// watchBarrier maintains hasBarrierFailed until ctx ends.
 func (s *Server) watchBarrier(ctx context.Context) {
 	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
 		attemptContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
-		s.isCutOff.Store(s.passBarrier(attemptContext) != nil)
+		s.hasBarrierFailed.Store(s.passBarrier(attemptContext) != nil)
 		cancel()
 	}
 }

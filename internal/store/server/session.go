@@ -383,7 +383,7 @@ func (s *session) sendKeepalives(ctx context.Context, hasSent func() bool) {
 		case <-ticker.C:
 			// A process that is cut off from the log gets no new entries. Its silence makes the
 			// client resume the stream on another process.
-			if !hasSent() && !s.server.isCutOff.Load() {
+			if !hasSent() && !s.server.hasBarrierFailed.Load() {
 				s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
 			}
 		}
