@@ -18,6 +18,9 @@ fi
 # Version 8 of the .NET SDK has the reference assemblies of netstandard2.1. Version 10 downloads them from NuGet.
 [ -d "$tools_directory/lib/dotnet/packs/NETStandard.Library.Ref" ] || micromamba create -q -y -p "$tools_directory" \
   -c conda-forge dotnet-sdk=8 python=3.11 pip setuptools mypy ruff cmake ninja
+# Mono is the runtime of Unity. Debian's Asio is an old release, and this one a recent release.
+extra_directory=$tools_directory-extra
+[ -x "$extra_directory/bin/mono" ] || micromamba create -q -y -p "$extra_directory" -c conda-forge mono=6.12 asio=1.36
 [ "$mode" != install ] || exit 0
 
 work_directory=$(mktemp -d)
@@ -59,6 +62,7 @@ build_cpp() {
   build_cmake_project cpp/examples cpp-trade Release
   [ "$mode" = check ] || return 0
   build_cmake_project conformance/drivers cpp-driver Debug
+  g++ -std=c++17 -Wall -Wextra -Werror -fsyntax-only -isystem "$extra_directory/include" -Icpp/include cpp/src/connection.cpp
   find . -name '*.cpp' -print0 -o -name '*.h' -print0 | xargs -0 clang-format --dry-run --Werror
   printf '%s\n' cpp/src/*.cpp | xargs -P 5 -n 1 clang-tidy --quiet -p ../cpp-library
 }
@@ -69,7 +73,11 @@ build_csharp() {
   local flags=(-c Release --source "$PWD/../feed" --disable-build-servers -p:NuGetAudit=false)
   dotnet pack csharp/Seqkv "${flags[@]}" -o ../feed
   dotnet build csharp/examples "${flags[@]}" -o ../csharp-trade
-  [ "$mode" != check ] || dotnet build conformance/drivers "${flags[@]}" -o ../csharp-driver
+  [ "$mode" = check ] || return 0
+  dotnet build conformance/drivers "${flags[@]}" -o ../csharp-driver
+  "$extra_directory/bin/csc" -nologo -langversion:9 -warnaserror -r:../csharp-driver/Seqkv.dll \
+    -r:"$extra_directory/lib/mono/4.5/Facades/netstandard.dll" -out:../csharp-driver/MonoDriver.exe \
+    conformance/drivers/MonoDriver.cs
 }
 
 build_seqkv() { go build -C "$checkout" -o "$work_directory/seqkv" ./cmd/seqkv; }
@@ -105,4 +113,5 @@ for program in "venv/bin/python clients/python/examples/trade.py" cpp-trade/trad
 done
 
 [ "$mode" != check ] || SEQKV_REQUIRE_DRIVERS=1 SEQKV_CPP_DRIVER=$PWD/cpp-driver/driver \
+  SEQKV_MONO=$extra_directory/bin/mono SEQKV_MONO_DRIVER=$PWD/csharp-driver/MonoDriver.exe \
   SEQKV_CSHARP_DRIVER=$PWD/csharp-driver/Driver go test -C "$checkout" -count 1 -parallel 4 ./clients/conformance

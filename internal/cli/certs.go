@@ -50,6 +50,8 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 		"cluster or node (default: that of the certificate being replaced, or cluster)",
 	)
 	command.Flags().StringVar(&request.Name, "holder", "", "name of the certificate's holder in logs")
+	command.Flags().StringVar(&request.KeyType, "key-type", "",
+		"ecdsa, or rsa for C# clients on Mono and in Unity (default: that of the authority, or ecdsa)")
 	_ = command.Flags().SetAnnotation("role", guardAnnotation, nil)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if request.Role == "" && command.Flags().Changed("role") {

@@ -2,9 +2,11 @@ package security
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -48,6 +50,14 @@ const (
 	CertificateRoleNode    = "node"
 )
 
+// Key types of an authority and its certificates.
+const (
+	KeyTypeECDSA = "ecdsa"
+	// KeyTypeRSA is for Mono, which cannot verify ECDSA certificates. Its handshakes take more CPU.
+	KeyTypeRSA = "rsa"
+	rsaKeyBits = 2048
+)
+
 // IssueRequest describes a certificate. An empty Role, Name or Hosts is that of the certificate being
 // replaced, if there is one.
 type IssueRequest struct {
@@ -59,6 +69,8 @@ type IssueRequest struct {
 	Name     string
 	Hosts    []string
 	Validity time.Duration
+	// KeyType is by default that of the authority, or KeyTypeECDSA for a new one.
+	KeyType string
 }
 
 // newTemplate returns the certificate that r describes. previous is nil, or the one that it replaces.
@@ -122,17 +134,29 @@ func Issue(request IssueRequest) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !slices.Contains([]string{"", KeyTypeECDSA, KeyTypeRSA}, request.KeyType) {
+		return nil, fmt.Errorf("key type is %q, expected %s or %s", request.KeyType, KeyTypeECDSA, KeyTypeRSA)
+	}
 	authorityPath := filepath.Join(request.AuthorityDirectory, AuthorityFile)
 	if request.OutputDirectory != request.AuthorityDirectory {
 		if err := copyAuthority(authorityPath, request.OutputDirectory); err != nil {
 			return nil, err
 		}
 	}
-	authority, err := loadOrCreateAuthority(authorityPath, filepath.Join(request.AuthorityDirectory, AuthorityKeyFile))
+	authorityKeyPath := filepath.Join(request.AuthorityDirectory, AuthorityKeyFile)
+	authority, err := loadOrCreateAuthority(authorityPath, authorityKeyPath, request.KeyType)
 	if err != nil {
 		return nil, err
 	}
-	issued, err := issueCertificate(template, request.Validity, authority, certificatePath, keyPath)
+	keyType := KeyTypeECDSA
+	if authority.Leaf.PublicKeyAlgorithm == x509.RSA {
+		keyType = KeyTypeRSA
+	}
+	if request.KeyType != "" && request.KeyType != keyType {
+		return nil, fmt.Errorf("key type is %s, but the authority in %s has an %s key; create a new one in another "+
+			"directory", request.KeyType, authorityPath, authority.Leaf.PublicKeyAlgorithm)
+	}
+	issued, err := issueCertificate(template, keyType, request.Validity, authority, certificatePath, keyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +186,7 @@ func GetHosts(certificate *x509.Certificate) []string {
 	return hosts
 }
 
-func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, error) {
+func loadOrCreateAuthority(certificatePath, keyPath, keyType string) (*tls.Certificate, error) {
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(keyPath); err == nil {
 			return nil, fmt.Errorf(
@@ -175,7 +199,7 @@ func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, e
 			Subject: pkix.Name{CommonName: "seqkv authority " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		}
-		return issueCertificate(template, authorityValidity, nil, certificatePath, keyPath)
+		return issueCertificate(template, keyType, authorityValidity, nil, certificatePath, keyPath)
 	}
 	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 	if err != nil {
@@ -188,14 +212,22 @@ func loadOrCreateAuthority(certificatePath, keyPath string) (*tls.Certificate, e
 	return &authority, nil
 }
 
+func generateKey(keyType string) (crypto.Signer, error) {
+	if keyType == KeyTypeRSA {
+		return rsa.GenerateKey(rand.Reader, rsaKeyBits)
+	}
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
 // issueCertificate writes a new key and its certificate, which is self-signed if authority is nil.
 func issueCertificate(
 	template *x509.Certificate,
+	keyType string,
 	validity time.Duration,
 	authority *tls.Certificate,
 	certificatePath, keyPath string,
 ) (*tls.Certificate, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := generateKey(keyType)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,4 +48,24 @@ func TestNodeCertificateNeverGainsRightsImplicitly(t *testing.T) {
 		_, err = Issue(renewal)
 		require.ErrorContains(t, err, "rights of a cluster certificate")
 	}
+}
+
+func TestCertificatesFollowTheKeyTypeOfTheAuthority(t *testing.T) {
+	directory := t.TempDir()
+	request := IssueRequest{AuthorityDirectory: directory, OutputDirectory: directory, Validity: time.Hour, KeyType: "dsa"}
+	_, err := Issue(request)
+	require.ErrorContains(t, err, `key type is "dsa"`)
+	for _, request.KeyType = range []string{KeyTypeRSA, ""} {
+		issued, err := Issue(request)
+		require.NoError(t, err)
+		require.Equal(t, x509.RSA, issued.PublicKeyAlgorithm)
+		require.Equal(t, x509.SHA256WithRSA, issued.SignatureAlgorithm)
+	}
+	identity, err := LoadIdentity(directory)
+	require.NoError(t, err)
+	_, err = runHandshake(identity.NewPeerClientConfig(), identity.NewPeerServerConfig())
+	require.NoError(t, err)
+	request.KeyType = KeyTypeECDSA
+	_, err = Issue(request)
+	require.ErrorContains(t, err, "has an RSA key")
 }

@@ -59,10 +59,11 @@ func TestInternalLinksAuthenticateBothSides(t *testing.T) {
 		authority, err := loadOrCreateAuthority(
 			filepath.Join(directory, AuthorityFile),
 			filepath.Join(directory, AuthorityKeyFile),
+			KeyTypeECDSA,
 		)
 		require.NoError(t, err)
-		_, err = issueCertificate(&x509.Certificate{DNSNames: []string{"other.example"}}, time.Hour, authority,
-			filepath.Join(directory, "other.crt"), filepath.Join(directory, "other.key"))
+		_, err = issueCertificate(&x509.Certificate{DNSNames: []string{"other.example"}}, KeyTypeECDSA, time.Hour,
+			authority, filepath.Join(directory, "other.crt"), filepath.Join(directory, "other.key"))
 		require.NoError(t, err)
 		unnamed := &Identity{authority: member.authority}
 		unnamed.certificate, err = newReloader(

@@ -1,4 +1,6 @@
 // Uses of the C++ client that must not give a wrong result. misuse_test.go runs them.
+#include <dlfcn.h>
+#include <netdb.h>
 #include <seqkv/client.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +11,8 @@
 namespace {
 
 using seqkv::Transaction;
+
+constexpr const char* kSlowHost = "slow.invalid";
 
 void Require(bool condition, const std::string& expected) {
   if (condition) return;
@@ -50,6 +54,17 @@ void TestSnapshotThatOutlivesItsClient(const seqkv::ClientOptions& options) {
   promise.get_future().wait();
 }
 
+// The client is also destroyed while the lookup is in progress.
+void TestSlowLookup(const std::string& endpoint) {
+  std::string port = endpoint.substr(endpoint.rfind(':'));
+  for (const std::string& next_endpoint : {endpoint, "localhost" + port}) {
+    seqkv::ClientOptions options;
+    options.endpoints = {kSlowHost + port, next_endpoint};
+    seqkv::Client client(options);
+    RequireFirstCommit(client, next_endpoint);
+  }
+}
+
 void TestFork(std::optional<seqkv::Client>& client, const seqkv::ClientOptions& options) {
   pid_t child_pid = fork();
   if (child_pid == 0) {
@@ -70,6 +85,12 @@ void TestFork(std::optional<seqkv::Client>& client, const seqkv::ClientOptions& 
 
 }  // namespace
 
+// This replaces the system's resolver in the driver. A lookup of kSlowHost never returns.
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** addresses) {
+  while (host != nullptr && std::string_view(host) == kSlowHost) pause();
+  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, addresses);
+}
+
 int RunMisuseTests() {
   seqkv::ClientOptions options;
   options.endpoints = {std::getenv("SEQKV_RESP_ENDPOINT")};
@@ -77,5 +98,6 @@ int RunMisuseTests() {
   TestUnfinishedFunctions(*client);
   TestSnapshotThatOutlivesItsClient(options);
   TestFork(client, options);
+  TestSlowLookup(options.endpoints[0]);
   return 0;
 }

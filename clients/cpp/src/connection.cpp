@@ -11,13 +11,16 @@
 #include <asio/write.hpp>
 #include <cstdlib>
 #include <list>
+#include <mutex>
 #include <thread>
 #include <unordered_map>
+#include <utility>
 
 namespace seqkv::internal {
 namespace {
 
 using asio::ip::tcp;
+using Addresses = tcp::resolver::results_type;
 
 // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
 constexpr std::chrono::seconds kSilenceTimeout{3};
@@ -41,11 +44,63 @@ struct Endpoint {
   }
 };
 
+// The resolution of one endpoint, on its own thread. Asio's asynchronous resolver has one thread for all hosts, so a
+// slow lookup would delay the other endpoints and the destruction of the client.
+class Lookup {
+ public:
+  using Callback = std::function<void(asio::error_code, Addresses)>;
+
+  // Calls on_addresses on the thread of context.
+  static std::shared_ptr<Lookup> Start(asio::io_context& context, const Endpoint& endpoint, Callback on_addresses) {
+    auto lookup = std::make_shared<Lookup>(context, std::move(on_addresses));
+    try {
+      std::thread([lookup, endpoint] { lookup->Resolve(endpoint); }).detach();
+    } catch (const std::system_error& error) {
+      lookup->Finish(error.code(), {});
+    }
+    return lookup;
+  }
+
+  Lookup(asio::io_context& context, Callback on_addresses)
+      : context_(context), on_addresses_(std::move(on_addresses)) {}
+
+  // The thread does not use the context afterwards. The system's resolver cannot be interrupted.
+  void Cancel() {
+    std::lock_guard lock(mutex_);
+    on_addresses_ = nullptr;
+  }
+
+ private:
+  void Resolve(const Endpoint& endpoint) {
+    asio::error_code error;
+    Addresses addresses;
+    try {
+      asio::io_context own_context;
+      addresses = tcp::resolver(own_context).resolve(endpoint.host, endpoint.port);
+    } catch (const std::system_error& cause) {
+      error = cause.code();
+    }
+    Finish(error, addresses);
+  }
+
+  void Finish(asio::error_code error, const Addresses& addresses) {
+    std::lock_guard lock(mutex_);
+    if (!on_addresses_) return;
+    asio::post(context_,
+               [callback = std::exchange(on_addresses_, {}), error, addresses] { callback(error, addresses); });
+  }
+
+  asio::io_context& context_;
+  std::mutex mutex_;
+  Callback on_addresses_;
+};
+
 class Connection : public std::enable_shared_from_this<Connection> {
   // Returns a completion handler that keeps the connection alive, and closes it instead of calling step after an error.
-  template <typename Step>
+  // Its parameters are not generic, because Asio selects overloads by what a handler accepts.
+  template <typename... Results, typename Step>
   auto Continue(Step step) {
-    return [self = shared_from_this(), step](asio::error_code error, const auto&... results) {
+    return [self = shared_from_this(), step](asio::error_code error, const Results&... results) {
       if (error) self->Close(self->NewError("UNAVAILABLE", error.message()));
       if (!self->is_closed_) step(results...);
     };
@@ -61,10 +116,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
       tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
       if (!endpoint_.is_ip_address) SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.host.c_str());
     }
-    resolver_.async_resolve(endpoint_.host, endpoint_.port, Continue([this](const auto& addresses) {
-                              asio::async_connect(socket_, addresses,
-                                                  Continue([this](const tcp::endpoint&) { StartSession(); }));
-                            }));
+    auto on_addresses = Continue<Addresses>([this](const Addresses& addresses) {
+      asio::async_connect(socket_, addresses,
+                          Continue<tcp::endpoint>([this](const tcp::endpoint&) { StartSession(); }));
+    });
+    lookup_ = Lookup::Start(context_, endpoint_, on_addresses);
   }
 
   bool IsClosed() const { return is_closed_; }
@@ -83,7 +139,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close(const Error& error) {
     is_closed_ = true;
     asio::error_code ignored;
-    resolver_.cancel();
+    lookup_->Cancel();
     socket_.close(ignored);
     while (!calls_.empty()) Finish(calls_.begin()->first, {{}, error, is_ready_});
   }
@@ -138,13 +194,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Write() {
-    auto handler = Continue([this](std::size_t) { WritePending(); });
+    auto handler = Continue<std::size_t>([this](std::size_t) { WritePending(); });
     if (tls_) return asio::async_write(*tls_, asio::buffer(writing_), handler);
     asio::async_write(socket_, asio::buffer(writing_), handler);
   }
 
   void ReadInput() {
-    auto handler = Continue([this](std::size_t count) {
+    auto handler = Continue<std::size_t>([this](std::size_t count) {
       last_input_time_ = Clock::now();
       parser_.Append({input_.data(), count});
       while (std::optional<Reply> reply = TakeReply()) HandleReply(std::move(*reply));
@@ -188,7 +244,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::io_context& context_;
   Endpoint endpoint_;
   std::string token_;
-  tcp::resolver resolver_{context_};
+  std::shared_ptr<Lookup> lookup_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   // is_ready_ is set once commands may be sent.

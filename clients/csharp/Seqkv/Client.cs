@@ -13,7 +13,7 @@ namespace Seqkv
         /// <summary>The host:port addresses of "seqkv node --resp-listen", in order of preference.</summary>
         public IReadOnlyList<string> Endpoints { get; set; } = Array.Empty<string>();
         public string? Token { get; set; }
-        /// <summary>Turns TLS on with these roots: <c>new(new X509Certificate2("ca.crt"))</c>.</summary>
+        /// <summary>Turns TLS on with these authorities: <c>new(new X509Certificate2("ca.crt"))</c>.</summary>
         public X509Certificate2Collection? TlsAuthorities { get; set; }
         /// <summary>Allows sending Token beyond loopback without TLS.</summary>
         public bool Insecure { get; set; }

@@ -5,9 +5,7 @@ using System.Collections.Generic;
 using System.Diagnostics;
 using System.Globalization;
 using System.IO;
-using System.Net.Security;
 using System.Net.Sockets;
-using System.Security.Cryptography.X509Certificates;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -157,7 +155,8 @@ namespace Seqkv
             try
             {
                 await socket.ConnectAsync(address.DnsSafeHost, address.Port).ConfigureAwait(false);
-                using Stream connected = await StartTlsAsync(socket.GetStream()).ConfigureAwait(false);
+                using Stream connected = options.TlsAuthorities == null ? socket.GetStream() : await Tls
+                    .StartAsync(socket.GetStream(), address.DnsSafeHost, options.TlsAuthorities).ConfigureAwait(false);
                 var reader = new ReplyReader(connected);
                 if (!string.IsNullOrEmpty(options.Token))
                 {
@@ -195,32 +194,6 @@ namespace Seqkv
                 Finish(long.Parse(tagged[0].Text, CultureInfo.InvariantCulture), error == null
                     ? new Response(tagged[1]) : new Response(error, error.Reason is "OUTCOME_UNKNOWN" or "ID_EXPIRED"));
             }
-        }
-
-        private async Task<Stream> StartTlsAsync(Stream plaintext)
-        {
-            if (options.TlsAuthorities == null) return plaintext;
-            var tls = new SslStream(plaintext, false, (_, certificate, _, errors) => IsTrusted(certificate, errors));
-            await tls.AuthenticateAsClientAsync(address.DnsSafeHost).ConfigureAwait(false);
-            return tls;
-        }
-
-        /// <summary>netstandard2.1 has no custom trust store, so the root of the chain is compared here.</summary>
-        private bool IsTrusted(X509Certificate? certificate, SslPolicyErrors errors)
-        {
-            if (certificate == null || (errors & ~SslPolicyErrors.RemoteCertificateChainErrors) != 0) return false;
-            using var leaf = new X509Certificate2(certificate);
-            using var chain = new X509Chain();
-            chain.ChainPolicy.RevocationMode = X509RevocationMode.NoCheck;
-            chain.ChainPolicy.VerificationFlags = X509VerificationFlags.AllowUnknownCertificateAuthority;
-            chain.ChainPolicy.ExtraStore.AddRange(options.TlsAuthorities);
-            if (!chain.Build(leaf)) return false;
-            byte[] root = chain.ChainElements[chain.ChainElements.Count - 1].Certificate.RawData;
-            foreach (X509Certificate2 authority in options.TlsAuthorities!)
-            {
-                if (authority.RawData.AsSpan().SequenceEqual(root)) return true;
-            }
-            return false;
         }
     }
 }
