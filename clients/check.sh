@@ -33,6 +33,10 @@ export DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1 NUGET_PACKAGES=$work_directory/nu
 cp -r . "$work_directory/clients"
 cd "$work_directory/clients"
 checkout=$OLDPWD/..
+# The packages must take their version from this tag.
+git init -q ..
+git -c user.name=check -c user.email=check@example.com commit -q --allow-empty -m check
+git tag v9.8.7-rc.1
 
 build_python() {
   if [ "$mode" = check ]; then
@@ -41,7 +45,7 @@ build_python() {
   fi
   python -m pip wheel -q --no-index --no-build-isolation --wheel-dir ../wheels ./python
   python -m venv --without-pip ../venv
-  python -m pip --python ../venv/bin/python install -q --no-index ../wheels/*.whl
+  python -m pip --python ../venv/bin/python install -q --no-index ../wheels/seqkv-9.8.7rc1-*.whl
   if [ "$mode" = check ]; then
     mypy --strict python/src
     # This resolves the installed package, and so also checks that it ships its types.
@@ -59,6 +63,7 @@ build_cmake_project() {
 build_cpp() {
   build_cmake_project cpp cpp-library Release
   cmake --install ../cpp-library --prefix ../prefix
+  grep -rqF 'set(PACKAGE_VERSION "9.8.7")' ../prefix --include seqkvConfigVersion.cmake
   build_cmake_project cpp/examples cpp-trade Release
   [ "$mode" = check ] || return 0
   build_cmake_project conformance/drivers cpp-driver Debug
@@ -72,6 +77,7 @@ build_csharp() {
   mkdir ../feed
   local flags=(-c Release --source "$PWD/../feed" --disable-build-servers -p:NuGetAudit=false)
   dotnet pack csharp/Seqkv "${flags[@]}" -o ../feed
+  ls ../feed/Seqkv.9.8.7-rc.1.nupkg
   dotnet build csharp/examples "${flags[@]}" -o ../csharp-trade
   [ "$mode" = check ] || return 0
   dotnet build conformance/drivers "${flags[@]}" -o ../csharp-driver

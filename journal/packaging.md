@@ -18,3 +18,13 @@ application that set GOMAXPROCS to exactly the default gets automatic updates ba
 
 **Compatibility tests.** They found no fault. With `wire.ClusterVersion4` patched to 3, which turns the new
 formats on before finalization, `TestReleasesOpenEachOthersData/plain` fails: a store of the previous release exits.
+
+**Versions of the client packages.** All three said 0.1.0, whatever the tag. A checked-in number needs a commit before
+each tag, and setuptools-scm and MinVer are dependencies that an offline build lacks. So each build asks git for the
+exact tag, and `scripts/release.sh` writes the version into its archives. The git directory is named explicitly, so a
+vendored copy does not take the tag of the game's repository.
+
+**TLS on Mono.** Its `X509Chain` cannot decode an ECDSA key, so the client alone cannot fix that. RSA is an option
+of `seqkv certs` and not the default, because every node would pay for its signatures. A test with a certificate for
+another host showed that Mono reports the mismatch as an error of the chain, which the library ignored in order to
+check its own authorities. netstandard2.1 has no API for the alternative names, so the library parses them.

@@ -57,7 +57,10 @@ tar -xzf "../dist/seqkv-$version-source.tar.gz" -C ..
 tar -xzf "../dist/seqkv-$version-${platform/\//-}.tar.gz" -C ..
 binary_directory=../seqkv-$version-${platform/\//-}
 grep -F "github.com/cockroachdb/pebble" "$binary_directory/THIRD_PARTY_NOTICES.txt"
-for directory in examples proto; do
+for file in python/setup.py cpp/CMakeLists.txt csharp/Seqkv/Seqkv.csproj; do
+  grep -F "${version#v}" "$binary_directory/clients/$file"
+done
+for directory in clients examples proto; do
   diff -r "../seqkv-$version/$directory" "$binary_directory/$directory"
 done
 go mod edit -require "$module@$version" -replace "$module=../seqkv-$version"

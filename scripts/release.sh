@@ -18,10 +18,12 @@ fi
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-source_archive=$output_directory/seqkv-$version-source.tar.gz
-git -C "$repository" archive --prefix="seqkv-$version/" --output="$source_archive" HEAD
-tar -xzf "$source_archive" -C "$work_directory"
+git -C "$repository" archive --prefix="seqkv-$version/" HEAD | tar -x -C "$work_directory"
 cd "$work_directory/seqkv-$version"
+# An archive has no tag from which the client libraries could take their version.
+sed -i -E "/The version without a tag/{n;s/[0-9]+\.[0-9]+\.[0-9]+/${version#v}/}" \
+  clients/python/setup.py clients/cpp/CMakeLists.txt clients/csharp/Seqkv/Seqkv.csproj
+tar -czf "$output_directory/seqkv-$version-source.tar.gz" --owner=0 --group=0 -C .. "seqkv-$version"
 
 export CGO_ENABLED=0
 build_binary() {

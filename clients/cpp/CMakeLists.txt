@@ -1,5 +1,12 @@
 cmake_minimum_required(VERSION 3.18)
-project(seqkv VERSION 0.1.0 LANGUAGES CXX)
+
+# The version without a tag. scripts/release.sh replaces it.
+set(seqkv_default_version "0.1.0")
+execute_process(COMMAND git "--git-dir=${CMAKE_CURRENT_LIST_DIR}/../../.git" describe --tags --exact-match "--match=v[0-9]*"
+                OUTPUT_VARIABLE seqkv_tag ERROR_QUIET)
+# A CMake version has no prerelease.
+string(REGEX MATCH "[0-9]+\\.[0-9]+\\.[0-9]+" seqkv_version "${seqkv_tag} ${seqkv_default_version}")
+project(seqkv VERSION ${seqkv_version} LANGUAGES CXX)
 
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
@@ -19,7 +26,7 @@ target_include_directories(seqkv SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(seqkv PRIVATE OpenSSL::SSL Threads::Threads)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/seqkv)
-write_basic_package_version_file(seqkvConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(seqkvConfigVersion.cmake COMPATIBILITY AnyNewerVersion)
 install(TARGETS seqkv EXPORT seqkvTargets)
 install(DIRECTORY include/ TYPE INCLUDE)
 install(EXPORT seqkvTargets NAMESPACE seqkv:: DESTINATION ${package_directory})
