@@ -83,6 +83,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The change feed](change-feed.md)
 - [The archive](archive.md)
 - [The archive under faults of its destination](archive-readiness.md)
+- [Erasure](erasure.md)
 - [Long snapshots](long-snapshots.md)
 - [Backup and restore](backup.md)
 

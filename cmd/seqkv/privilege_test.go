@@ -89,7 +89,7 @@ func TestNodeCertificateAndScopedTokenHaveLeastPrivilege(t *testing.T) {
 	operator.requireExit(0, "backup", "--output", backupPath)
 	operator.requireExit(0, "cluster", "split", "m")
 	for _, arguments := range [][]string{
-		{"backup", "--output", backupPath + "2"}, {"init"},
+		{"backup", "--output", backupPath + "2"}, {"init"}, {"erase", "a/"},
 		{"cluster", "split", "n"}, {"cluster", "remove", "store-3"},
 	} {
 		require.Contains(t, game.requireExit(9, arguments...), "node certificate", arguments)

@@ -55,6 +55,7 @@ type Cluster interface {
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error)
 	ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error
 	FollowChanges(ctx context.Context, afterSequence uint64, emit func(*pb.ChangeBatch) error) error
+	ReportArchiverProgress(sequence uint64)
 }
 
 // Config configures an Archiver.
@@ -79,6 +80,8 @@ type Archiver struct {
 	archived atomic.Pointer[Position]
 	// coveredTime is the last time whose acknowledged commits are all archived, or nil if that is unknown.
 	coveredTime atomic.Pointer[time.Time]
+	// partStarts has, for each *partResult in progress, a batch that all of its pages include.
+	partStarts sync.Map
 	// inventory is nil before the first listing, and after the loss of an object.
 	inventory atomic.Pointer[inventory]
 	// listingError is set while inventory cannot be confirmed.
@@ -123,7 +126,7 @@ func (a *Archiver) CheckReady() error {
 func (a *Archiver) Run(ctx context.Context) error {
 	reportContext, stopReporting := context.WithCancel(ctx)
 	var reporting sync.WaitGroup
-	reporting.Go(func() { a.reportMetrics(reportContext) })
+	reporting.Go(func() { a.runReports(reportContext) })
 	defer func() { stopReporting(); reporting.Wait() }()
 	if err := a.findStart(ctx); err != nil {
 		return err
@@ -279,8 +282,9 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 	}
 }
 
-func (a *Archiver) reportMetrics(ctx context.Context) {
+func (a *Archiver) runReports(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, segmentInterval/4) {
+		a.reportProgress()
 		lagSeconds.Set(a.getLagSeconds())
 		if a.checkRestorable() == nil {
 			hasBase.Set(1)
@@ -288,4 +292,18 @@ func (a *Archiver) reportMetrics(ctx context.Context) {
 			hasBase.Set(0)
 		}
 	}
+}
+
+// reportProgress lets an erasure wait until the archiver needs no earlier log, and can write no erased row.
+func (a *Archiver) reportProgress() {
+	// A part that starts after this load includes that batch.
+	archived := a.archived.Load()
+	if archived == nil {
+		return
+	}
+	sequence := archived.Sequence
+	for _, start := range a.partStarts.Range {
+		sequence = min(sequence, start.(uint64))
+	}
+	a.cluster.ReportArchiverProgress(sequence)
 }

@@ -119,7 +119,9 @@ func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 func (a *Archiver) writePart(
 	ctx context.Context, directory string, request *pb.PageRequest, limiter *rate.Limiter,
 ) (partResult, error) {
-	result := partResult{request: request, name: path.Join(directory, "range-"+rand.Text())}
+	result := partResult{request: request, name: path.Join(directory, partPrefix+rand.Text())}
+	a.partStarts.Store(&result, a.archived.Load().Sequence)
+	defer a.partStarts.Delete(&result)
 	var records []byte
 	err := a.cluster.ReadPages(ctx, request, func(page *pb.Dump) (err error) {
 		result.end.Sequence = max(result.end.Sequence, page.Sequence)

@@ -27,6 +27,7 @@ const (
 	// A base has progressName until it is complete, and then manifestName.
 	manifestName = "manifest"
 	progressName = "progress"
+	partPrefix   = "range-"
 
 	segmentPrefixFormat = logDirectory + "/%020d"
 	segmentNameFormat   = segmentPrefixFormat + "-%d-%d-%d-%d-%d"

@@ -49,9 +49,18 @@ func Create(
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return Summary{}, txn.ErrInvalidArgument.Withf("output %q exists and is not a regular file", path)
 	}
+	err = replaceFile(path, func(output io.Writer) error {
+		summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
+		return err
+	})
+	return summary, err
+}
+
+// replaceFile atomically and durably makes path a file with what write writes, unless that fails.
+func replaceFile(path string, write func(io.Writer) error) (err error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
-		return Summary{}, err
+		return err
 	}
 	defer func() {
 		if err != nil {
@@ -59,16 +68,16 @@ func Create(
 			_ = os.Remove(file.Name())
 		}
 	}()
-	if summary, err = Write(ctx, source, &syncingWriter{file: file}, bytesPerSecond, progressOutput); err != nil {
-		return Summary{}, err
+	if err := write(&syncingWriter{file: file}); err != nil {
+		return err
 	}
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return Summary{}, err
+		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
-		return Summary{}, err
+		return err
 	}
-	return summary, dirsync.Sync(vfs.Default, filepath.Dir(path))
+	return dirsync.Sync(vfs.Default, filepath.Dir(path))
 }
 
 type syncingWriter struct {

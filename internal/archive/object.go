@@ -89,27 +89,31 @@ func newDamageError(name string, cause error) error {
 // loadObject returns the first record of an object and the encoding of the others.
 func loadObject(ctx context.Context, objects objectstore.Store, name string) (label, records []byte, err error) {
 	for range maxReadAttempts {
-		var data, content []byte
+		var data []byte
 		if data, err = objects.Get(ctx, name); errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, newDamageError(name, fs.ErrNotExist)
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("read %s: %w", name, err)
 		}
-		if content, err = decompressObject(data); err == nil {
-			reader := txn.NewReader(content)
-			label = reader.ReadBytes()
-			return label, content[len(content)-reader.Len():], nil
+		if label, records, err = decodeObject(data); err == nil {
+			return label, records, nil
 		}
 	}
 	return nil, nil, newDamageError(name, err)
 }
 
-func decompressObject(data []byte) ([]byte, error) {
+func decodeObject(data []byte) (label, records []byte, err error) {
 	compressed, hasPreamble := bytes.CutPrefix(data, []byte(objectPreamble))
 	if !hasPreamble || len(compressed) == 0 {
-		return nil, fmt.Errorf("it starts with %.9q, expected %q and a frame", data, objectPreamble)
+		return nil, nil, fmt.Errorf("it starts with %.9q, expected %q and a frame", data, objectPreamble)
 	}
-	return getDecompressor().DecodeAll(compressed, nil)
+	content, err := getDecompressor().DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	reader := txn.NewReader(content)
+	label = reader.ReadBytes()
+	return label, content[len(content)-reader.Len():], nil
 }
 
 // getRecords passes each record of an object to visit, whose error counts as damage.
@@ -120,6 +124,11 @@ func (r *repository) getRecords(ctx context.Context, name string, visit func(rec
 	} else if !bytes.Equal(label, r.getLabel(name)) {
 		return newDamageError(name, fmt.Errorf("it was written as %.200q", label))
 	}
+	return visitRecords(name, records, visit)
+}
+
+// visitRecords is getRecords for the decoded records of the object with name.
+func visitRecords(name string, records []byte, visit func(record []byte) error) error {
 	reader := txn.NewReader(records)
 	for reader.Len() > 0 {
 		record := reader.ReadBytes()

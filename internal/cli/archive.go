@@ -24,31 +24,40 @@ func init() { registerCommand(newArchiveCommand) }
 // locationFlags select a directory or a bucket.
 type locationFlags struct {
 	name, location string
-	bucket         objectstore.BucketOptions
+	bucket         *objectstore.BucketOptions
 }
 
 func addLocationFlags(command *cobra.Command, name string) *locationFlags {
-	f, flags := &locationFlags{name: name}, command.Flags()
-	flags.StringVar(&f.location, name, "", "the archive: a directory, or s3://BUCKET/PREFIX")
-	flags.StringVar(&f.bucket.Endpoint, "s3-endpoint", "", "URL of the S3 server (default: $AWS_ENDPOINT_URL)")
-	flags.StringVar(&f.bucket.Region, "s3-region", "", "region of the bucket (default: $AWS_REGION)")
-	flags.StringVar(&f.bucket.CredentialsFile, "s3-credentials", "",
-		"AWS credentials file (default: $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)")
+	f := &locationFlags{name: name, bucket: addBucketFlags(command)}
+	command.Flags().StringVar(&f.location, name, "", "the archive: a directory, or s3://BUCKET/PREFIX")
 	return f
 }
 
+func addBucketFlags(command *cobra.Command) *objectstore.BucketOptions {
+	options, flags := &objectstore.BucketOptions{}, command.Flags()
+	flags.StringVar(&options.Endpoint, "s3-endpoint", "", "URL of the S3 server (default: $AWS_ENDPOINT_URL)")
+	flags.StringVar(&options.Region, "s3-region", "", "region of the bucket (default: $AWS_REGION)")
+	flags.StringVar(&options.CredentialsFile, "s3-credentials", "",
+		"AWS credentials file (default: $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)")
+	return options
+}
+
 func (f *locationFlags) openStore() (objectstore.Store, error) {
-	if f.location == "" {
-		return nil, newUsageError("--%s is required", f.name)
+	return openObjectStore(f.name, f.location, *f.bucket)
+}
+
+// openObjectStore opens location, the value of the flag with flagName.
+func openObjectStore(flagName, location string, options objectstore.BucketOptions) (objectstore.Store, error) {
+	if location == "" {
+		return nil, newUsageError("--%s requires a directory or a URL", flagName)
 	}
-	options := f.bucket
 	options.Endpoint = cmp.Or(options.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
 	options.Region, options.Profile = cmp.Or(options.Region, os.Getenv("AWS_REGION")), os.Getenv("AWS_PROFILE")
 	options.AccessKeyID, options.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	options.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
-	objects, err := objectstore.Open(f.location, options)
+	objects, err := objectstore.Open(location, options)
 	if err != nil {
-		return nil, newUsageError("--%s: %w", f.name, err)
+		return nil, newUsageError("--%s: %w", flagName, err)
 	}
 	return objects, nil
 }

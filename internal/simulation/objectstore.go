@@ -79,3 +79,7 @@ func (s *objectStore) Delete(_ context.Context, name string) error {
 		return nil
 	})
 }
+
+func (s *objectStore) DeleteRemnants(context.Context, string, func(string, []byte) bool) error {
+	return nil
+}

@@ -73,6 +73,13 @@ const (
 	TypeQueueDelays
 	// TypeTop is a seqkvv1.GetTopRequest, answered with this process's seqkvv1.Top, from protocol version 5.
 	TypeTop
+
+	// TypePurge is a pb.PurgeRequest, answered with a pb.PurgeResult. It and the next two need cluster version 5.
+	TypePurge
+	// TypeLockErasure is answered with an empty reply if no other open connection has had one.
+	TypeLockErasure
+	// TypeArchiverProgress is a pb.ArchiverProgress. It is not answered.
+	TypeArchiverProgress
 )
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.

@@ -81,6 +81,9 @@ type Backend interface {
 	// ManageSnapshot creates or releases a long snapshot, or returns txn.ErrIncompatible.
 	ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error)
 
+	// NewPurge returns the purge of this process for a valid erasure. It does no I/O.
+	NewPurge(erasure Erasure) Purge
+
 	// GetStatus reports on all store processes. It answers even without a quorum. Its texts contain no key,
 	// because every token may read them.
 	GetStatus(ctx context.Context) *pb.StoreStatus

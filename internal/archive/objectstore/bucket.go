@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -109,9 +110,14 @@ func (b *bucket) Overwrite(ctx context.Context, name string, data []byte) error 
 }
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	return b.getVersion(ctx, name, "")
+}
+
+func (b *bucket) getVersion(ctx context.Context, name, versionID string) ([]byte, error) {
 	var data bytes.Buffer
 	err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
-		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+		options := minio.GetObjectOptions{VersionID: versionID}
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
 		if err != nil {
 			return err
 		}
@@ -131,7 +137,7 @@ func (b *bucket) CheckExists(ctx context.Context, name string) error {
 }
 
 func convertNoSuchKey(name string, err error) error {
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.NoSuchVersion {
 		return fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 	}
 	return err
@@ -175,4 +181,39 @@ func (b *bucket) deleteVersion(ctx context.Context, name, versionID string) erro
 	return b.runAttempts(ctx, func(ctx context.Context, _ progressFunc) error {
 		return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: versionID})
 	})
+}
+
+func (b *bucket) DeleteRemnants(ctx context.Context, directory string, isSelected func(string, []byte) bool) error {
+	var versions []minio.ObjectInfo
+	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true, WithVersions: true}
+	err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
+		versions = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if minio.ToErrorResponse(object.Err).Code == minio.NotImplemented {
+				// The server has no versioning.
+				break
+			} else if object.Err != nil {
+				return object.Err
+			}
+			reportProgress()
+			if !object.IsLatest && !object.IsDeleteMarker && object.VersionID != "" {
+				versions = append(versions, object)
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return fmt.Errorf("list the versions in %s: %w", directory, err)
+	}
+	for _, version := range versions {
+		name := strings.TrimPrefix(version.Key, b.prefix)
+		data, err := b.getVersion(ctx, name, version.VersionID)
+		if err == nil && isSelected(name, data) {
+			err = b.deleteVersion(ctx, name, version.VersionID)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("delete version %s of %s: %w", version.VersionID, name, err)
+		}
+	}
+	return nil
 }

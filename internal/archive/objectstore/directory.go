@@ -19,6 +19,8 @@ const (
 	temporaryPrefix = ".partial-"
 	// maxTemporaryAge is the age at which a temporary file is taken to be from a process that crashed.
 	maxTemporaryAge = time.Hour
+	// minRemnantAge is that age for DeleteRemnants. A writer that has merely stalled for so long repeats its Put.
+	minRemnantAge = 5 * time.Second
 	// A store may share the disk, and the syncs of its log wait behind a large write. So an object is
 	// written back in chunks of chunkBytes, one per chunkInterval at most. See journal/archive.md.
 	chunkBytes    = 512 << 10
@@ -85,25 +87,49 @@ func (d *directory) CheckExists(_ context.Context, name string) error {
 	return err
 }
 
-func (d *directory) List(_ context.Context, directory, startAfter string) (names []string, err error) {
-	err = fs.WalkDir(os.DirFS(d.root), directory, func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
+// visitFiles passes visit each file in directory and below it, and whether it is temporary.
+func (d *directory) visitFiles(directory string, visit func(name string, isTemporary bool) error) error {
+	return fs.WalkDir(os.DirFS(d.root), directory, func(name string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
 			return nil
-		case err != nil || entry.IsDir():
+		} else if err != nil || entry.IsDir() {
 			return err
-		case !strings.HasPrefix(entry.Name(), temporaryPrefix):
-			if name > startAfter {
-				names = append(names, name)
-			}
-		default:
-			if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > maxTemporaryAge {
-				_ = os.Remove(d.getPath(name))
-			}
+		}
+		return visit(name, strings.HasPrefix(entry.Name(), temporaryPrefix))
+	})
+}
+
+// removeIfIdle removes the file with name unless it was modified within minAge.
+func (d *directory) removeIfIdle(name string, minAge time.Duration) error {
+	info, err := os.Stat(d.getPath(name))
+	if err == nil && time.Since(info.ModTime()) > minAge {
+		err = os.Remove(d.getPath(name))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d *directory) List(_ context.Context, directory, startAfter string) (names []string, err error) {
+	err = d.visitFiles(directory, func(name string, isTemporary bool) error {
+		if isTemporary {
+			_ = d.removeIfIdle(name, maxTemporaryAge)
+		} else if name > startAfter {
+			names = append(names, name)
 		}
 		return nil
 	})
 	return names, err
+}
+
+func (d *directory) DeleteRemnants(_ context.Context, directory string, _ func(string, []byte) bool) error {
+	return d.visitFiles(directory, func(name string, isTemporary bool) error {
+		if !isTemporary {
+			return nil
+		}
+		return d.removeIfIdle(name, minRemnantAge)
+	})
 }
 
 func (d *directory) Delete(_ context.Context, name string) error {

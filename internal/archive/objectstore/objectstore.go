@@ -20,6 +20,9 @@ type Store interface {
 	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	// Delete succeeds also if the object is absent.
 	Delete(ctx context.Context, name string) error
+	// DeleteRemnants deletes data in directory and below it that List does not show: the earlier versions in a versioned
+	// bucket for which isSelected returns true, and the temporary files of writers that have crashed.
+	DeleteRemnants(ctx context.Context, directory string, isSelected func(name string, data []byte) bool) error
 }
 
 // Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. It does no I/O.

@@ -77,12 +77,12 @@ func (h *feedHold) updateCutoff(g *Gateway) logCutoff {
 	for len(h.marks) > maxMarks || (len(h.marks) > 1 && current.byteCount-h.marks[1].byteCount > limit) {
 		h.marks = h.marks[1:]
 	}
-	var cutoff logCutoff
+	cutoff := logCutoff{position: g.releasedPosition.Load()}
 	if !h.isResuming(retention) {
 		cutoff.time = g.Now() - retention.Microseconds()
 	}
 	if current.byteCount-h.marks[0].byteCount > limit {
-		cutoff.position = h.marks[0].position
+		cutoff.position = max(cutoff.position, h.marks[0].position)
 	}
 	return cutoff
 }

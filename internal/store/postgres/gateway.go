@@ -116,6 +116,8 @@ type Gateway struct {
 	// feedCount counts the open change feeds. readLogBytes is the size of all records that rounds have read.
 	feedCount    atomic.Int32
 	readLogBytes atomic.Int64
+	// releasedPosition is the last record that an erasure has taken from the change feeds.
+	releasedPosition atomic.Int64
 
 	// head is the newest confirmed record, and replica has the log up to it or is catching up.
 	head       atomic.Pointer[logRecord]

@@ -42,6 +42,7 @@ type Server struct {
 	queueReport atomic.Pointer[queueReport]
 
 	progress  progressTracker
+	erasures  erasureState
 	relay     *verdict.Relay
 	activity  *activity.Recorder
 	hub       *changefeed.Hub

@@ -39,6 +39,8 @@ type session struct {
 	queueReport *queueReport
 	// watches is nil until the connection has sent a watch.
 	watches *changefeed.Subscriber
+	// purge is nil until the connection has requested one.
+	purge *purgeRun
 
 	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
 	loop       *receiveLoop
@@ -76,6 +78,7 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 		}
 	}
 	s.removeSession(session)
+	s.erasures.removeSession(session)
 	if s.relay.Remove(conn) {
 		s.observeHolderDisconnect()
 	}
@@ -214,6 +217,12 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return startStream(s, frame, func(ctx context.Context, emit func(*pb.Dump) error) error {
 			return backend.ReadPages(ctx, request, emit)
 		})
+	case store.TypePurge:
+		return s.handlePurge(frame)
+	case store.TypeLockErasure:
+		return s.handleErasureLock(frame)
+	case store.TypeArchiverProgress:
+		return s.handleArchiverProgress(frame)
 	case store.TypeBackup:
 		if err := s.conn.AuthorizeAction("backup"); err != nil {
 			return err

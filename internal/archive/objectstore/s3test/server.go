@@ -131,6 +131,9 @@ func (s *Server) applyRequest(
 	query, versions := request.URL.Query(), s.objects[key]
 	switch method {
 	case MethodList:
+		if query.Has("versions") {
+			return http.StatusOK, s.formatVersions(key)
+		}
 		return http.StatusOK, s.formatPage(key, max(query.Get("start-after"), query.Get("continuation-token")))
 	case http.MethodPut:
 		s.putCount++
@@ -141,6 +144,9 @@ func (s *Server) applyRequest(
 		id := query.Get("versionId")
 		s.objects[key] = slices.DeleteFunc(versions, func(v version) bool { return id == "" || v.id == id })
 		return http.StatusNoContent, nil
+	}
+	if id := query.Get("versionId"); id != "" {
+		versions = slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.id != id })
 	}
 	if len(versions) == 0 {
 		return http.StatusNotFound, []byte("<Error><Code>NoSuchKey</Code></Error>")
@@ -168,4 +174,37 @@ func (s *Server) formatPage(prefix, startAfter string) []byte {
 	// The type has no field that fails to marshal.
 	encoded, _ := xml.Marshal(page)
 	return encoded
+}
+
+func (s *Server) formatVersions(prefix string) []byte {
+	type entry struct {
+		Key       string
+		VersionID string `xml:"VersionId"`
+		IsLatest  bool
+	}
+	var page struct {
+		XMLName xml.Name `xml:"ListVersionsResult"`
+		Version []entry
+	}
+	for key, versions := range s.objects {
+		for index, v := range versions {
+			if strings.HasPrefix(key, prefix) {
+				page.Version = append(page.Version, entry{key, v.id, index == len(versions)-1})
+			}
+		}
+	}
+	encoded, _ := xml.Marshal(page)
+	return encoded
+}
+
+// ListData returns the content of every version of every object.
+func (s *Server) ListData() (contents [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, versions := range s.objects {
+		for _, v := range versions {
+			contents = append(contents, v.data)
+		}
+	}
+	return contents
 }

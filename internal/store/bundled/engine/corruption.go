@@ -140,7 +140,12 @@ func (e *Engine) readTable(
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&limitedFile{File: file, ctx: ctx, limiter: limiter})
+	return readTableFile(ctx, &limitedFile{File: file, ctx: ctx, limiter: limiter}, read)
+}
+
+// readTableFile calls read with a reader of file, and closes both.
+func readTableFile(ctx context.Context, file sstable.ReadableFile, read func(*sstable.Reader) error) error {
+	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

@@ -44,7 +44,9 @@ func (e *Engine) OpenExport(sequence *uint64) (*Export, error) {
 		e.history.releaseOutcomes(export)
 		return nil, err
 	}
+	e.history.mutex.Lock()
 	export.Position, export.request = request.snapshot.Position, request
+	e.history.mutex.Unlock()
 	e.history.retainOutcomes(export, export.Position.Horizon)
 	return export, nil
 }

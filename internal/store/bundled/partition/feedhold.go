@@ -20,6 +20,8 @@ type FeedRetention struct {
 	// openCount counts the open feeds, and hasBegun says that one began since the last truncation.
 	openCount         atomic.Int32
 	hasBegun, hasFeed atomic.Bool
+	// releasedSequence is the argument of the last call of Release.
+	releasedSequence atomic.Uint64
 	// lastFeedTime is when Set.RunTruncation last saw a report with a feed, or started with the marker.
 	lastFeedTime time.Time
 	// hasMarker is the state of the data directory's feed marker, and hasMarkerFailed that its last update failed.
@@ -39,6 +41,9 @@ func (f *FeedRetention) BeginFeed() (end func()) {
 	f.hasBegun.Store(true)
 	return func() { f.openCount.Add(-1) }
 }
+
+// Release ends the retention of the batches through sequence.
+func (f *FeedRetention) Release(sequence uint64) { f.releasedSequence.Store(sequence) }
 
 // HasFeed returns the field of this process's report.
 func (f *FeedRetention) HasFeed() bool { return f.hasFeed.Load() }
@@ -87,7 +92,7 @@ func (f *FeedRetention) updateHold(
 		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
 	}
 	hold.limit = limit.divide(replicaCount)
-	markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration))
+	markIndex = max(findMark(marks, math.MaxUint64, now.Add(-f.Duration)), findMark(marks, f.releasedSequence.Load(), now))
 	if markIndex >= 0 {
 		hold.released = marks[markIndex].state
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,6 +88,12 @@ func (s *pinSet) getPin(id uint64) *pin {
 		p.renewalTime = time.Now()
 	}
 	return p
+}
+
+func (s *pinSet) listPins() []*pin {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.byID))
 }
 
 // expirePins releases the pins that are over their budget, and forgets the released ones.

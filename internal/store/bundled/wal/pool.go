@@ -48,7 +48,12 @@ type filePool struct {
 	// quarantined are the paths of the files that are set aside.
 	quarantined []string
 
+	// generation is that of new files. Files of an earlier one are retired.
+	generation atomic.Uint64
+
 	mutex sync.Mutex
+	// fileCounts has the number of files of each generation that has any.
+	fileCounts map[uint64]int
 	// spares is a stack, so that surplus files stay at its bottom and age.
 	spares []spareFile
 }
@@ -62,7 +67,7 @@ func openFilePool(fs vfs.FS, path string) (*filePool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock directory, which another process may be using: %w", err)
 	}
-	pool := &filePool{fs: fs, path: path, lock: lock}
+	pool := &filePool{fs: fs, path: path, lock: lock, fileCounts: map[uint64]int{}}
 	if err := pool.openExistingFiles(); err != nil {
 		return nil, errors.Join(err, pool.close())
 	}
@@ -104,7 +109,14 @@ func formatFileName(number uint64) string { return fmt.Sprintf("%06d%s", number,
 func (p *filePool) openFile(number uint64) (*segmentFile, error) {
 	path := p.fs.PathJoin(p.path, formatFileName(number))
 	handle, err := p.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return &segmentFile{path: path, handle: handle}, err
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	file := &segmentFile{path: path, generation: p.generation.Load(), handle: handle}
+	p.fileCounts[file.generation]++
+	return file, nil
 }
 
 func (p *filePool) createFile() (*segmentFile, error) {
@@ -119,7 +131,14 @@ func (p *filePool) createFile() (*segmentFile, error) {
 }
 
 func (p *filePool) deleteFile(file *segmentFile) error {
-	return errors.Join(file.close(), p.fs.Remove(file.path))
+	err := errors.Join(file.close(), p.fs.Remove(file.path))
+	if err == nil && p.isRetired(file) {
+		err = dirsync.Sync(p.fs, p.path)
+	}
+	if err == nil {
+		p.forgetFile(file)
+	}
+	return err
 }
 
 func (p *filePool) addSpare(file *segmentFile) {
@@ -128,17 +147,17 @@ func (p *filePool) addSpare(file *segmentFile) {
 	p.spares = append(p.spares, spareFile{segmentFile: file, releaseTime: time.Now()})
 }
 
-// takeSpare returns nil if there is none.
+// takeSpare returns the newest spare that is not retired, or nil.
 func (p *filePool) takeSpare() *segmentFile {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := len(p.spares)
-	if count == 0 {
-		return nil
+	for index, spare := range slices.Backward(p.spares) {
+		if !p.isRetired(spare.segmentFile) {
+			p.spares = slices.Delete(p.spares, index, index+1)
+			return spare.segmentFile
+		}
 	}
-	file := p.spares[count-1].segmentFile
-	p.spares = p.spares[:count-1]
-	return file
+	return nil
 }
 
 // GetOccupiedBytes returns the disk space of the segments and of the files that await recycling. It is
@@ -160,14 +179,18 @@ func (p *filePool) isDiskFull() bool {
 	return err == nil && usage.AvailBytes < min(MaxReserveBytes, usage.TotalBytes/reserveDivisor)
 }
 
-// maintainSpares deletes one surplus file, or prepares one if there is none.
+// maintainSpares deletes one retired or surplus file, or prepares one if there is none.
 func (p *filePool) maintainSpares(ctx context.Context, isDiskFull bool) error {
 	p.mutex.Lock()
 	count := len(p.spares)
 	var surplus *segmentFile
-	if count > 1 && (isDiskFull || time.Since(p.spares[0].releaseTime) > spareRetention) {
-		surplus = p.spares[0].segmentFile
-		p.spares = slices.Delete(p.spares, 0, 1)
+	index := slices.IndexFunc(p.spares, func(spare spareFile) bool { return p.isRetired(spare.segmentFile) })
+	if index < 0 && count > 1 && (isDiskFull || time.Since(p.spares[0].releaseTime) > spareRetention) {
+		index = 0
+	}
+	if index >= 0 {
+		surplus = p.spares[index].segmentFile
+		p.spares = slices.Delete(p.spares, index, index+1)
 	}
 	p.mutex.Unlock()
 	if surplus != nil {
@@ -192,8 +215,11 @@ func (p *filePool) maintainSpares(ctx context.Context, isDiskFull bool) error {
 }
 
 func (p *filePool) close() (err error) {
-	for file := p.takeSpare(); file != nil; file = p.takeSpare() {
-		err = errors.Join(err, file.close())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, spare := range p.spares {
+		err = errors.Join(err, spare.close())
 	}
+	p.spares = nil
 	return errors.Join(err, p.lock.Close())
 }

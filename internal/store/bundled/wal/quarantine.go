@@ -44,6 +44,7 @@ func (p *filePool) quarantineDamagedFiles(segments []*scannedSegment, firstSeque
 		logger.Warn("setting a file of a damaged log aside until the replica has recovered", "file", spare.path)
 		p.spares = slices.DeleteFunc(p.spares, func(other spareFile) bool { return other == spare })
 		p.quarantined = append(p.quarantined, spare.path+quarantineSuffix)
+		p.forgetFile(spare.segmentFile)
 		if err := errors.Join(spare.close(), p.fs.Rename(spare.path, spare.path+quarantineSuffix)); err != nil {
 			return err
 		}

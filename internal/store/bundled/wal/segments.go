@@ -58,6 +58,8 @@ type segmentFile struct {
 	path string
 	// size is the number of bytes that can be overwritten without a change to file metadata.
 	size int64
+	// generation is that of the pool when it opened the file.
+	generation uint64
 
 	mutex  sync.RWMutex
 	handle vfs.File // Nil once closed.
@@ -157,6 +159,8 @@ func (w *WAL) selectSegment(batchBytes int64) (*segment, error) {
 	var last *segment
 	if len(w.segments) > 0 {
 		last = w.segments[len(w.segments)-1]
+		// A segment without a batch has no header yet, so the chain cannot continue after it.
+		w.isAppendable = w.isAppendable && (last.length == 0 || !w.pool.isRetired(last.file))
 		if w.isAppendable && (last.length == 0 || last.length+batchBytes <= last.file.size) {
 			return last, nil
 		}
