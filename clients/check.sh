@@ -33,6 +33,7 @@ export DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1 NUGET_PACKAGES=$work_directory/nu
 cp -r . "$work_directory/clients"
 cd "$work_directory/clients"
 checkout=$OLDPWD/..
+cp -r "$checkout/examples/recipes" .
 # The packages must take their version from this tag.
 git init -q ..
 git -c user.name=check -c user.email=check@example.com commit -q --allow-empty -m check
@@ -49,7 +50,8 @@ build_python() {
   if [ "$mode" = check ]; then
     mypy --strict python/src
     # This resolves the installed package, and so also checks that it ships its types.
-    mypy --strict --python-executable ../venv/bin/python python/examples python/tests conformance/drivers/driver.py
+    mypy --strict --python-executable ../venv/bin/python python/examples python/tests conformance/drivers/driver.py \
+      recipes/*recipes.py
   fi
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -13,18 +14,95 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/examples/recipes"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
-// TestAuditAndRollbackRecipes runs the shell blocks of docs/recipes.md.
+// undoFunction runs the recipe UndoExploit of one language.
+type undoFunction func(t *testing.T, live, restored *harness.Cluster, history string, exploitVersion uint64) error
+
+func dialFirstNode(t *testing.T, cluster *harness.Cluster) *seqkv.DB {
+	db, err := seqkv.Dial(t.Context(), cluster.Nodes[0].Address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+func undoInGo(t *testing.T, live, restored *harness.Cluster, history string, exploitVersion uint64) error {
+	return recipes.UndoExploit(t.Context(), dialFirstNode(t, live), dialFirstNode(t, restored),
+		strings.NewReader(history), exploitVersion)
+}
+
+func undoInPython(t *testing.T, live, restored *harness.Cluster, history string, exploitVersion uint64) error {
+	command := exec.CommandContext(t.Context(), "python3", "-B", "-c", fmt.Sprintf(
+		"import recipes, seqkv, sys; recipes.undo_exploit(seqkv.Client(%q), seqkv.Client(%q), sys.stdin, %d)",
+		live.Nodes[0].RESPAddress, restored.Nodes[0].RESPAddress, exploitVersion))
+	command.Env = append(os.Environ(), "PYTHONPATH=../clients/python/src:../examples/recipes")
+	command.Stdin = strings.NewReader(history)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+// TestAuditAndRollbackRecipes runs the shell blocks of docs/recipes.md, and the undo that follows them.
 func TestAuditAndRollbackRecipes(t *testing.T) {
+	t.Parallel()
+	t.Run("go", func(t *testing.T) { testAuditAndRollback(t, undoInGo) })
+	t.Run("python", func(t *testing.T) {
+		err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 10))").Run()
+		if err != nil && os.Getenv("SEQKV_REQUIRE_CLIENTS") == "" {
+			t.Skip("no Python 3.10: ", err)
+		}
+		testAuditAndRollback(t, undoInPython)
+	})
+}
+
+// tradeAfterExploit passes gold from alice through bob to dave. It returns the keys that are expected after the undo.
+func tradeAfterExploit(t *testing.T, db *seqkv.DB) (expected map[string]string) {
+	run := func(function func(tx *seqkv.Txn)) {
+		_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error { function(tx); return nil })
+		require.NoError(t, err)
+	}
+	pay := func(payer, payee string, amount int64) {
+		run(func(tx *seqkv.Txn) {
+			tx.Add([]byte("player/"+payer+"/gold"), -amount)
+			tx.Add([]byte("player/"+payee+"/gold"), amount)
+		})
+	}
+	pay("bob", "carol", 3)
+	run(func(tx *seqkv.Txn) {
+		tx.Put([]byte("player/bob/item/sword"), []byte("\xff"), seqkv.WithExpireTime(9_000_000_000_123_450))
+	})
+	expected = listPlayerKeys(t, db)
+	require.NoError(t, recipes.TradeItem(t.Context(), db, "1", "bob", "alice", "sword", 1000))
+	pay("bob", "dave", 900)
+	pay("carol", "erin", 1)
+	expected["player/alice/gold"], expected["player/carol/gold"], expected["player/erin/gold"] = "10 0", "2 0", "1 0"
+	return expected
+}
+
+// listPlayerKeys returns the value and the deadline of each key.
+func listPlayerKeys(t *testing.T, db *seqkv.DB) map[string]string {
+	page, err := db.Scan(t.Context(), seqkv.ScanRequest{Prefix: []byte("player/")})
+	require.NoError(t, err)
+	rows := map[string]string{}
+	for _, item := range page.Entries {
+		rows[string(item.Key)] = fmt.Sprintf("%s %d", item.Value, item.ExpireTime)
+	}
+	return rows
+}
+
+func testAuditAndRollback(t *testing.T, undo undoFunction) {
 	t.Parallel()
 	page, err := os.ReadFile("../docs/recipes.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	require.Len(t, blocks, 2)
-	source, target := startCluster(t, harness.Options{}), startCluster(t, harness.Options{})
+	require.Len(t, blocks, 3)
+	options := harness.Options{Options: devcluster.Options{ServesRESP: true}}
+	source, target := startCluster(t, options), startCluster(t, options)
 	directory := filepath.Join(source.GetDirectory(), "archive")
 	runScript := func(script string, variables ...string) string {
 		script = strings.NewReplacer("/srv/archive", directory, "seqkv ", getBinary(t)+" ").Replace(script)
@@ -50,5 +128,18 @@ func TestAuditAndRollbackRecipes(t *testing.T) {
 		fmt.Sprint("exploit_version=", exploit.Version), "new_stores="+strings.Join(target.StoreAddresses, ","))
 	for _, item := range read(t, target.Clients[0], key, "player/bob/gold").Items {
 		require.Equal(t, "10", item.Value, item.Key)
+	}
+
+	live, staleHistory := dialFirstNode(t, source), runScript(blocks[2][1])
+	expectedKeys := tradeAfterExploit(t, live)
+	require.Regexp(t, "(?i)condition.failed", undo(t, source, target, staleHistory, exploit.Version))
+	last, err := live.Read(t.Context(), seqkv.ReadRequest{})
+	require.NoError(t, err)
+	waitForArchivedVersion(t, source, directory, last.ReadVersion)
+	history := runScript(blocks[2][1])
+	require.ErrorContains(t, undo(t, source, target, history, last.ReadVersion+1), "history has no transaction")
+	for range 2 {
+		require.NoError(t, undo(t, source, target, history, exploit.Version))
+		require.Equal(t, expectedKeys, listPlayerKeys(t, live))
 	}
 }

@@ -4,7 +4,6 @@ package recipes
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/seqkv/seqkv"
@@ -90,24 +89,4 @@ func FollowMail(ctx context.Context, db *seqkv.DB, player string, deliver func(k
 			}
 		}
 	}
-}
-
-// SetScore moves the player's entry in the ranking, whose keys sort by descending score.
-func SetScore(ctx context.Context, tx *seqkv.Txn, player string, score uint32) error {
-	previous, err := tx.Get(ctx, formatKey("player/%s/rank", player))
-	if err != nil {
-		return err
-	}
-	if previous.Exists {
-		tx.Delete(previous.Value)
-	}
-	entry := formatKey("rank/%010d/%s", math.MaxUint32-score, player)
-	tx.Put(entry, fmt.Appendf(nil, "%s %d", player, score))
-	tx.Put(previous.Key, entry)
-	return nil
-}
-
-// GetTopScores reads outside a transaction, so it conflicts with no update.
-func GetTopScores(ctx context.Context, db *seqkv.DB) (*seqkv.ScanResponse, error) {
-	return db.Scan(ctx, seqkv.ScanRequest{Prefix: []byte("rank/"), Limit: 10})
 }

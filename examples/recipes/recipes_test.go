@@ -2,18 +2,23 @@ package recipes
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
-func commit(t *testing.T, db *seqkv.DB, function func(*seqkv.Txn)) {
+func commit(t testing.TB, db *seqkv.DB, function func(*seqkv.Txn)) {
 	_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error { function(tx); return nil })
 	require.NoError(t, err)
 }
@@ -101,4 +106,73 @@ func TestLeaderboard(t *testing.T) {
 		actual = append(actual, string(item.Value))
 	}
 	require.Equal(t, []string{"alice 100", "bob 80", "carol 0"}, actual)
+}
+
+func TestRankCountsTheHigherScores(t *testing.T) {
+	ctx, db := t.Context(), seqkvtest.StartCluster(t).DB
+	random, scores := rand.New(rand.NewPCG(1, 0)), map[string]uint32{}
+	for range 200 {
+		player, score := fmt.Sprint(random.IntN(80)), random.Uint32()>>random.IntN(33)
+		_, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error { return SetScore(ctx, tx, player, score) })
+		require.NoError(t, err)
+		scores[player] = score
+	}
+	for player, score := range scores {
+		expected := int64(1)
+		for _, other := range scores {
+			if other > score {
+				expected++
+			}
+		}
+		rank, err := GetRank(ctx, db, player)
+		require.NoError(t, err)
+		require.Equal(t, expected, rank, "score %d", score)
+	}
+	rank, err := GetRank(ctx, db, "absent")
+	require.NoError(t, err)
+	require.Zero(t, rank)
+}
+
+// matchAll returns the match of each player. It fails if a player has two.
+func matchAll(t testing.TB, db *seqkv.DB, pool string, playerCount, workerCount int) map[string][]string {
+	matches := map[string][]string{}
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for {
+				players, err := MatchPlayers(t.Context(), db, pool, playerCount)
+				if !assert.NoError(t, err) || players == nil {
+					return
+				}
+				mutex.Lock()
+				for _, player := range players {
+					assert.Nil(t, matches[player], "earlier match of %s", player)
+					matches[player] = players
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return matches
+}
+
+func TestMatchmaking(t *testing.T) {
+	db := seqkvtest.StartCluster(t).DB
+	commit(t, db, func(tx *seqkv.Txn) {
+		for index := range 200 {
+			JoinQueue(tx, "eu", fmt.Sprint(index%100))
+		}
+		JoinQueue(tx, "eu2", "other")
+	})
+	expected := map[string]string{}
+	for player, players := range matchAll(t, db, "eu", 3, 8) {
+		require.Len(t, players, 3)
+		expected["player/"+player+"/match"] = strings.Join(players, "/")
+	}
+	require.Len(t, expected, 99)
+	require.Equal(t, expected, listValues(t, db, "player/"))
+	require.Len(t, listValues(t, db, "queue/eu/"), 1)
+	require.Len(t, listValues(t, db, "queue/eu2/"), 1)
 }

@@ -1,0 +1,198 @@
+"""The recipes of docs/recipes.md, with the keys of the Go code. Names in keys must not contain "/"."""
+
+import base64
+import json
+import random
+import zlib
+from collections.abc import Iterable, Iterator
+from datetime import datetime, timedelta, timezone
+from typing import Any
+
+import seqkv
+
+MAIL_TTL = 30 * 24 * 3600
+# A sort key is a score as 8 hexadecimal digits that sort by descending score. Each of its 4 bytes is one level of a
+# tree of counters: "rank-count/4/ffab" counts the players whose sort key starts with the 4 digits "ffab".
+LEVEL_LENGTHS = (2, 4, 6, 8)
+MAX_SCORE = 2**32 - 1
+
+
+def trade_item(client: seqkv.Client, trade_id: str, seller: str, buyer: str, item: str, price: int) -> None:
+    """Sells an item at most once for each `trade_id`."""
+    if price < 0:
+        raise ValueError(f"price is {price}, expected at least 0")
+
+    def trade(tx: seqkv.Transaction) -> None:
+        sold, bought = tx.get(f"player/{seller}/item/{item}"), f"player/{buyer}/item/{item}"
+        tx.require_exists(sold.key)
+        tx.require_absent(bought)
+        tx.delete(sold.key)
+        tx.put(bought, sold.value or b"")
+        tx.add(f"player/{buyer}/gold", -price, minimum=0)
+        tx.add(f"player/{seller}/gold", price)
+
+    client.run_transaction(trade, idempotency_key=f"trade/{trade_id}")
+
+
+def acquire_session(client: seqkv.Client, player: str, session_id: str, ttl: float) -> None:
+    """Locks a player for `ttl` seconds. `session_id` must be unique to this login."""
+
+    def acquire(tx: seqkv.Transaction) -> None:
+        tx.require_absent(f"session/{player}")
+        tx.put(f"session/{player}", session_id, ttl=ttl)
+
+    client.run_transaction(acquire)
+
+
+def save_state(client: seqkv.Client, player: str, session_id: str, state: bytes, ttl: float) -> None:
+    """Writes `state` and renews the lock, unless the session has lost it."""
+
+    def save(tx: seqkv.Transaction) -> None:
+        tx.require_value(f"session/{player}", session_id)
+        tx.put(f"session/{player}", session_id, ttl=ttl)
+        tx.put(f"player/{player}/state", state)
+
+    client.run_transaction(save)
+
+
+def send_mail(tx: seqkv.Transaction, player: str, message: bytes) -> None:
+    """Adds a message that expires after 30 days."""
+    if tx.id is None:
+        tx.get_many([])
+    tx.put(f"mail/{player}/{tx.id}", message, ttl=MAIL_TTL)
+
+
+def scan_page(client: seqkv.Client, prefix: str, limit: int = 0) -> tuple[seqkv.Page, int]:
+    """Returns the first page of `prefix` and its version. A transaction without writes does not conflict."""
+    pages: list[seqkv.Page] = []
+    outcome = client.run_transaction(lambda tx: pages.append(tx.scan(prefix, limit=limit)))
+    return pages[-1], outcome.version
+
+
+def follow_mail(client: seqkv.Client, player: str) -> Iterator[tuple[bytes, bytes]]:
+    """Yields the key and the text of each stored message of `player`, and then of each new one."""
+    page, version = scan_page(client, f"mail/{player}/")
+    if page.continue_key is not None:
+        raise OverflowError(f"mailbox of {player!r} exceeds one page")
+    yield from ((item.key, item.value or b"") for item in page.items)
+    for event in client.watch(f"mail/{player}/", after_version=version):
+        yield from ((change.key, change.value) for change in event.changes if change.kind == "PUT")
+
+
+def add_to_counters(tx: seqkv.Transaction, sort_key: str, delta: int) -> None:
+    """Reads nothing, so updates of different players do not conflict."""
+    for length in LEVEL_LENGTHS:
+        tx.add(f"rank-count/{length}/{sort_key[:length]}", delta)
+
+
+def set_score(tx: seqkv.Transaction, player: str, score: int) -> None:
+    """Moves the player's entry in the ranking."""
+    if not 0 <= score <= MAX_SCORE:
+        raise ValueError(f"score is {score}, expected 0 to {MAX_SCORE}")
+    if previous := tx.get(f"player/{player}/rank").value:
+        tx.delete(f"rank/{previous.decode()}/{player}")
+        add_to_counters(tx, previous.decode(), -1)
+    sort_key = f"{MAX_SCORE - score:08x}"
+    tx.put(f"player/{player}/rank", sort_key)
+    tx.put(f"rank/{sort_key}/{player}", f"{player} {score}")
+    add_to_counters(tx, sort_key, 1)
+
+
+def get_top_scores(client: seqkv.Client) -> list[seqkv.Item]:
+    return scan_page(client, "rank/", limit=10)[0].items
+
+
+def get_rank(client: seqkv.Client, player: str) -> int:
+    """Returns 1 plus the number of players with a higher score, or 0 if `player` has none."""
+    rank = 0
+
+    def sum_counters(tx: seqkv.Transaction) -> None:
+        nonlocal rank
+        sort_key = (tx.get(f"player/{player}/rank").value or b"").decode()
+        rank = 1 if sort_key else 0
+        for length in LEVEL_LENGTHS if sort_key else ():
+            end = f"rank-count/{length}/{sort_key[:length]}"
+            rank += sum(int(counter.value or 0) for counter in tx.scan(start=end[:-2], end=end).items)
+
+    client.run_transaction(sum_counters)
+    return rank
+
+
+def join_queue(tx: seqkv.Transaction, pool: str, player: str) -> None:
+    """Adds `player` to `pool`, such as a region and a skill range. Repeating it adds no second ticket."""
+    tx.put(f"queue/{pool}/{zlib.crc32(player.encode()):08x}/{player}", player)
+
+
+def match_players(client: seqkv.Client, pool: str, player_count: int) -> list[str]:
+    """Takes `player_count` players out of `pool`, or none if it has fewer, and writes "player/NAME/match" of each.
+
+    Workers that take the oldest tickets all conflict. So each attempt starts at a random key, and wraps around.
+    """
+    if player_count < 1:
+        raise ValueError(f"player_count is {player_count}, expected at least 1")
+    players: list[str] = []
+
+    def start_match(tx: seqkv.Transaction) -> None:
+        nonlocal players
+        start = f"queue/{pool}/{random.getrandbits(32):08x}"
+        # "0" follows "/".
+        tickets = tx.scan(start=start, end=f"queue/{pool}0", limit=player_count).items
+        if len(tickets) < player_count:
+            tickets += tx.scan(start=f"queue/{pool}/", end=start, limit=player_count - len(tickets)).items
+        players = [(ticket.value or b"").decode() for ticket in tickets] if len(tickets) == player_count else []
+        for ticket, player in zip(tickets, players, strict=False):
+            tx.delete(ticket.key)
+            tx.put(f"player/{player}/match", "/".join(players))
+
+    client.run_transaction(start_match)
+    return players
+
+
+def sum_gold(client: seqkv.Client) -> int:
+    """Returns the gold of all players at one version, however long the scan takes."""
+    with client.open_snapshot() as snapshot:
+        return sum(int(item.value or 0) for item in snapshot.scan_all("player/") if item.key.endswith(b"/gold"))
+
+
+def parse_change(change: dict[str, Any]) -> seqkv.Item:
+    """Converts one change in the output of "seqkv history --json"."""
+    value, expire_time = change.get("value", "").encode() + base64.b64decode(change.get("value_base64", "")), 0
+    if text := change.get("expire_time"):
+        deadline = datetime.strptime(text, "%Y-%m-%dT%H:%M:%S.%f%z" if "." in text else "%Y-%m-%dT%H:%M:%S%z")
+        expire_time = (deadline - datetime.fromtimestamp(0, timezone.utc)) // timedelta(microseconds=1)
+    return seqkv.Item(change["key"].encode(), None if change.get("deleted") else value, 0, expire_time)
+
+
+def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[str], exploit_version: int) -> None:
+    """Undoes the transaction with `exploit_version`, and each later one that wrote a key of an undone one.
+
+    So a trade is undone for both partners or for neither. `restored` has the version before `exploit_version`, and
+    `history` has the lines of "seqkv history player/ --json". It raises `OutcomeError` if they are stale.
+    """
+    # The current version of each key to undo, and the last write of each key that is not undone.
+    versions: dict[bytes, int] = {}
+    kept_items: dict[bytes, seqkv.Item] = {}
+    for event in map(json.loads, history):
+        if (version := event["version"]) < exploit_version:
+            continue
+        if any("key" not in change for change in event["changes"]):
+            raise ValueError(f"version {version} deletes a range or has a key that is not UTF-8")
+        items = [parse_change(change) for change in event["changes"]]
+        if version == exploit_version or any(item.key in versions for item in items):
+            versions.update((item.key, 0 if item.value is None else version) for item in items)
+        else:
+            kept_items.update((item.key, item) for item in items)
+    if not versions:
+        raise LookupError(f"history has no transaction with version {exploit_version}")
+    reads: list[list[seqkv.Item]] = []
+    restored.run_transaction(lambda tx: reads.append(tx.get_many(versions)))
+
+    def write_old_values(tx: seqkv.Transaction) -> None:
+        for item in (kept_items.get(item.key, item) for item in reads[-1]):
+            tx.require_version(item.key, versions[item.key])
+            if item.value is None:
+                tx.delete(item.key)
+            else:
+                tx.put(item.key, item.value, expire_time_microseconds=item.expire_time_microseconds)
+
+    live.run_transaction(write_old_values, idempotency_key=f"undo/{exploit_version}")

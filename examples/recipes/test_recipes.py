@@ -1,0 +1,92 @@
+"""python_test.go runs this file against a node. test/recipes_test.go covers undo_exploit."""
+
+import os
+import random
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+
+import seqkv
+
+import recipes
+
+
+class RecipesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = seqkv.Client(os.environ["SEQKV_RESP_ENDPOINT"])
+        self.addCleanup(self.client.close)
+        self.client.run_transaction(lambda tx: tx.delete_range("a", "z"))
+
+    def list_values(self, prefix: str) -> dict[bytes, bytes | None]:
+        return {item.key: item.value for item in recipes.scan_page(self.client, prefix)[0].items}
+
+    def assert_condition_fails(self, function: Callable[[], None]) -> None:
+        self.assertRaisesRegex(seqkv.OutcomeError, "CONDITION_FAILED", function)
+
+    def test_trade_and_audit(self) -> None:
+        self.client.run_transaction(lambda tx: tx.put("player/alice/item/sword", "iron"))
+        self.client.run_transaction(lambda tx: tx.add("player/bob/gold", 100))
+        self.assert_condition_fails(lambda: recipes.trade_item(self.client, "1", "alice", "bob", "sword", 101))
+        self.assert_condition_fails(lambda: recipes.trade_item(self.client, "2", "alice", "bob", "shield", 1))
+        for _ in range(2):
+            recipes.trade_item(self.client, "3", "alice", "bob", "sword", 30)
+        expected = {b"player/alice/gold": b"30", b"player/bob/gold": b"70", b"player/bob/item/sword": b"iron"}
+        self.assertEqual(expected, self.list_values("player/"))
+        self.assertEqual(100, recipes.sum_gold(self.client))
+
+    def test_session_lock(self) -> None:
+        recipes.acquire_session(self.client, "alice", "first", 3600)
+        self.assert_condition_fails(lambda: recipes.acquire_session(self.client, "alice", "second", 3600))
+        recipes.save_state(self.client, "alice", "first", b"saved", 0.001)
+        while self.list_values("session/").get(b"session/alice") != b"second":
+            with suppress(seqkv.OutcomeError):
+                recipes.acquire_session(self.client, "alice", "second", 3600)
+        self.assert_condition_fails(lambda: recipes.save_state(self.client, "alice", "first", b"stale", 3600))
+        self.assertEqual({b"player/alice/state": b"saved"}, self.list_values("player/"))
+
+    def test_mailbox(self) -> None:
+        self.client.run_transaction(lambda tx: recipes.send_mail(tx, "alice", b"stored"))
+        messages = recipes.follow_mail(self.client, "alice")
+        key, message = next(messages)
+        self.assertEqual(b"stored", message)
+        # These commits fall between the scan and the start of the watch.
+        self.client.run_transaction(lambda tx: tx.delete(key))
+        for player in ("bob", "alice"):
+            self.client.run_transaction(partial(recipes.send_mail, player=player, message=player.encode()))
+        new_key, message = next(messages)
+        self.assertEqual(b"alice", message)
+        self.assertNotEqual(key, new_key)
+
+    def test_leaderboard(self) -> None:
+        generator, scores = random.Random(1), {}
+        for _ in range(60):
+            player, score = str(generator.randrange(30)), generator.getrandbits(generator.randint(1, 32))
+            self.client.run_transaction(partial(recipes.set_score, player=player, score=score))
+            scores[player] = score
+        for player, score in scores.items():
+            self.assertEqual(1 + sum(other > score for other in scores.values()), recipes.get_rank(self.client, player))
+        self.assertEqual(0, recipes.get_rank(self.client, "absent"))
+        top_scores = [int((item.value or b"").split()[1]) for item in recipes.get_top_scores(self.client)]
+        self.assertEqual(sorted(scores.values(), reverse=True)[:10], top_scores)
+
+    def test_matchmaking(self) -> None:
+        for player in [*range(61), 0]:
+            self.client.run_transaction(partial(recipes.join_queue, pool="eu", player=str(player)))
+
+        def match_all(_: int) -> list[list[str]]:
+            return list(iter(lambda: recipes.match_players(self.client, "eu", 3), []))
+
+        with ThreadPoolExecutor(4) as pool:
+            matches = [match for result in pool.map(match_all, range(4)) for match in result]
+        self.assertEqual([3] * 20, [len(match) for match in matches])
+        expected = {
+            f"player/{player}/match".encode(): "/".join(match).encode() for match in matches for player in match
+        }
+        self.assertEqual(60, len(expected))
+        self.assertEqual(expected, self.list_values("player/"))
+
+
+if __name__ == "__main__":
+    unittest.main()
