@@ -103,6 +103,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [One budget for the memory of clients](api-budget.md)
 - [The RESP front end and the client libraries](resp.md)
 - [TLS identities and tokens](security.md)
+- [The busiest keys, the slowest stage and the monitor token](top.md)
 
 ## Tests, benchmarks and structure
 

@@ -98,7 +98,7 @@ func formatTop(top *seqkv.Top) string {
 func writeUsageRows(table io.Writer, heading string, rows []*seqkvv1.Top_Usage) {
 	fmt.Fprintf(table, "READS/S\tWRITES/S\tKiB/S\tCONFLICTS/S\t%s\n", heading)
 	for _, row := range rows {
-		fmt.Fprintf(table, "%.1f\t%.1f\t%.1f\t%.1f\t%s\n", row.ReadsPerSecond, row.WritesPerSecond,
+		fmt.Fprintf(table, "%.2f\t%.2f\t%.1f\t%.2f\t%s\n", row.ReadsPerSecond, row.WritesPerSecond,
 			row.BytesPerSecond/1024, row.ConflictsPerSecond, formatBytes(row.Key))
 	}
 	fmt.Fprintln(table)
