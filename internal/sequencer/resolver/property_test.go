@@ -327,7 +327,7 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 	expectedCases := []string{
 		"expired key", "add keeps deadline", "outcome during expiry backlog", "range checked for expired keys",
 	}
-	sequencertest.RunSeeds(t, 300, expectedCases, func(seed uint64) (map[string]int, error) {
+	sequencertest.RunSeeds(t, 600, expectedCases, func(seed uint64) (map[string]int, error) {
 		return runProperty(seed, true, false)
 	})
 }
