@@ -2,14 +2,18 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -25,7 +29,8 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 	}
 	blockers := listStoreBlockers(status)
 	if len(blockers) == 0 {
-		if blockers, err = listNodeBlockers(ctx, source); err != nil {
+		blockers, err = listUntilStable(ctx, func() ([]string, error) { return listNodeBlockers(ctx, source) })
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -48,6 +53,20 @@ func listStoreBlockers(stores *pb.StoreStatus) (blockers []string) {
 		}
 	}
 	return blockers
+}
+
+// listUntilStable calls list until two results in a row are equal. The stores are asked in turn, so one result
+// can omit a node that is moving between them, or count it twice.
+func listUntilStable(ctx context.Context, list func() ([]string, error)) ([]string, error) {
+	previous, err := list()
+	for err == nil && wakeup.Sleep(ctx, timing.ResponseTimeout) {
+		var current []string
+		if current, err = list(); err == nil && slices.Equal(current, previous) {
+			return current, nil
+		}
+		previous = current
+	}
+	return nil, cmp.Or(err, ctx.Err())
 }
 
 func listNodeBlockers(ctx context.Context, source *client.Client) (blockers []string, err error) {
