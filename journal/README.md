@@ -102,6 +102,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The network API and Dial](network-api.md)
 - [One budget for the memory of clients](api-budget.md)
 - [The RESP front end and the client libraries](resp.md)
+- [Recipes that scale](recipes.md)
 - [TLS identities and tokens](security.md)
 - [The busiest keys, the slowest stage and the monitor token](top.md)
 

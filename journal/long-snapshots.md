@@ -59,3 +59,6 @@ question was who releases the snapshot of a process that is killed.
 Renewals would keep a leaked handle alive for 24 hours, so no renewal refers to its handle, and garbage collection or
 the last destructor releases it. `CONTINUE` is in the node so that no library computes the end of a prefix. Creation
 is not idempotent, so it is resent after 3 s instead of 500 ms. Reads are retried for 30 s, also after `OVERLOADED`.
+
+Python summed 6,000,000 balances in 51 s, on 12 shared cores. The sum was exact, although 25,000 trades committed
+during about half of that time.

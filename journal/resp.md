@@ -89,3 +89,17 @@ conflicted, and one key took one commit per round trip.
 
 It is not in the network API, where an older node would ignore the field and leave a key without a deadline.
 `EXPIRE` with `NX`, `XX`, `GT` or `LT` still reads, because its reply depends on the old deadline.
+
+32 connections to the three nodes of `seqkv dev` repeated one `MULTI` for 3 s, on 20 cores of a machine whose other
+cores were busy. The builds alternated.
+
+| Transactions per second | `INCR` | `INCR` and `EXPIRE` |
+|---|---|---|
+| Before | 10,203, 11,067, 11,284 | 445, 446, 415 |
+| After | 11,340, 10,721, 8,699 | 11,302, 10,610, 10,839 |
+
+## Locks
+
+Lock libraries compare and delete in a script. Recognizing their scripts by text would break with each of their
+releases, and an interpreter in the node would need a sandbox and limits. `SET IFEQ` and `DELIFEQ` are Valkey's own
+replacement, and fit the evaluator of `EXEC` as operations that depend on a value.

@@ -18,8 +18,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/faultplan"
 	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
 )
 
 // redisCounter checks the replies about one key that clients only increment. Redis commands have no
@@ -170,4 +172,44 @@ func TestRedisCommandsUnderFaults(t *testing.T) {
 		require.GreaterOrEqual(t, final, counter.highest)
 		require.LessOrEqual(t, final, len(counter.acknowledged)+counter.unknownCount)
 	}
+}
+
+// The previous release cannot decode an add with a TTL, so a node may send one only after the finalization.
+func TestIncrementWithExpireAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, getOptions := range releaseLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkIncrementWithExpire(t, getOptions(t))
+		})
+	}
+}
+
+func checkIncrementWithExpire(t *testing.T, options devcluster.Options) {
+	options.ServesRESP = true
+	c := startMixedLayout(t, options)
+	c.writeRows()
+	var last history.Item
+	increment := func(expectedValue int) {
+		require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			conn, err := net.Dial("tcp", c.Nodes[0].RESPAddress)
+			require.NoError(t, err)
+			defer conn.Close()
+			connection := &redisConnection{Conn: conn, reader: bufio.NewReader(conn)}
+			_, err = connection.call("MULTI", "INCR n", fmt.Sprint("EXPIRE n ", 10_000*expectedValue), "EXEC")
+			return err
+		}))
+		item := read(t, c.Clients[1], "n").Items[0]
+		require.Equal(t, fmt.Sprint(expectedValue), item.Value)
+		require.Greater(t, item.ExpireTime, last.ExpireTime)
+		last = item
+	}
+	c.swapBinary(c.newBinary, c.Nodes[0])
+	increment(1)
+	c.reopenWith(c.newBinary)
+	c.waitUntilFinalized()
+	increment(2)
+	c.reopenWith(c.newBinary)
+	require.Equal(t, last, read(t, c.Clients[1], "n").Items[0])
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -87,6 +88,18 @@ class MisuseTest(unittest.TestCase):
             self.client.open_snapshot(),
         ):
             self.assertTrue(is_renewed.wait(60))
+
+    def test_slow_lookup_does_not_block_failover(self) -> None:
+        getaddrinfo = socket.getaddrinfo
+
+        def resolve(host: str, *arguments: Any, **options: Any) -> Any:
+            if host == "slow.invalid":
+                threading.Event().wait()
+            return getaddrinfo(host, *arguments, **options)
+
+        endpoints = ["slow.invalid:1", ENDPOINT.replace("127.0.0.1", "localhost")]
+        with mock.patch("socket.getaddrinfo", resolve), seqkv.Client(endpoints) as client:
+            client.run_transaction(lambda tx: tx.put("lookup", "1"))
 
     def test_interrupted_call_leaves_no_reply_for_the_next(self) -> None:
         for key in ("first", "second"):

@@ -1,9 +1,13 @@
 """RESP over one socket."""
 
+import ipaddress
 import os
 import socket
 import ssl
+import threading
 from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from contextlib import suppress
 from typing import Any
 
 from ._types import Error
@@ -28,11 +32,36 @@ def encode_command(arguments: Sequence[Argument]) -> bytes:
     return b"*%d\r\n%b" % (len(parts), b"".join(parts))
 
 
+def connect_socket(host: str, port: int, timeout: float) -> socket.socket:
+    """Is like `socket.create_connection`, whose timeout does not limit the DNS lookup."""
+    lookup: Future[list[Any]] = Future()
+
+    def resolve() -> None:
+        try:
+            lookup.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        except Exception as error:
+            lookup.set_exception(error)
+
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        threading.Thread(target=resolve, daemon=True).start()
+    else:
+        resolve()
+    if not wait([lookup], timeout).done:
+        raise TimeoutError(f"DNS lookup of {host} took more than {timeout:.1f} s")
+    *first_addresses, last_address = (fields[4][:2] for fields in lookup.result())
+    for address in first_addresses:
+        with suppress(OSError):
+            return socket.create_connection(address, timeout)
+    return socket.create_connection(last_address, timeout)
+
+
 class Connection:
     """Runs one command at a time. It raises `ReplyError` for an error reply, and `OSError` if it is unusable."""
 
     def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, timeout: float) -> None:
-        self._socket = socket.create_connection((host, port), timeout)
+        self._socket = connect_socket(host, port, timeout)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls is not None:
             self._socket = tls.wrap_socket(self._socket, server_hostname=host)
