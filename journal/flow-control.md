@@ -177,3 +177,41 @@ that also narrowed on late answers had 13,000 to 14,000 and 7,400, but refused 1
 
 **Open:** the other client libraries, stock gRPC clients and RESP clients have no window, so their overload still takes most of
 a node's CPU. The gRPC column is the Go client over a stock connection.
+
+## The wait for the kernel
+
+A trace of one window showed why 400 nodes collapsed. With 25 nodes per core, a request took 80 ms, of which callers waited
+1 to 4 ms. The rest passed in the socket while the process waited for a core, so the window stayed at 60 to 150 requests.
+Conflicts rose with the latency, and their retries pass the window.
+
+| Option | Assessment |
+|---|---|
+| Receive timestamps of the socket | Not built. TCP reports the newest segment of a read, not the oldest. |
+| `schedstat` | Not built. It is per thread, and only on Linux. |
+| The lateness of a timer, set only while the node is slow | Kept. |
+
+250 nodes on 10 cores and the stores on 10 more, 1,250,000 players, 37,000 and then 148,000 tx/s for 10 s. One run per row,
+while other work loaded the machine's other 12 cores. "Share" is `cpuShareBytes` in requests, and "wait" is `maxOverloadWait`.
+
+| Weight of the timer | Share | Wait, ms | Commits per second, thousands | Admitted p99, ms | Conflicts | Given up |
+|---|---|---|---|---|---|---|
+| 0 (before) | 128 | 500 | 71 to 105 | 1,974 | 11.3% | 4,093 |
+| 0 | 128 | 50 | 74 to 100 | 1,919 | 10.1% | 3,459 |
+| 2 | 128 | 100 | 42 to 85 | 1,231 | 6.7% | 1,498 |
+| 2 | 32 | 100 | 80 to 94 | 684 | 5.8% | 1,183 |
+| 2 | 8 | 50 | 77 to 94; 69 to 83 | 700; 603 | 5.0; 3.8% | 837; 461 |
+| 3 (kept) | 64 | 100 | 76 to 93 | 650 | 5.1% | 813 |
+| 4, with a least window of 8 | 8 | 50 | 70 to 83 | 501 | 2.9% | 220 |
+
+The shorter wait alone gains only after the first seconds: the p99 of a second fell from about 1.6 to 1.0 s. A lower latency
+costs throughput, because a node handles fewer requests per wake-up. A share of 8 would also limit a node to 16 requests
+whenever its program's other work takes the CPU.
+
+With 10 nodes, the noise exceeded any difference. Two runs before committed 130,000 and 80,000 tx/s with an admitted p99 of
+1,419 and 428 ms. Three runs after committed 105,000, 105,000 and 85,000, with 268, 525 and 432 ms. A program that took a quarter
+of the CPU at 45,000 tx/s caused no failure in either version, and a p99 of 45 ms before and 71 ms after, in one run each.
+
+**The goal of 200 ms is missed, and the cause is the garbage collector.** An overloaded node holds 600 callers for the 2 s before
+their refusal. A collection then needs about 10 ms of CPU, which takes 320 to 450 ms on a twenty-fifth of a core. It happens every
+3.3 s, so it delays far more than 1% of the transactions, whatever the window. Without the waiters a collection takes 2.5 ms of CPU.
+An earlier refusal would remove them only for callers that do not retry.

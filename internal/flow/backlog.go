@@ -8,7 +8,7 @@ import (
 
 // maxOverloadWait is the wait after which a request is not admitted in an overload. The backlog keeps the cluster
 // saturated for that long after the overload has ended.
-const maxOverloadWait = 500 * time.Millisecond
+const maxOverloadWait = 100 * time.Millisecond
 
 const (
 	// A surge begins when arrivals exceed surgeFactor times the recent and the usual rate of admissions, and ends

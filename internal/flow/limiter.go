@@ -36,6 +36,7 @@ type Limiter struct {
 	start     time.Time
 	// Wakeups is for the node to record each answer.
 	Wakeups WakeupMeter
+	timers  timerMeter
 	// IgnoresLateness says that no queue is unreported. Set it before the first request.
 	IgnoresLateness bool
 
@@ -224,11 +225,12 @@ func (l *Limiter) ReleaseFailed(t Ticket, stage Stage, err error) {
 
 // getDelays requires l.mutex.
 func (l *Limiter) getDelays(class sizeClass) Delays {
-	delays := l.getReport(l.windows[class].sumAnswers(Link).getLatency())
+	latency := l.windows[class].sumAnswers(Link).getLatency()
+	delays := l.getReport(latency)
 	if class == classSmall {
 		delays[BulkLog] = 0
 	}
-	delays[NodeCPU] = cpuWaitCount * l.Wakeups.takeSample()
+	delays[NodeCPU] = cpuWaitCount * (l.Wakeups.takeSample() + l.timers.takeSample(latency))
 	return delays
 }
 

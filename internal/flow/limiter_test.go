@@ -313,6 +313,38 @@ func TestOnlyStandingWaitForCPUNarrowsTheWindow(t *testing.T) {
 	})
 }
 
+func TestWaitForTheKernelNarrowsTheWindow(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	for lateness, expectedBytes := range map[time.Duration]int{0: maxWindowBytes, latency / 2: minWindowBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newTestCluster()
+			for range 3 {
+				admitted, err := cluster.Admit(t.Context(), 0, false)
+				require.NoError(t, err)
+				time.Sleep(latency)
+				// The clock of this test makes no timer late.
+				cluster.timers.observeExpiry(time.Now().Add(-lateness))
+				cluster.timers.observeExpiry(time.Now().Add(-lateness))
+				cluster.ReleaseAnswered(admitted, StageRead, latency)
+			}
+			require.Equal(t, expectedBytes, cluster.windows[classSmall].limitBytes)
+		})
+	}
+}
+
+func TestOnlySlowNodeSamplesItsTimers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter := timerMeter{samples: samples{time.Second, time.Second, time.Second}}
+		for _, expected := range []time.Duration{time.Second, time.Second, 0} {
+			require.Equal(t, expected, meter.takeSample(time.Second))
+			time.Sleep(Interval)
+		}
+		meter = timerMeter{samples: samples{time.Second, time.Second, time.Second}}
+		require.Zero(t, meter.takeSample(time.Millisecond))
+		require.False(t, meter.hasTimer)
+	})
+}
+
 func TestReservationHoldsTheWindowUntilItsFirstRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster()

@@ -50,6 +50,8 @@ func (s *samples) add(delay time.Duration) {
 
 func (s *samples) getLowest() time.Duration { return slices.Min(s[:]) }
 
+func (s *samples) getMedian() time.Duration { return GetMedian(new(*s)[:]) }
+
 // CPUMeter measures how long a goroutine of this process waits for a CPU. It has no timer, so an idle process pays
 // nothing. Its zero value is ready to use, also concurrently.
 type CPUMeter struct {
@@ -108,8 +110,38 @@ func (m *WakeupMeter) takeSample() time.Duration {
 	if count := m.waitCount.Swap(0); count > 0 {
 		m.samples.add(time.Duration(m.waitSum.Swap(0) / count))
 	}
-	sorted := m.samples
-	return GetMedian(sorted[:])
+	return m.samples.getMedian()
+}
+
+// timerMeter measures how long the kernel lets this process wait for a core, as the lateness of a timer. Answers
+// spend that time in the socket, where a WakeupMeter does not see them. Its zero value is ready to use.
+type timerMeter struct {
+	mutex    sync.Mutex
+	hasTimer bool
+	samples  samples
+}
+
+// takeSample returns the median of the recent samples, and starts another. No wait is longer than the latency of
+// the node's requests, so a fast node sets no timer.
+func (m *timerMeter) takeSample(latency time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if latency <= resources[NodeCPU].target {
+		m.samples = samples{}
+	} else if !m.hasTimer {
+		// The timer must expire after the current time slice, and before the next adjustment.
+		m.hasTimer = true
+		deadline := time.Now().Add(Interval / 2)
+		time.AfterFunc(Interval/2, func() { m.observeExpiry(deadline) })
+	}
+	return m.samples.getMedian()
+}
+
+func (m *timerMeter) observeExpiry(deadline time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples.add(time.Since(deadline))
+	m.hasTimer = false
 }
 
 // PingMeter measures the queue of a connection as the round trip of its pings above the shortest one. Its zero value

@@ -16,7 +16,7 @@ const (
 	fairShareBytes = minWindowBytes / 2
 	// cpuShareBytes replaces it for NodeCPU. Fewer requests take too little CPU to cause a delay, which is then
 	// that of the program's other work.
-	cpuShareBytes = 128 * requestBytes
+	cpuShareBytes = 64 * requestBytes
 	// feedbackDelay is twice the age of a report when it takes effect. A faster correction would oscillate.
 	feedbackDelay = 6 * Interval
 	// minLateCount is the number of consecutive late answers that shows an unreported queue. Fewer may all have
