@@ -81,6 +81,8 @@ func (r *replica) getLeader() Leader {
 }
 
 func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
+	r.deferredAppends = nil
+	r.releaseDeferred()
 	hadLeader := r.leaderID != raft.None
 	if leaderID != r.leaderID {
 		r.leaderVersion++
@@ -303,6 +305,7 @@ func (r *replica) transferLeadership(name string) error {
 		return txn.ErrUnavailable.Withf("no healthy voter matches the successor name %q", name)
 	}
 	r.isTransferring, r.transferTick = true, r.now
+	r.releaseDeferred()
 	r.raft.TransferLeader(successor.Id)
 	r.advance()
 	return nil

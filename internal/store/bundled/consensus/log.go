@@ -91,19 +91,26 @@ func (l *Log) call(input func(*replica) error) (err error) {
 // The entry is committed if and only if Apply delivers the returned index with the returned term.
 // After an error (ErrNotLeader, txn.ErrOverloaded, txn.ErrDiskFull) nothing was appended.
 func (l *Log) Propose(data []byte) (index, term uint64, err error) {
-	return l.propose(data, false, position{})
+	return l.propose(data, position{}, func(r *replica, data []byte) (position, error) { return r.propose(data, false) })
+}
+
+// ProposeDeferred is Propose for an entry that another will soon follow. It is sent and synced with the next entry that
+// is not deferred, or after up to timing.TickInterval.
+func (l *Log) ProposeDeferred(data []byte) (index, term uint64, err error) {
+	return l.propose(data, position{}, (*replica).proposeDeferred)
 }
 
 // ProposeControl is Propose for entries that let the log drain, such as batches and lease updates.
 // They may use the memory and the disk space that are held in reserve.
 func (l *Log) ProposeControl(data []byte) (index, term uint64, err error) {
-	return l.propose(data, true, position{})
+	return l.ProposeAfter(data, 0, 0)
 }
 
 // ProposeAfter is ProposeControl, but returns txn.ErrFenced if the leader does not have the entry
 // with requiredIndex and requiredTerm. So data commits only if that entry does.
 func (l *Log) ProposeAfter(data []byte, requiredIndex, requiredTerm uint64) (index, term uint64, err error) {
-	return l.propose(data, true, position{index: requiredIndex, term: requiredTerm})
+	return l.propose(data, position{index: requiredIndex, term: requiredTerm},
+		func(r *replica, data []byte) (position, error) { return r.propose(data, true) })
 }
 
 // HasEntry reports whether the log is known to have, or to have compacted, the given entry.
@@ -113,7 +120,9 @@ func (l *Log) HasEntry(index, term uint64) bool {
 	return l.replica.log.hasEntry(position{index: index, term: term})
 }
 
-func (l *Log) propose(data []byte, isControl bool, required position) (index, term uint64, err error) {
+func (l *Log) propose(
+	data []byte, required position, appendEntry func(*replica, []byte) (position, error),
+) (index, term uint64, err error) {
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return 0, 0, txn.ErrInvalidArgument.Withf("entry has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
 	}
@@ -126,7 +135,7 @@ func (l *Log) propose(data []byte, isControl bool, required position) (index, te
 			return txn.ErrFenced.Withf("entry %d of term %d was lost in a change of the store leader",
 				required.index, required.term)
 		}
-		appended, err = r.propose(data, isControl)
+		appended, err = appendEntry(r, data)
 		return err
 	})
 	return appended.index, appended.term, err

@@ -64,6 +64,7 @@ type replica struct {
 	healthState
 	reads readState
 	writeState
+	deferral
 	pairCommit
 	demotion
 
@@ -225,6 +226,7 @@ func (r *replica) raiseTerm(term uint64) {
 // tick advances time by timing.TickInterval.
 func (r *replica) tick() {
 	r.now++
+	r.releaseDeferred()
 	if r.recovery != nil {
 		r.tickRecovery()
 	} else {
@@ -250,6 +252,12 @@ func (r *replica) observeDisconnect(address string) {
 
 // propose appends data if this replica leads and its backlog is within limits.
 func (r *replica) propose(data []byte, isControl bool) (position, error) {
+	defer r.releaseDeferred()
+	return r.appendProposal(data, isControl)
+}
+
+// appendProposal is propose, but leaves the append messages in r.deferredAppends.
+func (r *replica) appendProposal(data []byte, isControl bool) (position, error) {
 	if !r.isAcceptingProposals() {
 		return position{}, ErrNotLeader
 	}
@@ -267,6 +275,9 @@ func (r *replica) propose(data []byte, isControl bool) (position, error) {
 	if err := r.raft.Propose(data); err != nil {
 		return position{}, ErrNotLeader
 	}
+	r.isProposing = true
+	r.processReady(nil)
+	r.isProposing = false
 	r.advance()
 	return r.log.getLastPosition(), nil
 }
@@ -335,7 +346,8 @@ func (r *replica) routeRaftMessage(message *raftpb.Message, cause *logpb.Message
 		// An empty append that follows a heartbeat response tests for lost messages.
 		isCommitOnly := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
 			raftpb.MessageType(cause.GetRaftType()) != raftpb.MsgHeartbeatResp
-		if !isCommitOnly || !r.isCommitAnnounced(message.GetTo(), message.GetCommit()) {
+		isRedundant := isCommitOnly && r.isCommitAnnounced(message.GetTo(), message.GetCommit())
+		if !isRedundant && !r.deferAppend(message, isCommitOnly) {
 			r.sendRaftMessage(message, isCommitOnly)
 		}
 	}

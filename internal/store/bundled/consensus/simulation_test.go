@@ -35,7 +35,12 @@ func runRandomScenario(seed uint64, bug plantedBug) (*simulator, error) {
 }
 
 // runScenario requests no read index with hasPairCommit, which gives up its guarantee.
-func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator, err error) {
+func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (*simulator, error) {
+	return runConfiguredScenario(seed, bug, func(s *randomScenario) { s.hasPairCommit = hasPairCommit })
+}
+
+// runConfiguredScenario calls configure before the group starts.
+func runConfiguredScenario(seed uint64, bug plantedBug, configure func(*randomScenario)) (s *simulator, err error) {
 	voterCount, hasMembershipChanges := 3+2*int(seed%2), seed%3 == 0
 	scenario := &randomScenario{maxDamaged: voterCount / 2}
 	faults := []func(){
@@ -49,7 +54,8 @@ func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (s *simulator,
 		nodeCount, scenario.maxDamaged = voterCount+2, 1
 	}
 	s = newSimulator(seed, nodeCount, bug)
-	scenario.simulator, s.hasPairCommit = s, hasPairCommit
+	scenario.simulator = s
+	configure(scenario)
 	return s, catchViolation(func() {
 		s.bootstrapGroup(voterCount)
 		s.maxLatency, s.maxSyncTime = s.drawDuration(20*time.Millisecond), s.drawDuration(20*time.Millisecond)

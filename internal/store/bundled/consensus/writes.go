@@ -16,9 +16,11 @@ type batch struct {
 	writes []wal.Write
 	state  wal.State
 
-	isDirty   bool
-	weight    int64
-	startTick int64
+	isDirty bool
+	// isDeferred says that only deferred entries have made the batch dirty.
+	isDeferred bool
+	weight     int64
+	startTick  int64
 	// responses are sent once the batch is synced.
 	responses []*raftpb.Message
 }
@@ -101,7 +103,7 @@ func supersedesAcknowledgement(later, earlier *raftpb.Message) bool {
 }
 
 // hasBatch reports whether takeBatch would return one.
-func (w *writeState) hasBatch() bool { return w.open.isDirty && w.writing == nil }
+func (w *writeState) hasBatch() bool { return w.open.isDirty && !w.open.isDeferred && w.writing == nil }
 
 // takeBatch returns the next batch to write and sync, or nil.
 func (r *replica) takeBatch() *batch {

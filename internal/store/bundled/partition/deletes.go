@@ -19,10 +19,15 @@ func addsRows(entry txn.Entry) bool {
 		})
 }
 
-// newEntryProposer returns the function that appends expanded, or its compressed form or first fragment.
+// newEntryProposer returns the function that appends expanded, or its compressed form or first fragment. That
+// function requires r.mutex.
 func (r *Replica) newEntryProposer(expanded record) proposeFunc {
 	return func(data []byte) (uint64, uint64, error) {
-		logIndex, term, err := r.Log.Propose(data)
+		propose := r.Log.Propose
+		if r.canDefer(expanded) {
+			propose = r.Log.ProposeDeferred
+		}
+		logIndex, term, err := propose(data)
 		if !errors.Is(err, txn.ErrDiskFull) || expanded.getKind() != recordEntries || r.config.Directory.IsExhausted() {
 			return logIndex, term, err
 		}

@@ -32,6 +32,12 @@ func (r *Replica) getEarlyRecords() []proposedRecord {
 	return r.proposed
 }
 
+// canDefer reports whether the sequencer will drain expanded before it is durable, so that it can be sent and synced
+// together with its batch. It requires r.mutex.
+func (r *Replica) canDefer(expanded record) bool {
+	return r.isDrainedEarly && !expanded.isLarge() && len(r.getEarlyRecords()) == len(r.proposed)
+}
+
 // publishEarlyEnd requires r.mutex.
 func (r *Replica) publishEarlyEnd() {
 	end := r.entries.end

@@ -80,6 +80,9 @@ type Replica struct {
 	lastApplied uint64
 	// earlyEnd is the position after the last entry that an early drain can read.
 	earlyEnd waitlist.List
+	// isDrainedEarly says that the last batch that this replica appended had a guard. Nothing then waits for the
+	// sync of an entry but its batch.
+	isDrainedEarly bool
 	// openSeriesTerm is the term of the last applied fragment, or zero if its assembly has followed.
 	openSeriesTerm uint64
 	// logBytes is the total weight of the applied records, from an arbitrary origin.
@@ -318,6 +321,9 @@ func (r *Replica) appendRecord(
 	logIndex, term, err := propose(data)
 	if err != nil {
 		return 0, err
+	}
+	if batch != nil {
+		r.isDrainedEarly = batch.Guard != nil
 	}
 	if data.isInSeries() && !data.isEffectiveIn(term) {
 		expanded = data
