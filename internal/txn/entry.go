@@ -91,6 +91,26 @@ func (e Entry) AppendWithBody(buffer []byte, t *Transaction) []byte {
 	return appendBody(buffer, t)
 }
 
+// AppendWithoutMutations is AppendWithBody for a t without mutations, but leaves the entry open for mutationCount
+// mutations from AppendMutations.
+func (e Entry) AppendWithoutMutations(buffer []byte, t *Transaction, mutationCount int) []byte {
+	buffer = e.AppendWithBody(buffer, t)
+	if e.IsQuery() {
+		return buffer
+	}
+	// The body ends with its count of mutations, which has one byte.
+	return binary.AppendUvarint(buffer[:len(buffer)-1], uint64(mutationCount))
+}
+
+// AppendMutations appends mutations in a form that may follow any others in an entry.
+func AppendMutations(buffer []byte, mutations []Mutation) []byte {
+	e := bodyEncoder{buffer: buffer}
+	for index := range mutations {
+		e.writeMutation(&mutations[index])
+	}
+	return e.buffer
+}
+
 type bodyEncoder struct {
 	buffer, previousKey []byte
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -23,11 +24,16 @@ type Feed struct {
 	endpoint *wire.Endpoint
 	cluster  Cluster
 	replicas partition.Source
+
+	getSplitCache func() *splitCache
 }
 
 // New returns a Feed whose readers and streams fail once ctx ends.
 func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source) *Feed {
-	return &Feed{ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas}
+	return &Feed{
+		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas,
+		getSplitCache: sync.OnceValue(func() *splitCache { return new(splitCache) }),
+	}
 }
 
 // NewBatchReader returns a reader of the committed batches after afterSequence. The caller closes it.

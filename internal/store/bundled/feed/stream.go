@@ -24,16 +24,12 @@ const (
 // transformFunc appends the form in which a stream carries entry.
 type transformFunc func(buffer []byte, entry txn.Entry) ([]byte, error)
 
-// newTransform returns nil if the stream carries elements as they are in the log.
+// newTransform returns nil unless the stream carries summaries.
 func newTransform(request *clusterpb.StreamRequest) transformFunc {
-	switch request.Kind {
-	case clusterpb.StreamRequest_KIND_SUMMARIES:
+	if request.Kind == clusterpb.StreamRequest_KIND_SUMMARIES {
 		return new(txn.Summarizer).AppendSummary
-	case clusterpb.StreamRequest_KIND_ENTRIES:
-		return (&entryFilter{extents: request.Extents}).appendFiltered
-	default:
-		return nil
 	}
+	return nil
 }
 
 var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -71,10 +67,12 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	transform := newTransform(&request)
+	transform, router := newTransform(&request), entryRouter{feed: f, extents: request.Extents}
 	for position := request.Start; ; {
 		chunk, err := local.AwaitChunk(conn.Context(), request.Kind, position)
-		if err == nil {
+		if chunk != nil && request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+			err = router.routeChunk(chunk)
+		} else if err == nil {
 			err = transformChunk(chunk, transform)
 		}
 		switch {
