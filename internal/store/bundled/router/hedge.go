@@ -204,14 +204,22 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		call.parts, call.requests = append(call.parts, part), append(call.requests, part.request)
 		part.pendingCount++
 	}
+	var local *partCall
 	for _, call := range e.calls[firstCall:] {
-		e.startCall(call)
+		if call.target == nil {
+			local = call
+		} else {
+			e.table.forwarders[call.target].forwardCall(call)
+		}
+	}
+	if local != nil {
+		e.startLocalCall(local)
 	}
 }
 
-func (e *partExecution) startCall(call *partCall) {
-	if call.target != nil {
-		e.table.forwarders[call.target].forwardCall(call)
+func (e *partExecution) startLocalCall(call *partCall) {
+	if call.results = e.shards.ReadImmediately(e.ctx, call.requests); call.results != nil {
+		e.returned <- call
 		return
 	}
 	go func() {

@@ -19,6 +19,8 @@ import (
 
 type damagedShards struct{ LocalShards }
 
+func (damagedShards) ReadImmediately(context.Context, []*pb.ReadRequest) []*pb.ReadResult { return nil }
+
 func (damagedShards) ReadParts(context.Context, []*pb.ReadRequest) []*pb.ReadResult {
 	return []*pb.ReadResult{store.NewFailedResult(engine.ErrCorrupt)}
 }

@@ -26,6 +26,8 @@ type LocalShards interface {
 	GetStore() *shard.Store
 	// ReadParts serves requests that each lie within one shard and carry a MinSequence.
 	ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult
+	// ReadImmediately is ReadParts, but returns nil if that might block.
+	ReadImmediately(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult
 }
 
 // Config has the dependencies of a Router.

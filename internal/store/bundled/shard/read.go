@@ -22,6 +22,8 @@ const (
 	maxPeerReads = 8192
 	// maxConcurrentMisses limits the reads of one frame that wait for the disk at a time.
 	maxConcurrentMisses = 16
+	// maxImmediateKeys limits the reads that share a goroutine with other work.
+	maxImmediateKeys = 256
 	// maxResultBytes limits the results in one frame to a peer.
 	maxResultBytes = wire.MaxFrameBytes - 1<<20
 )
@@ -87,6 +89,35 @@ func (m *Manager) ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*
 	return results
 }
 
+// ReadImmediately is ReadParts on a goroutine that must not block. It returns nil unless requests are small reads of
+// keys that need neither a further batch nor the disk.
+func (m *Manager) ReadImmediately(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	data, keyCount := m.data.Load(), 0
+	for _, request := range requests {
+		keyCount += max(len(request.Keys), 1)
+		if data == nil || keyCount > maxImmediateKeys || request.Scan != nil || !store.CanDeferMiss(request) ||
+			request.GetMinSequence() > data.applied.GetValue() {
+			return nil
+		}
+	}
+	results := make([]*pb.ReadResult, len(requests))
+	for index, request := range requests {
+		results[index] = data.Read(ctx, newMemoryRequest(request), request.GetMinSequence(), 0)
+		if store.IsCacheMiss(results[index]) && !request.IsMemoryOnly {
+			return nil
+		}
+	}
+	return results
+}
+
+// newMemoryRequest returns a copy of request, which a hedge may be sending at the same time, with IsMemoryOnly.
+func newMemoryRequest(request *pb.ReadRequest) *pb.ReadRequest {
+	return &pb.ReadRequest{
+		Keys: request.Keys, Scan: request.Scan, Version: request.Version, MinSequence: request.MinSequence,
+		MaxBytes: request.MaxBytes, IsMemoryOnly: true,
+	}
+}
+
 // readMemory returns the results of requests, except for those at missIndexes, which have store.ErrCacheMiss.
 func (m *Manager) readMemory(
 	ctx context.Context, requests []*pb.ReadRequest,
@@ -97,11 +128,7 @@ func (m *Manager) readMemory(
 	for index, request := range requests {
 		isDeferrable := len(requests) > 1 && !request.IsMemoryOnly && store.CanDeferMiss(request)
 		if isDeferrable {
-			// A hedge may be sending request at the same time.
-			request = &pb.ReadRequest{
-				Keys: request.Keys, Scan: request.Scan, Version: request.Version, MinSequence: request.MinSequence,
-				MaxBytes: request.MaxBytes, IsMemoryOnly: true,
-			}
+			request = newMemoryRequest(request)
 		}
 		results[index] = limit.checkResult(m.readPart(ctx, request, timeout))
 		if store.IsCacheMiss(results[index]) {
@@ -150,11 +177,16 @@ func (l *resultLimit) checkResult(result *pb.ReadResult) *pb.ReadResult {
 
 func isLargeRead(request *pb.ReadRequest) bool { return request.MaxBytes > lane.MaxSmallBytes }
 
-// ServeReads answers a peer's transport.TypeRead request on another goroutine.
+// ServeReads answers a peer's transport.TypeRead request, on another goroutine if that has to wait.
 func (m *Manager) ServeReads(conn *wire.Conn, frame wire.Frame) error {
 	var reads clusterpb.ShardReads
 	if err := conn.Parse(frame, &reads); err != nil {
 		return err
+	}
+	if results := m.ReadImmediately(conn.Context(), reads.Requests); results != nil {
+		reply := wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}
+		conn.SendCompressed(reply, &clusterpb.ShardResults{Results: results})
+		return nil
 	}
 	if m.peerReadCount.Add(1) > maxPeerReads {
 		m.peerReadCount.Add(-1)
