@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -16,70 +17,113 @@ import (
 // probeTimeout is the wait after which a barrier is made by a read index instead.
 const probeTimeout = 40 * time.Millisecond
 
-// probeQuorum is a barrier in one round trip, where asking the leader for a read index takes two.
+// probe is a barrier in one round trip, where asking the leader for a read index takes two.
 // It asks the leader of partition 0 and enough followers for a quorum at once. If no follower has a
 // higher term, then no later leader had committed anything when the call began, so the leader's
 // committed batch is at or after every acknowledged one.
-func (b *Quorum) probeQuorum() (result partition.Head, isValid bool) {
-	view, now := b.getView(), time.Now()
-	leader := view.GetLeader(0).Peer
+type probe struct {
+	// asked starts with the leader.
+	asked []*membership.Peer
+	done  func(result partition.Head, isValid bool)
+
+	mutex sync.Mutex
+	// reports has nil for each peer that has not answered.
+	reports []*clusterpb.Vote
+	timer   *time.Timer
+	isDone  bool
+}
+
+// probeQuorum runs a probe without a goroutine of its own. It calls done once, possibly on the calling goroutine.
+func (b *Quorum) probeQuorum(done func(result partition.Head, isValid bool)) {
+	asked := selectQuorum(b.getView())
+	if asked == nil {
+		done(partition.Head{}, false)
+		return
+	}
+	p := &probe{asked: asked, done: done, reports: make([]*clusterpb.Vote, len(asked))}
+	p.mutex.Lock()
+	p.timer = time.AfterFunc(probeTimeout, p.expire)
+	p.mutex.Unlock()
+	for index, peer := range asked {
+		caller := peer.GetLink(membership.LinkControl)
+		if caller == nil {
+			p.addReport(index, nil, membership.ErrNoLeader)
+			return
+		}
+		caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, nil, func(frame wire.Frame, err error) {
+			report := &clusterpb.Vote{}
+			if err == nil {
+				err = caller.Parse(frame, report)
+			}
+			p.addReport(index, report, err)
+		})
+		caller.Flush()
+	}
+}
+
+// selectQuorum returns the leader of partition 0 and the followers to ask, or nil if there are too few.
+func selectQuorum(view *membership.View) []*membership.Peer {
+	leader, now := view.GetLeader(0).Peer, time.Now()
 	if leader == nil || leader.IsSuspect(now) {
-		return partition.Head{}, false
+		return nil
 	}
 	followers := slices.DeleteFunc(
 		view.FindSources(0),
 		func(source *membership.Peer) bool { return source == leader || source.IsSuspect(now) },
 	)
 	if len(followers) < topology.GetQuorum(view.Topology)-1 {
-		return partition.Head{}, false
+		return nil
 	}
-	asked := slices.Concat([]*membership.Peer{leader}, followers)[:topology.GetQuorum(view.Topology)]
-	reports := requestTermReports(asked)
-	if reports == nil || reports[0].Head == nil {
+	return slices.Concat([]*membership.Peer{leader}, followers)[:topology.GetQuorum(view.Topology)]
+}
+
+// addReport ends p after an error or the last report.
+func (p *probe) addReport(index int, report *clusterpb.Vote, err error) {
+	p.mutex.Lock()
+	if p.isDone {
+		p.mutex.Unlock()
+		return
+	}
+	p.reports[index] = report
+	isDone := err != nil || !slices.Contains(p.reports, nil)
+	p.isDone = isDone
+	p.mutex.Unlock()
+	if !isDone {
+		return
+	}
+	p.timer.Stop()
+	if err != nil {
+		p.done(partition.Head{}, false)
+		return
+	}
+	p.done(p.evaluateReports())
+}
+
+// expire ends p, and blames the first peer that has not answered.
+func (p *probe) expire() {
+	p.mutex.Lock()
+	index := slices.Index(p.reports, nil)
+	isDone := p.isDone
+	p.isDone = true
+	p.mutex.Unlock()
+	if !isDone {
+		p.asked[index].MarkSuspect()
+		p.done(partition.Head{}, false)
+	}
+}
+
+func (p *probe) evaluateReports() (result partition.Head, isValid bool) {
+	leader := p.reports[0]
+	if leader.Head == nil {
 		return partition.Head{}, false
 	}
 	count := 0
-	for index := range reports {
-		if reports[index].Term <= reports[0].Term && slices.Contains(reports[0].Voters, asked[index].GetName()) {
+	for index, report := range p.reports {
+		if report.Term <= leader.Term && slices.Contains(leader.Voters, p.asked[index].GetName()) {
 			count++
 		}
 	}
-	head := partition.Head{Sequence: reports[0].Head.Sequence, Version: reports[0].Head.Version}
-	return head, count > len(reports[0].Voters)/2
-}
-
-// requestTermReports returns one report per peer, or nil if any fails or is late.
-func requestTermReports(asked []*membership.Peer) []clusterpb.Vote {
-	reports := make([]clusterpb.Vote, len(asked))
-	results := make([]chan error, len(asked))
-	for index, p := range asked {
-		caller := p.GetLink(membership.LinkControl)
-		if caller == nil {
-			return nil
-		}
-		results[index] = make(chan error, 1)
-		caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, nil, func(frame wire.Frame, err error) {
-			if err == nil {
-				err = caller.Parse(frame, &reports[index])
-			}
-			results[index] <- err
-		})
-		caller.Flush()
-	}
-	timer := time.NewTimer(probeTimeout)
-	defer timer.Stop()
-	for index, result := range results {
-		select {
-		case err := <-result:
-			if err != nil {
-				return nil
-			}
-		case <-timer.C:
-			asked[index].MarkSuspect()
-			return nil
-		}
-	}
-	return reports
+	return partition.Head{Sequence: leader.Head.Sequence, Version: leader.Head.Version}, count > len(leader.Voters)/2
 }
 
 // ServeProbe answers a peer's transport.TypeProbeTerm request.

@@ -53,38 +53,41 @@ func (b *Quorum) Start() (*Round, error) {
 
 func (b *Quorum) joinRemoteBarrier() *Round {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if b.next == nil {
 		b.next = newRound()
-		if b.inFlightCount < maxBarrierRounds {
-			b.inFlightCount++
-			go b.runRemoteBarriers()
-		}
 	}
-	return b.next
+	round := b.next
+	b.sendAndUnlock()
+	return round
 }
 
-func (b *Quorum) runRemoteBarriers() {
-	for {
-		b.mutex.Lock()
-		round := b.next
-		b.next = nil
-		if round == nil {
-			b.inFlightCount--
-			b.mutex.Unlock()
-			return
-		}
+// sendAndUnlock sends the next round, if there is one and room for it, and releases b.mutex.
+func (b *Quorum) sendAndUnlock() {
+	round := b.next
+	if round == nil || b.inFlightCount >= maxBarrierRounds {
 		b.mutex.Unlock()
-		round.finish(b.fetchRemoteHead())
+		return
 	}
+	b.next = nil
+	b.inFlightCount++
+	b.mutex.Unlock()
+	finish := func(result partition.Head, err error) {
+		round.finish(result, err)
+		b.mutex.Lock()
+		b.inFlightCount--
+		b.sendAndUnlock()
+	}
+	b.probeQuorum(func(result partition.Head, isValid bool) {
+		if isValid {
+			finish(result, nil)
+		} else {
+			go func() { finish(b.fetchReadIndex()) }()
+		}
+	})
 }
 
-// fetchRemoteHead tries probeQuorum. It then has the leader of partition 0 make the barrier, and
-// after a failure the other replicas in turn.
-func (b *Quorum) fetchRemoteHead() (partition.Head, error) {
-	if result, isValid := b.probeQuorum(); isValid {
-		return result, nil
-	}
+// fetchReadIndex has the leader of partition 0 make the barrier, and after a failure the other replicas in turn.
+func (b *Quorum) fetchReadIndex() (partition.Head, error) {
 	var err error = membership.ErrNoLeader
 	for attempt, start := 0, time.Now(); time.Since(start) < timing.AttemptTimeout; attempt++ {
 		view := b.getView()
