@@ -127,7 +127,7 @@ var plantedBugs = []plantedBug{
 		rules: []history.Rule{history.RuleFreshRead},
 	},
 	{
-		name: "unconfirmed speculative read", path: "internal/store/bundled/feed/history.go",
+		name: "unconfirmed speculative read", path: "internal/store/bundled/partition/filters.go",
 		original:    "slices.ContainsFunc(hashes, filter.keys.MayContain)",
 		replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
 		options:     shardedOptions,

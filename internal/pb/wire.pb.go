@@ -1906,7 +1906,9 @@ type Chunk struct {
 	Guard *Guard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	// A committed record at or after the entries, by which a replica without a leader can tell that it
 	// has them. Set for summaries of the partitions above 0, from cluster version 4.
-	Committed     *Guard `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed *Guard `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Between stores, where entries are batches: all their entries of partition 0, reduced for the receiver.
+	Joined        *Chunk `protobuf:"bytes,11,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,6 +1981,13 @@ func (x *Chunk) GetGuard() *Guard {
 func (x *Chunk) GetCommitted() *Guard {
 	if x != nil {
 		return x.Committed
+	}
+	return nil
+}
+
+func (x *Chunk) GetJoined() *Chunk {
+	if x != nil {
+		return x.Joined
 	}
 	return nil
 }
@@ -3226,7 +3235,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
 	"\bis_early\x18\x03 \x01(\bR\aisEarly\x12*\n" +
-	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xcb\x01\n" +
+	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xf9\x01\n" +
 	"\x05Chunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
@@ -3234,7 +3243,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05times\x18\x04 \x03(\x03R\x05times\x12*\n" +
 	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x122\n" +
 	"\tcommitted\x18\n" +
-	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"6\n" +
+	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\x12,\n" +
+	"\x06joined\x18\v \x01(\v2\x14.seqkv.wire.v1.ChunkR\x06joined\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xac\x03\n" +
 	"\vReadRequest\x12\x12\n" +
@@ -3409,26 +3419,27 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	14, // 18: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
 	14, // 19: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
 	14, // 20: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	25, // 21: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	26, // 22: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	4,  // 23: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	15, // 24: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 25: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	28, // 26: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	30, // 27: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 28: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	36, // 29: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	37, // 30: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	30, // 31: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 32: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	36, // 33: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	7,  // 34: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 35: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 21: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	25, // 22: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	26, // 23: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	4,  // 24: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	15, // 25: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 26: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	28, // 27: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	30, // 28: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	35, // 29: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	36, // 30: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	37, // 31: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	30, // 32: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	35, // 33: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	36, // 34: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	7,  // 35: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 36: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }

@@ -556,6 +556,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Start = m.Start
 	r.Guard = m.Guard.CloneVT()
 	r.Committed = m.Committed.CloneVT()
+	r.Joined = m.Joined.CloneVT()
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1789,6 +1790,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		return false
 	}
 	if !this.Committed.EqualVT(that.Committed) {
+		return false
+	}
+	if !this.Joined.EqualVT(that.Joined) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3839,6 +3843,16 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Joined != nil {
+		size, err := m.Joined.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Committed != nil {
 		size, err := m.Committed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5523,6 +5537,10 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.Committed != nil {
 		l = m.Committed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Joined != nil {
+		l = m.Joined.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -9998,6 +10016,42 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Committed = &Guard{}
 			}
 			if err := m.Committed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Joined == nil {
+				m.Joined = &Chunk{}
+			}
+			if err := m.Joined.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16587,6 +16641,42 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Committed = &Guard{}
 			}
 			if err := m.Committed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Joined == nil {
+				m.Joined = &Chunk{}
+			}
+			if err := m.Joined.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

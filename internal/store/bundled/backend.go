@@ -106,7 +106,7 @@ func (b *Backend) createParts() {
 	})
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
-	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas)
+	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.getFilters)
 	b.retention.Duration = config.FeedRetention
 	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas)
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
@@ -127,6 +127,14 @@ func (b *Backend) createParts() {
 		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
 		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate,
 	})
+}
+
+// getFilters returns the write filters for speculative reads, or nil while there are no such reads.
+func (b *Backend) getFilters() *partition.FilterHistory {
+	if data := b.shards.GetStore(); data != nil && b.cluster.GetView().IsSharded {
+		return data.GetFilters()
+	}
+	return nil
 }
 
 // Context ends when the backend closes or fails. After a failure, which is its cause, the process

@@ -24,7 +24,9 @@ const probeTimeout = 40 * time.Millisecond
 type probe struct {
 	// asked starts with the leader.
 	asked []*membership.Peer
-	done  func(result partition.Head, isValid bool)
+	// filters is nil, or gets the filters from the leader's report.
+	filters *partition.FilterHistory
+	done    func(result partition.Head, isValid bool)
 
 	mutex sync.Mutex
 	// reports has nil for each peer that has not answered.
@@ -40,7 +42,11 @@ func (b *Quorum) probeQuorum(done func(result partition.Head, isValid bool)) {
 		done(partition.Head{}, false)
 		return
 	}
-	p := &probe{asked: asked, done: done, reports: make([]*clusterpb.Vote, len(asked))}
+	p := &probe{asked: asked, filters: b.getFilters(), done: done, reports: make([]*clusterpb.Vote, len(asked))}
+	known := &clusterpb.Head{}
+	if p.filters != nil {
+		known.Sequence = p.filters.Published.GetValue()
+	}
 	p.mutex.Lock()
 	p.timer = time.AfterFunc(probeTimeout, p.expire)
 	p.mutex.Unlock()
@@ -50,7 +56,7 @@ func (b *Quorum) probeQuorum(done func(result partition.Head, isValid bool)) {
 			p.addReport(index, nil, membership.ErrNoLeader)
 			return
 		}
-		caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, nil, func(frame wire.Frame, err error) {
+		caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, known, func(frame wire.Frame, err error) {
 			report := &clusterpb.Vote{}
 			if err == nil {
 				err = caller.Parse(frame, report)
@@ -117,6 +123,9 @@ func (p *probe) evaluateReports() (result partition.Head, isValid bool) {
 	if leader.Head == nil {
 		return partition.Head{}, false
 	}
+	if p.filters != nil {
+		p.filters.AddListed(leader.Filters)
+	}
 	count := 0
 	for index, report := range p.reports {
 		if report.Term <= leader.Term && slices.Contains(leader.Voters, p.asked[index].GetName()) {
@@ -130,6 +139,10 @@ func (p *probe) evaluateReports() (result partition.Head, isValid bool) {
 func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
 	local, err := b.replicas.RequireReplica(0)
 	if err != nil {
+		return err
+	}
+	var known clusterpb.Head
+	if err := conn.Parse(frame, &known); err != nil {
 		return err
 	}
 	// In this order, an entry of the leader's term is at or below the commit index.
@@ -147,6 +160,9 @@ func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
 		}
 		local.NotifyHead(status.CommitIndex, func(committed partition.Head, err error) {
 			report.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
+			if known.Sequence > 0 {
+				report.Filters = local.Filters.List(known.Sequence, committed.Sequence)
+			}
 			conn.Reply(frame, report, err)
 		})
 	default:

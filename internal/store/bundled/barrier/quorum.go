@@ -25,6 +25,8 @@ type Quorum struct {
 	ctx      context.Context
 	getView  func() *membership.View
 	replicas partition.Source
+	// getFilters returns the history that gets the filters through the result of each round, or nil.
+	getFilters func() *partition.FilterHistory
 
 	// mutex guards the coalescing of the rounds that are sent to peers.
 	mutex         sync.Mutex
@@ -33,8 +35,11 @@ type Quorum struct {
 }
 
 // NewQuorum returns a Quorum whose requests to peers fail once ctx ends.
-func NewQuorum(ctx context.Context, getView func() *membership.View, replicas partition.Source) *Quorum {
-	return &Quorum{ctx: ctx, getView: getView, replicas: replicas}
+func NewQuorum(
+	ctx context.Context, getView func() *membership.View, replicas partition.Source,
+	getFilters func() *partition.FilterHistory,
+) *Quorum {
+	return &Quorum{ctx: ctx, getView: getView, replicas: replicas, getFilters: getFilters}
 }
 
 // Start implements Barrier.
@@ -47,7 +52,12 @@ func (b *Quorum) Start() (*Round, error) {
 		return b.joinRemoteBarrier(), nil
 	}
 	round := newRound()
-	local.RequestHead(round.finish)
+	local.RequestHead(func(head partition.Head, err error) {
+		if filters := b.getFilters(); filters != nil {
+			filters.AddListed(local.Filters.List(filters.Published.GetValue(), head.Sequence))
+		}
+		round.finish(head, err)
+	})
 	return round, nil
 }
 

@@ -130,7 +130,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type ExportRequest_Kind int32
@@ -184,7 +184,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -2028,8 +2028,10 @@ type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Set by a leader that has committed in its term: its last committed batch and its voters.
-	Head          *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Head   *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The batches after the sequence in the request through head, or none.
+	Filters       []*BatchFilter `protobuf:"bytes,4,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2085,6 +2087,83 @@ func (x *Vote) GetVoters() []string {
 	return nil
 }
 
+func (x *Vote) GetFilters() []*BatchFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+// BatchFilter describes the writes of a committed batch.
+type BatchFilter struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	HasWrites bool                   `protobuf:"varint,3,opt,name=has_writes,json=hasWrites,proto3" json:"has_writes,omitempty"`
+	// Batch.write_filter.
+	Keys          []byte `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchFilter) Reset() {
+	*x = BatchFilter{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchFilter) ProtoMessage() {}
+
+func (x *BatchFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchFilter.ProtoReflect.Descriptor instead.
+func (*BatchFilter) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *BatchFilter) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BatchFilter) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BatchFilter) GetHasWrites() bool {
+	if x != nil {
+		return x.HasWrites
+	}
+	return false
+}
+
+func (x *BatchFilter) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // ShardReads are requests that each lie within one shard. They may have both version and min_sequence.
 type ShardReads struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2098,7 +2177,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2189,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2202,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -2151,7 +2230,7 @@ type SharedRanges struct {
 
 func (x *SharedRanges) Reset() {
 	*x = SharedRanges{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2242,7 @@ func (x *SharedRanges) String() string {
 func (*SharedRanges) ProtoMessage() {}
 
 func (x *SharedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2255,7 @@ func (x *SharedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRanges.ProtoReflect.Descriptor instead.
 func (*SharedRanges) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SharedRanges) GetSequence() uint64 {
@@ -2205,7 +2284,7 @@ type SharedRange struct {
 
 func (x *SharedRange) Reset() {
 	*x = SharedRange{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2296,7 @@ func (x *SharedRange) String() string {
 func (*SharedRange) ProtoMessage() {}
 
 func (x *SharedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2309,7 @@ func (x *SharedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRange.ProtoReflect.Descriptor instead.
 func (*SharedRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SharedRange) GetStart() []byte {
@@ -2266,7 +2345,7 @@ type CachePage struct {
 
 func (x *CachePage) Reset() {
 	*x = CachePage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2357,7 @@ func (x *CachePage) String() string {
 func (*CachePage) ProtoMessage() {}
 
 func (x *CachePage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2370,7 @@ func (x *CachePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachePage.ProtoReflect.Descriptor instead.
 func (*CachePage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CachePage) GetRanges() []byte {
@@ -2317,7 +2396,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2408,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2421,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2360,14 +2439,17 @@ type StreamRequest struct {
 	Start     uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	Extents   []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Least time in microseconds between two chunks that are not full.
-	Interval      int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	Interval int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	// With KIND_BATCHES: chunks may have Chunk.joined, and batches may wait for a tick or a demand. A store may
+	// ignore it.
+	IsJoined      bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2461,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2474,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2430,6 +2512,13 @@ func (x *StreamRequest) GetInterval() int64 {
 	return 0
 }
 
+func (x *StreamRequest) GetIsJoined() bool {
+	if x != nil {
+		return x.IsJoined
+	}
+	return false
+}
+
 // ExportRequest turns a connection into a stream of dumps.
 type ExportRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2455,7 +2544,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2556,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2569,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -2556,7 +2645,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2657,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2670,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -2606,7 +2695,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2707,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2720,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -2686,7 +2775,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2787,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2800,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -2741,7 +2830,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2842,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2855,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -2838,7 +2927,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2939,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2952,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3052,11 +3141,18 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\"<\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"^\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x01\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
 	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"h\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x127\n" +
+	"\afilters\x18\x04 \x03(\v2\x1d.seqkv.cluster.v1.BatchFilterR\afilters\"v\n" +
+	"\vBatchFilter\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"has_writes\x18\x03 \x01(\bR\thasWrites\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\fR\x04keys\"h\n" +
 	"\n" +
 	"ShardReads\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\x12\"\n" +
@@ -3073,13 +3169,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\"C\n" +
 	"\fShardResults\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xa3\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xc0\x02\n" +
 	"\rStreamRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.StreamRequest.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x1a\n" +
-	"\binterval\x18\x05 \x01(\x03R\binterval\"T\n" +
+	"\binterval\x18\x05 \x01(\x03R\binterval\x12\x1b\n" +
+	"\tis_joined\x18\x06 \x01(\bR\bisJoined\"T\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
@@ -3149,7 +3246,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3177,23 +3274,24 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ProposeResult)(nil),   // 23: seqkv.cluster.v1.ProposeResult
 	(*Head)(nil),            // 24: seqkv.cluster.v1.Head
 	(*Vote)(nil),            // 25: seqkv.cluster.v1.Vote
-	(*ShardReads)(nil),      // 26: seqkv.cluster.v1.ShardReads
-	(*SharedRanges)(nil),    // 27: seqkv.cluster.v1.SharedRanges
-	(*SharedRange)(nil),     // 28: seqkv.cluster.v1.SharedRange
-	(*CachePage)(nil),       // 29: seqkv.cluster.v1.CachePage
-	(*ShardResults)(nil),    // 30: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 31: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 32: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 33: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 34: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 35: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 36: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 37: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 38: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 39: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 40: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 41: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 42: seqkv.wire.v1.ReadResult
+	(*BatchFilter)(nil),     // 26: seqkv.cluster.v1.BatchFilter
+	(*ShardReads)(nil),      // 27: seqkv.cluster.v1.ShardReads
+	(*SharedRanges)(nil),    // 28: seqkv.cluster.v1.SharedRanges
+	(*SharedRange)(nil),     // 29: seqkv.cluster.v1.SharedRange
+	(*CachePage)(nil),       // 30: seqkv.cluster.v1.CachePage
+	(*ShardResults)(nil),    // 31: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 32: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 33: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 34: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 35: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 36: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 37: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 38: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 39: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 40: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 41: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 42: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 43: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3203,7 +3301,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	38, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	39, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3216,7 +3314,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
 	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	8,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	38, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	39, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
@@ -3226,26 +3324,27 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 27: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
 	13, // 28: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	20, // 29: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	39, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	38, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	40, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	39, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
 	24, // 32: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	40, // 33: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	28, // 34: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	41, // 35: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	42, // 36: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 37: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 38: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 39: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 40: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 41: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 42: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 43: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	17, // 44: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 33: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
+	41, // 34: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	29, // 35: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	42, // 36: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	43, // 37: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 38: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 39: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 40: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 41: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 42: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 43: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 44: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	17, // 45: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -3257,15 +3356,15 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

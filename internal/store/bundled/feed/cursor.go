@@ -86,16 +86,19 @@ func (c *entryCursor) readChunks(results chan<- chunkResult) {
 // hasBacklog reports whether chunk, the last one read, is large and the local replica has the next entry. A peer
 // would be blamed for the wait for an entry that does not exist yet.
 func (c *entryCursor) hasBacklog(chunk *pb.Chunk) bool {
-	byteCount := 0
-	for _, entry := range chunk.Entries {
-		byteCount += len(entry)
-	}
-	if len(chunk.Entries) < store.MaxChunkEntries/2 && byteCount < store.MaxChunkBytes/2 {
+	if len(chunk.Entries) < store.MaxChunkEntries/2 && countBytes(chunk) < store.MaxChunkBytes/2 {
 		return false
 	}
 	request := c.reader.request
 	local := c.reader.feed.replicas.GetReplica(request.Partition)
 	return c.reader.stream == nil && local != nil && local.GetEnd(request.Kind) > request.Start
+}
+
+func countBytes(chunk *pb.Chunk) (byteCount int) {
+	for _, entry := range chunk.Entries {
+		byteCount += len(entry)
+	}
+	return byteCount
 }
 
 func (c *entryCursor) close() {

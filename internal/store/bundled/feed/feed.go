@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -25,13 +26,14 @@ type Feed struct {
 	cluster  Cluster
 	replicas partition.Source
 
+	startTime     time.Time
 	getSplitCache func() *splitCache
 }
 
 // New returns a Feed whose readers and streams fail once ctx ends.
 func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source) *Feed {
 	return &Feed{
-		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas,
+		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas, startTime: time.Now(),
 		getSplitCache: sync.OnceValue(func() *splitCache { return new(splitCache) }),
 	}
 }

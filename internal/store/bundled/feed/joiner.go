@@ -44,6 +44,8 @@ type Joiner struct {
 	cursors       map[uint32]*entryCursor
 	extents       topology.ExtentSet
 	hasAllExtents bool
+	// delivery is the last argument of AddDelivery.
+	delivery Delivery
 
 	// group is never empty. changes points into it.
 	group   []*joinedBatch
@@ -59,6 +61,9 @@ func (f *Feed) NewJoiner() *Joiner {
 		unexpandedEntries: make(map[uint64][]txn.Entry),
 	}
 }
+
+// AddDelivery lets the following calls of JoinBatches use the entries that came with the batches of delivery.
+func (j *Joiner) AddDelivery(delivery Delivery) { j.delivery = delivery }
 
 // JoinBatches returns the changes within extents of a group of one or more leading elements of batches. They are
 // valid until the next call, whose first batch must follow them and whose ctx must be the same. It returns
@@ -121,6 +126,9 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 			joined.entries = append(joined.entries, make([]txn.Entry, span.Count)...)
 			continue
 		}
+		if j.takeDeliveredEntries(span, joined) {
+			continue
+		}
 		cursor := j.seekCursor(ctx, span.Partition, span.Start)
 		for range span.Count {
 			entry, err := cursor.readEntry()
@@ -132,6 +140,26 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 	}
 	entryWaitDuration.Observe(time.Since(start).Seconds())
 	return nil
+}
+
+// takeDeliveredEntries appends the entries of span to those of joined, if j.delivery has them for j.extents.
+func (j *Joiner) takeDeliveredEntries(span *pb.Span, joined *joinedBatch) bool {
+	delivered := j.delivery.entries
+	if delivered == nil || span.Partition != 0 || !slices.Equal(j.delivery.extents, j.extents) ||
+		span.Start < delivered.Start || span.Start-delivered.Start+uint64(span.Count) > uint64(len(delivered.Entries)) {
+		return false
+	}
+	if cursor := j.cursors[0]; cursor != nil {
+		cursor.close()
+		delete(j.cursors, 0)
+	}
+	for _, entry := range delivered.Entries[span.Start-delivered.Start:][:span.Count] {
+		if len(entry) == 0 {
+			entry = nil
+		}
+		joined.entries = append(joined.entries, entry)
+	}
+	return true
 }
 
 // expandGroup sets the changes of the group, which has entryCount entries and starts at the first of batches. It ends

@@ -41,6 +41,8 @@ type Reader struct {
 	transform transformFunc
 	// early is nil unless the reader may return entries before they are durable.
 	early *partition.EarlyDrain
+	// demand is nil unless this is a StorageReader.
+	demand *Demand
 
 	// stream is nil unless it is open to source.
 	stream *transport.Stream
@@ -54,12 +56,8 @@ type Reader struct {
 }
 
 func (f *Feed) newReader(request *clusterpb.StreamRequest) *Reader {
-	reader := &Reader{feed: f, request: request}
-	// Filtering only saves network bytes, so local entries are passed whole.
-	if request.Kind != clusterpb.StreamRequest_KIND_ENTRIES {
-		reader.transform = newTransform(request)
-	}
-	return reader
+	// Routing only saves network bytes, so local entries are passed whole.
+	return &Reader{feed: f, request: request, transform: newTransform(request)}
 }
 
 // readChunk returns at least one element. It retries until ctx ends, and returns txn.ErrTruncated
@@ -75,9 +73,12 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		switch local := r.selectSource(); {
 		case local != nil:
 			r.Close()
-			if r.early != nil {
+			switch {
+			case r.early != nil:
 				chunk, err = r.early.AwaitChunk(ctx, local, r.request.Start)
-			} else {
+			case r.demand != nil:
+				chunk, err = r.demand.pacer.awaitChunk(ctx, local, r.request.Start)
+			default:
 				chunk, err = local.AwaitChunk(ctx, r.request.Kind, r.request.Start)
 			}
 			if err == nil {
@@ -213,6 +214,10 @@ func (r *Reader) openStream(ctx context.Context) (err error) {
 	}
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
+	// A source of protocol version 4 sends each batch at once, and reads no demands.
+	if err == nil && r.demand != nil && r.stream.GetVersion() >= wire.ClusterVersion5 {
+		r.demand.setStream(r.stream)
+	}
 	return err
 }
 
@@ -245,6 +250,9 @@ func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) 
 func (r *Reader) Close() {
 	if r.stream != nil {
 		r.stream.Close()
+		if r.demand != nil {
+			r.demand.setStream(nil)
+		}
 	}
 	r.stream, r.source = nil, nil
 }
@@ -256,6 +264,10 @@ func (r *Reader) ReadBatches(ctx context.Context) ([]pb.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseBatches(chunk)
+}
+
+func parseBatches(chunk *pb.Chunk) ([]pb.Batch, error) {
 	batches := make([]pb.Batch, len(chunk.Entries))
 	for index, element := range chunk.Entries {
 		if err := batches[index].UnmarshalVTUnsafe(element); err != nil {

@@ -2,12 +2,14 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -67,14 +69,31 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
+	if request.IsJoined {
+		f.serveJoinedStream(conn, frame, &request, local)
+		return nil
+	}
 	transform, router := newTransform(&request), entryRouter{feed: f, extents: request.Extents}
-	for position := request.Start; ; {
-		chunk, err := local.AwaitChunk(conn.Context(), request.Kind, position)
-		if chunk != nil && request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
-			err = router.routeChunk(chunk)
-		} else if err == nil {
-			err = transformChunk(chunk, transform)
+	return f.sendChunks(conn, &request, local, func(ctx context.Context, position uint64) (*pb.Chunk, error) {
+		chunk, err := local.AwaitChunk(ctx, request.Kind, position)
+		switch {
+		case chunk == nil:
+			return nil, err
+		case request.Kind == clusterpb.StreamRequest_KIND_ENTRIES:
+			return chunk, router.routeChunk(chunk)
+		default:
+			return chunk, transformChunk(chunk, transform)
 		}
+	})
+}
+
+// sendChunks sends the results of awaitChunk, or a heartbeat for nil, and returns the error that ends the stream.
+func (f *Feed) sendChunks(
+	conn *wire.Conn, request *clusterpb.StreamRequest, local *partition.Replica,
+	awaitChunk func(ctx context.Context, position uint64) (*pb.Chunk, error),
+) error {
+	for position := request.Start; ; {
+		chunk, err := awaitChunk(conn.Context(), position)
 		switch {
 		case err != nil:
 			return err
@@ -88,7 +107,7 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 		default:
 			return waitlist.ErrTimeout
 		}
-		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES || chunk.Joined != nil {
 			conn.SendCompressed(wire.Frame{Type: wire.TypeReply}, chunk)
 		} else {
 			conn.Send(wire.Frame{Type: wire.TypeReply}, chunk)

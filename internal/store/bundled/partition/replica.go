@@ -63,6 +63,9 @@ type Replica struct {
 	// releasedCount is the number of entries, if the last truncation found that nothing needs any of them.
 	releasedCount atomic.Pointer[uint64]
 
+	// Filters has the latest applied batches.
+	Filters FilterHistory
+
 	expansions expansionCache
 	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
 	window     lane.Window
@@ -203,6 +206,7 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 		isApplied, err := store.ApplyBatch(r.state, message)
 		if isApplied {
 			r.batches.add(logIndex, data, r.time, r.state.Version)
+			r.Filters.Add(message)
 		}
 		return nil, err
 	case *pb.Update:

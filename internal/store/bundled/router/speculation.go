@@ -7,8 +7,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // A fresh read of remote shards needs two round trips: the barrier names the snapshot, and the
@@ -29,7 +30,8 @@ const (
 
 // Speculation is the results of some fresh requests, whose parts are of different snapshots.
 type Speculation struct {
-	history *feed.FilterHistory
+	data    *shard.Store
+	history *partition.FilterHistory
 	// snapshot is the batch at which the values of all parts are current.
 	snapshot partition.Head
 	// indexes has the position of each of reads in the call of Read.
@@ -48,7 +50,7 @@ func (r *Router) ReadSpeculatively(ctx context.Context, requests []*pb.ReadReque
 	if !isUsable || latest.Sequence+maxFilterLag <= r.config.Cluster.GetState().GetSequence() {
 		return nil
 	}
-	s := &Speculation{history: data.GetFilters(), snapshot: latest}
+	s := &Speculation{data: data, history: data.GetFilters(), snapshot: latest}
 	var parts []*readPart
 	for index, request := range requests {
 		if store.IsFresh(request) && len(request.Keys) > 0 && request.Scan == nil && len(request.OutcomeIds) == 0 {
@@ -68,6 +70,18 @@ func (r *Router) ReadSpeculatively(ctx context.Context, requests []*pb.ReadReque
 	return s
 }
 
+// predates reports whether each key of part has a value that was written at or before head. A result of a later batch
+// then has the values of head too.
+func (part *readPart) predates(head partition.Head) bool {
+	values := txn.NewReader(part.result.Values)
+	for range part.request.Keys {
+		if version, _ := store.ReadValue(&values); version == 0 || version > head.Version {
+			return false
+		}
+	}
+	return true
+}
+
 // Confirm sets the elements of results whose speculative values are those of fresh, which is the
 // result of the barrier, or of a later batch that a copy has applied.
 func (s *Speculation) Confirm(ctx context.Context, fresh partition.Head, results []*pb.ReadResult) {
@@ -76,13 +90,13 @@ func (s *Speculation) Confirm(ctx context.Context, fresh partition.Head, results
 	}
 	for _, read := range s.reads {
 		for _, part := range read.parts {
-			if part.result.Error == nil && part.result.Sequence > fresh.Sequence {
+			if part.result.Error == nil && part.result.Sequence > fresh.Sequence && !part.predates(fresh) {
 				fresh = partition.Head{Sequence: part.result.Sequence, Version: part.result.Version}
 			}
 		}
 	}
 	// After a timeout, FindLastWrite finds a filter missing.
-	_ = s.history.Published.WaitFor(ctx, fresh.Sequence, filterTimeout)
+	_ = s.data.AwaitFilters(ctx, fresh.Sequence, filterTimeout)
 	isStale := func(part *readPart) bool {
 		current := max(part.result.Sequence, s.snapshot.Sequence)
 		return s.history.FindLastWrite(part.request.Keys, current, fresh.Sequence) != current

@@ -19,20 +19,23 @@ func (d *Store) consumeBatches() error {
 	for !d.config.Cluster.GetView().IsSharded {
 		batches, err := reader.ReadBatches(d.ctx)
 		if err == nil {
-			err = d.applyBatches(batches)
+			err = d.applyBatches(feed.Delivery{Batches: batches}, len(batches) == 1)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return d.consumeWithFilters(reader)
+	reader.Close()
+	return d.consumeWithFilters()
 }
 
 // consumeWithFilters reads batches on a second goroutine, so that speculative reads get their
 // filters without waiting for storage.
-func (d *Store) consumeWithFilters(reader *feed.Reader) error {
+func (d *Store) consumeWithFilters() error {
+	reader := d.config.Feed.NewStorageReader(d.applied.GetValue(), d.demand)
+	defer reader.Close()
 	ctx, cancel := context.WithCancel(d.ctx)
-	chunks := make(chan []pb.Batch, maxReadAheadChunks)
+	chunks := make(chan feed.Delivery, maxReadAheadChunks)
 	var readErr error
 	var task sync.WaitGroup
 	defer task.Wait()
@@ -40,32 +43,35 @@ func (d *Store) consumeWithFilters(reader *feed.Reader) error {
 	task.Go(func() {
 		defer close(chunks)
 		for {
-			var batches []pb.Batch
-			if batches, readErr = reader.ReadBatches(ctx); readErr != nil {
+			var delivery feed.Delivery
+			if delivery, readErr = reader.ReadDelivery(ctx, d.copies.Load().applied); readErr != nil {
 				return
 			}
-			for index := range batches {
-				d.filters.Add(&batches[index])
+			for index := range delivery.Batches {
+				d.filters.Add(&delivery.Batches[index])
 			}
 			select {
-			case chunks <- batches:
+			case chunks <- delivery:
 			case <-ctx.Done():
 				readErr = context.Cause(ctx)
 				return
 			}
 		}
 	})
-	for batches := range chunks {
-		if err := d.applyBatches(batches); err != nil {
+	for delivery := range chunks {
+		if err := d.applyBatches(delivery, len(chunks) == 0); err != nil {
 			return err
 		}
 	}
 	return readErr
 }
 
-func (d *Store) applyBatches(batches []pb.Batch) error {
-	d.engine.SetCaughtUp(len(batches) == 1)
-	for len(batches) > 0 {
+func (d *Store) applyBatches(delivery feed.Delivery, isCaughtUp bool) error {
+	d.engine.SetCaughtUp(isCaughtUp)
+	d.applyMutex.Lock()
+	d.joiner.AddDelivery(delivery)
+	d.applyMutex.Unlock()
+	for batches := delivery.Batches; len(batches) > 0; {
 		count, err := d.applyGroup(batches)
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
 	if data == nil || request.Extent == nil {
 		return errNotHeld
 	}
-	if err := data.applied.WaitFor(data.ctx, request.Sequence, timing.AttemptTimeout); err != nil {
+	if err := data.awaitApplied(data.ctx, request.Sequence, timing.AttemptTimeout); err != nil {
 		return err
 	}
 	send := func(dump *pb.Dump) error {

@@ -141,7 +141,7 @@ func (m *Manager) getEngineOptions() engine.Options {
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and
 // starts at the head of the log.
 func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
-	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner()}
+	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner(), demand: m.config.Feed.NewDemand()}
 	defer d.joiner.Close()
 	d.receivedRanges = make(chan *clusterpb.SharedRanges, maxReceivedFrames)
 	d.ctx, d.cancel = context.WithCancelCause(ctx)

@@ -48,7 +48,7 @@ func (d *Store) Read(
 	}
 	if d.applied.GetValue() < sequence && (request.Version == nil || !d.hasPassedVersion(*request.Version)) {
 		start := time.Now()
-		if err := d.applied.WaitFor(ctx, sequence, timeout); err != nil {
+		if err := d.awaitApplied(ctx, sequence, timeout); err != nil {
 			return store.NewFailedResult(err)
 		}
 		batchWaitDuration.Observe(time.Since(start).Seconds())

@@ -131,7 +131,7 @@ func (d *Store) runPinExpiry() {
 
 // createPin pins the state after the batch with sequence, and returns the extents that it has.
 func (d *Store) createPin(id, sequence uint64) (topology.ExtentSet, error) {
-	if err := d.applied.WaitFor(d.ctx, sequence, timing.AttemptTimeout); err != nil {
+	if err := d.awaitApplied(d.ctx, sequence, timing.AttemptTimeout); err != nil {
 		return nil, err
 	}
 	d.pins.mutex.Lock()

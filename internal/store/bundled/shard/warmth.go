@@ -113,7 +113,7 @@ func (d *Store) runSharedRangeCaching() {
 		select {
 		case shared := <-d.receivedRanges:
 			// After a timeout the engine ignores the ranges.
-			_ = d.applied.WaitFor(d.ctx, shared.Sequence, timing.AttemptTimeout)
+			_ = d.awaitApplied(d.ctx, shared.Sequence, timing.AttemptTimeout)
 			isExact := func(keyRange txn.Range) bool { return d.isExact(keyRange, shared.Sequence) }
 			if err := d.engine.CacheSharedRanges(shared, isExact); err != nil && d.ctx.Err() == nil {
 				slog.Warn("cannot cache the rows that a peer has loaded", "error", err)
