@@ -1302,7 +1302,12 @@ type Report struct {
 	MissDelay int64 `protobuf:"varint,71,opt,name=miss_delay,json=missDelay,proto3" json:"miss_delay,omitempty"`
 	// The sender's replays of the shards that no process serves. The other members use them only as evidence, so a
 	// release that ignores the field merely takes no part in the recovery.
-	Replays       []*ReplayReport `protobuf:"bytes,45,rep,name=replays,proto3" json:"replays,omitempty"`
+	Replays []*ReplayReport `protobuf:"bytes,45,rep,name=replays,proto3" json:"replays,omitempty"`
+	// The time of sending in nanoseconds, on a monotonic clock of the sender.
+	SendTime int64 `protobuf:"varint,100,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The send_time of the receiver's last report, plus the time since its arrival, or zero. It is one round trip behind
+	// the receiver's clock.
+	EchoTime      int64 `protobuf:"varint,101,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,6 +1592,20 @@ func (x *Report) GetReplays() []*ReplayReport {
 		return x.Replays
 	}
 	return nil
+}
+
+func (x *Report) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *Report) GetEchoTime() int64 {
+	if x != nil {
+		return x.EchoTime
+	}
+	return 0
 }
 
 // ReplayReport describes the rows that a process has in an extent after it has applied the retained log to them.
@@ -3066,7 +3085,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0f_released_count\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb7\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xf1\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3109,7 +3128,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tcpu_delay\x18F \x01(\x03R\bcpuDelay\x12\x1d\n" +
 	"\n" +
 	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
-	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplaysJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
+	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\x12\x1b\n" +
+	"\tsend_time\x18d \x01(\x03R\bsendTime\x12\x1b\n" +
+	"\techo_time\x18e \x01(\x03R\bechoTimeJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +

@@ -431,6 +431,8 @@ func (m *Report) CloneVT() *Report {
 	r.ReadLatency = m.ReadLatency
 	r.CpuDelay = m.CpuDelay
 	r.MissDelay = m.MissDelay
+	r.SendTime = m.SendTime
+	r.EchoTime = m.EchoTime
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -1734,6 +1736,12 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Readiness != that.Readiness {
+		return false
+	}
+	if this.SendTime != that.SendTime {
+		return false
+	}
+	if this.EchoTime != that.EchoTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3516,6 +3524,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTime))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.SendTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Readiness != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readiness))
@@ -5682,6 +5704,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Readiness != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Readiness))
+	}
+	if m.SendTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.EchoTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9529,6 +9557,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Readiness |= Readiness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTime", wireType)
+			}
+			m.EchoTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15901,6 +15967,44 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Readiness |= Readiness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTime", wireType)
+			}
+			m.EchoTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,23 +1,28 @@
 package membership
 
 import (
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Each process pings its peers. A slow machine has a long delay to most of them, and a healthy one only to the slow
-// ones, so the delay of a process is the median of its links'. Package health draws the conclusions.
+// Each report echoes the time of the receiver's last one, which gives the round trip without further messages. A peer
+// that sends no echo is pinged. A slow machine has a long delay to most of its peers, and a healthy one only to the
+// slow ones, so the delay of a process is the median of its links'. Package health draws the conclusions.
 
 const (
 	// Messages between processes are collected for one and a half idle round trips, up to the maximum.
 	// With a round trip below the minimum, a timer would cost more than the packets that it saves.
 	minCoalescingInterval = 500 * time.Microsecond
 	MaxCoalescingInterval = 4 * time.Millisecond
+	// maxEchoAge is the age up to which a report is echoed, and an echo replaces a ping.
+	maxEchoAge = 2 * timing.HeartbeatInterval
 )
 
 var (
@@ -49,18 +54,67 @@ func (p *Peer) GetCoalescingInterval() time.Duration {
 	return 0
 }
 
-// sendPing adds one round trip on link to meter, which only the goroutine that receives from link may use. A leader
-// whose own traffic fills its link has a standing queue there, which no ping passes, so that is subtracted.
-func (p *Peer) sendPing(link *wire.Caller, meter *health.Meter, stats wire.LinkStats) {
+// roundTripMeter measures the delay to one peer, for the lifetime of its links.
+type roundTripMeter struct {
+	peer *Peer
+
+	mutex sync.Mutex
+	meter health.Meter
+	stats wire.LinkStats
+	// lastEchoTime is when a report last had an echo.
+	lastEchoTime time.Time
+}
+
+// addRoundTrip subtracts the wait at this machine's network interface. A leader whose own traffic fills its link has a
+// standing queue there, which no message passes. It requires m.mutex.
+func (m *roundTripMeter) addRoundTrip(now time.Time, roundTrip time.Duration) {
+	m.meter.AddSample(now, roundTrip-m.stats.SendQueueDelay, m.stats.LossRate)
+	m.peer.delay.Store(int64(m.meter.GetDelay()))
+	m.peer.medianDelay.Store(int64(m.meter.GetMedianDelay()))
+}
+
+// addEcho records the round trip of a report that has just arrived.
+func (m *roundTripMeter) addEcho(roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastEchoTime = time.Now()
+	m.addRoundTrip(m.lastEchoTime, roundTrip)
+}
+
+// tick sets the statistics for further round trips, and sends a ping on link unless there are echoes.
+func (m *roundTripMeter) tick(link *wire.Caller, stats wire.LinkStats) {
+	m.mutex.Lock()
+	m.stats = stats
+	hasEchoes := time.Since(m.lastEchoTime) < maxEchoAge
+	m.mutex.Unlock()
+	if hasEchoes {
+		return
+	}
 	start := time.Now()
 	link.Start(wire.Frame{Type: wire.TypePing}, nil, func(_ wire.Frame, err error) {
 		if now := time.Now(); err == nil {
-			meter.AddSample(now, now.Sub(start)-stats.SendQueueDelay, stats.LossRate)
-			p.delay.Store(int64(meter.GetDelay()))
-			p.medianDelay.Store(int64(meter.GetMedianDelay()))
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.addRoundTrip(now, now.Sub(start))
 		}
 	})
 	link.Flush()
+}
+
+// getEchoTime returns Report.EchoTime for p, which may be nil.
+func (p *Peer) getEchoTime() int64 {
+	if p == nil {
+		return 0
+	}
+	if last := p.report.Load(); last != nil && last.SendTime != 0 && time.Since(last.time) < maxEchoAge {
+		return last.SendTime + time.Since(last.time).Nanoseconds()
+	}
+	return 0
+}
+
+// readSendTime returns Report.SendTime. It starts at the wall clock, so that it fits an echo from before a restart.
+func (t *Tracker) readSendTime() int64 {
+	return t.startTime.UnixNano() + time.Since(t.startTime).Nanoseconds()
 }
 
 // AddLatencyToReport sets the delay and the penalty of report, which has its lag and its read latency. The

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -64,7 +63,7 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var links [linkCount]*wire.Caller
-	dialDuration := timing.AttemptTimeout
+	dialDuration, meter := timing.AttemptTimeout, &roundTripMeter{peer: p}
 	for kind := range links {
 		start := time.Now()
 		conn, err := transport.Dial(ctx, t.config.Endpoint, p.Address, timing.AttemptTimeout)
@@ -74,18 +73,18 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 		dialDuration = min(dialDuration, time.Since(start))
 		defer conn.Close()
 		context.AfterFunc(conn.Context(), cancel)
-		links[kind] = wire.NewCaller(conn, func(frame wire.Frame) { t.receiveReport(p, conn, frame) })
+		links[kind] = wire.NewCaller(conn, func(frame wire.Frame) { t.receiveReport(p, meter, conn, frame) })
 	}
 	p.SetRoundTrip(dialDuration / 2)
 	p.links.Store(&links)
 	defer t.config.OnChange()
 	defer p.links.Store(nil)
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
-	delayMeter, linkMeter := &health.Meter{}, t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
+	linkMeter := t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
 	var silentTime time.Duration
 	for silentTime <= timing.LinkTimeout/4 && wakeup.Sleep(ctx, timing.HeartbeatInterval) {
-		p.sendPing(links[LinkControl], delayMeter, linkMeter.MeasureStats(time.Now()))
+		meter.tick(links[LinkControl], linkMeter.MeasureStats(time.Now()))
 		silentTime += timing.HeartbeatInterval
 		if links[LinkControl].GetIdleTime() < timing.LinkTimeout*3/4 {
 			silentTime = 0
@@ -94,7 +93,7 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	return nil
 }
 
-func (t *Tracker) receiveReport(p *Peer, conn *wire.Conn, frame wire.Frame) {
+func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn, frame wire.Frame) {
 	report := &clusterpb.Report{}
 	if frame.Type != transport.TypeReport || conn.Parse(frame, report) != nil {
 		conn.Close()
@@ -104,6 +103,9 @@ func (t *Tracker) receiveReport(p *Peer, conn *wire.Conn, frame wire.Frame) {
 	if report.Topology != nil && !t.OfferTopology(report.Topology) {
 		conn.Close()
 		return
+	}
+	if roundTrip := time.Duration(t.readSendTime() - report.EchoTime); report.EchoTime != 0 && roundTrip >= 0 {
+		meter.addEcho(roundTrip)
 	}
 	t.config.Clock.Observe(report.Time)
 	t.OfferState(report.State)

@@ -36,7 +36,7 @@ type Peer struct {
 	report atomic.Pointer[receivedReport]
 	// roundTrip is the round-trip time, in nanoseconds, as measured by the last handshakes.
 	roundTrip atomic.Int64
-	// delay and medianDelay are the last results of the health.Meter of the pings, in nanoseconds.
+	// delay and medianDelay are the last results of the roundTripMeter, in nanoseconds.
 	delay, medianDelay atomic.Int64
 	// suspectUntil is the end of the time in which requests avoid the peer because it left one unanswered.
 	suspectUntil atomic.Pointer[time.Time]

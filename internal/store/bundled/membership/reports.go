@@ -28,7 +28,7 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 	if isChanged || now.Sub(t.lastReportTime) >= timing.HeartbeatInterval-timing.TickInterval {
 		report := report.CloneVT()
 		report.Time = t.config.Clock.Now()
-		t.subscribers.broadcast(report, layout)
+		t.broadcastReport(report, layout)
 		t.lastReport, t.lastReportTime = report, now
 	}
 }
@@ -75,19 +75,20 @@ func (s *subscriberSet) remove(conn *wire.Conn) {
 	delete(s.topologyVersions, conn)
 }
 
-func (s *subscriberSet) broadcast(report *clusterpb.Report, layout *clusterpb.Topology) {
+func (t *Tracker) broadcastReport(report *clusterpb.Report, layout *clusterpb.Topology) {
+	s, peers := &t.subscribers, t.GetView().Peers
 	frame := wire.Frame{Type: transport.TypeReport, Body: codec.AppendMessage(nil, report)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for conn, version := range s.topologyVersions {
-		switch {
-		case conn.GetBacklogBytes() > maxReportBacklogBytes:
-		case version == layout.GetVersion():
-			conn.Send(frame, nil)
-		default:
-			// Concatenated protobuf messages are merged.
-			conn.Send(frame, &clusterpb.Report{Topology: layout})
-			s.topologyVersions[conn] = layout.GetVersion()
+		if conn.GetBacklogBytes() > maxReportBacklogBytes {
+			continue
 		}
+		// Concatenated protobuf messages are merged.
+		addition := &clusterpb.Report{SendTime: t.readSendTime(), EchoTime: peers[conn.Peer.Name].getEchoTime()}
+		if version != layout.GetVersion() {
+			addition.Topology, s.topologyVersions[conn] = layout, layout.GetVersion()
+		}
+		conn.Send(frame, addition)
 	}
 }

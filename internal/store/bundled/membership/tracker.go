@@ -37,6 +37,8 @@ type Tracker struct {
 	config Config
 	name   string
 	tasks  sync.WaitGroup
+	// startTime is the origin of readSendTime.
+	startTime time.Time
 
 	// offeredTopology is the newest known. It becomes topology once it is in the identity file.
 	offeredTopology, topology atomic.Pointer[clusterpb.Topology]
@@ -58,6 +60,7 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	t := &Tracker{
 		config: config, name: config.Endpoint.Name, peers: make(map[string]*Peer), lastReport: &clusterpb.Report{},
+		startTime:   time.Now(),
 		states:      statePublisher{changed: make(chan struct{})},
 		subscribers: subscriberSet{topologyVersions: make(map[*wire.Conn]uint64)},
 	}
