@@ -27,5 +27,11 @@ func Wait(ctx context.Context, channel <-chan struct{}, timeout time.Duration) b
 	return ctx.Err() == nil
 }
 
+// SleepUntilTick waits until the next multiple of interval on the wall clock, and returns false once ctx has ended.
+// Loops that poll with it share one wake-up of their process.
+func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+}
+
 // Sleep waits for duration. It returns false once ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) bool { return Wait(ctx, nil, duration) }

@@ -65,7 +65,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var leader *leaderState
-	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+	for wakeup.SleepUntilTick(ctx, timing.HeartbeatInterval) {
 		view := c.config.Cluster.GetView()
 		if !view.GetLeader(0).IsLocal {
 			leader = nil

@@ -83,7 +83,7 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	linkMeter := t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
 	var silentTime time.Duration
-	for silentTime <= timing.LinkTimeout/4 && wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+	for silentTime <= timing.LinkTimeout/4 && wakeup.SleepUntilTick(ctx, timing.HeartbeatInterval) {
 		meter.tick(links[LinkControl], linkMeter.MeasureStats(time.Now()))
 		silentTime += timing.HeartbeatInterval
 		if links[LinkControl].GetIdleTime() < timing.LinkTimeout*3/4 {

@@ -26,7 +26,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 	})
 	defer stop()
 	policy := newLeaderPolicy(r.partition, time.Now())
-	for wakeup.Sleep(ctx, membership.TickInterval) {
+	for wakeup.SleepUntilTick(ctx, membership.TickInterval) {
 		view := r.config.Cluster.GetView()
 		group := topology.FindPartition(view.Topology, r.partition)
 		if group == nil || topology.IsRemoved(group) || r.config.Cluster.IsStopping() {

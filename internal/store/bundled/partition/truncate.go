@@ -98,7 +98,7 @@ func findMark(marks []mark, sequence uint64, maxTime time.Time) int {
 func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 	var marks []mark
 	feeds.loadMarker(s.config.Directory)
-	for wakeup.Sleep(ctx, timing.MaintenanceInterval) {
+	for wakeup.SleepUntilTick(ctx, timing.MaintenanceInterval) {
 		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
 		if view.Topology == nil || state == nil {
 			continue

@@ -22,7 +22,7 @@ func (m *Manager) setAside(quarantine func() error) error {
 // runQuarantineRelease deletes the storage that was set aside once its replacement is durable. A disk
 // may be too small for both, so on a full disk the copies of the peers count as the replacement.
 func (m *Manager) runQuarantineRelease(ctx context.Context) {
-	for wakeup.Sleep(ctx, timing.MaintenanceInterval) {
+	for wakeup.SleepUntilTick(ctx, timing.MaintenanceInterval) {
 		m.quarantineMutex.Lock()
 		if m.mayHaveQuarantine && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
 			m.mayHaveQuarantine = false

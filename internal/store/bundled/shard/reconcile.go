@@ -31,7 +31,7 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 	if err := d.resumeCopy(); err != nil {
 		return err
 	}
-	for wakeup.Sleep(d.ctx, membership.TickInterval) {
+	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		layout := cluster.GetTopology()
 		if layout.Version != cluster.GetOfferedTopology().Version {
 			// The newer topology may assign what this one does not.

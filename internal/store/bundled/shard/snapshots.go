@@ -115,7 +115,7 @@ func (s *pinSet) expirePins(now time.Time, freeBytes int64) {
 
 // runPinExpiry releases every pin when d closes, because the engine waits for them.
 func (d *Store) runPinExpiry() {
-	for wakeup.Sleep(d.ctx, timing.MaintenanceInterval) {
+	for wakeup.SleepUntilTick(d.ctx, timing.MaintenanceInterval) {
 		freeBytes := d.config.Directory.GetFreeBytes()
 		if d.config.Directory.IsFull() {
 			freeBytes = 0

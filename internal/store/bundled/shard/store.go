@@ -233,7 +233,7 @@ func (d *Store) setCopySet(next *copySet) {
 // to truncate its log, or when peers wait for a copy to become durable.
 func (d *Store) forceCheckpoints() error {
 	var lastTime time.Time
-	for wakeup.Sleep(d.ctx, membership.TickInterval) {
+	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		durableSequence, appliedSequence := d.engine.GetDurable().Sequence, d.applied.GetValue()
 		isAwaited := slices.ContainsFunc(d.copies.Load().served, func(extent *clusterpb.Extent) bool {
 			return durableSequence < extent.FromSequence && extent.FromSequence <= appliedSequence

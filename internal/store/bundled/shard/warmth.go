@@ -46,7 +46,7 @@ func (d *Store) isExact(keyRange txn.Range, sequence uint64) bool {
 
 // runSharing sends the ranges that reads have loaded to their other copies, once per tick.
 func (d *Store) runSharing() {
-	for loaded := d.engine.GetLoadedRanges(); ; wakeup.Sleep(d.ctx, membership.TickInterval) {
+	for loaded := d.engine.GetLoadedRanges(); ; wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		var ranges []txn.Range
 		select {
 		case first := <-loaded:
