@@ -80,6 +80,11 @@ func (f *fanout) publish(verdicts []store.Verdict) {
 	}
 	clear(f.addressed)
 	f.addressed = f.addressed[:0]
+	// A few writes cost less than the start of a goroutine, which wakes another thread.
+	if f.flusherCount == 0 && len(f.unflushed) <= flushesPerFlusher/2 {
+		f.flusherCount++
+		f.flushLocked()
+	}
 	for f.flusherCount < maxFlushers && f.flusherCount*flushesPerFlusher < len(f.unflushed) {
 		f.flusherCount++
 		go f.flushSubscribers()
@@ -89,6 +94,11 @@ func (f *fanout) publish(verdicts []store.Verdict) {
 func (f *fanout) flushSubscribers() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.flushLocked()
+}
+
+// flushLocked is the work of one flusher. It requires f.mutex, which it releases for each write.
+func (f *fanout) flushLocked() {
 	for len(f.unflushed) > 0 {
 		target := f.unflushed[0]
 		f.unflushed, target.isUnflushed = f.unflushed[1:], false
