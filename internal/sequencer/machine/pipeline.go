@@ -112,7 +112,9 @@ func (m *Machine) advancePipeline() {
 }
 
 // shouldCut never waits for a batch to fill. Entries accumulate only while Config.Depth batches are
-// in flight, and then for at most maxCutInterval, so the batch size follows the load.
+// in flight, and then for at most maxCutInterval, so the batch size follows the load. A batch of a sharded layout
+// costs every store some work, so there they accumulate for maxCutInterval after each cut. See
+// journal/message-count.md.
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
@@ -122,7 +124,7 @@ func (m *Machine) shouldCut() bool {
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
 	}
-	if m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth {
+	if !m.isSharded && m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth {
 		return true
 	}
 	return len(m.batches) < maxDepth && m.hasReached(m.lastCut+maxCutInterval)
