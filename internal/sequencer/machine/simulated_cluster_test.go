@@ -232,7 +232,10 @@ func (s *simulation) applyBatch(batch *pb.Batch, sendTime time.Duration, floor u
 }
 
 func (s *simulation) checkHorizon(batch *pb.Batch, previous *pb.State, sendTime time.Duration) {
-	if batch.Horizon > batch.Time-simulatedRetention.Microseconds() || batch.Horizon < previous.Horizon {
+	// After a jump of cluster time, the horizon and the expiry clock both follow monotonic time, which they truncate to
+	// microseconds from different origins.
+	now := min(store.GetClusterTime(batch), batch.Time+1)
+	if batch.Horizon > now-simulatedRetention.Microseconds() || batch.Horizon < previous.Horizon {
 		s.fail(fmt.Errorf("batch %d at time %d moves the horizon from %d to %d", batch.Sequence, batch.Time,
 			previous.Horizon, batch.Horizon))
 	}
