@@ -1,0 +1,84 @@
+# Messages that follow the load
+
+## Problem
+
+With one queue partition, 12 stores on one machine still used 8.5 cores at 2,000 tx/s of `trade`. At that rate nothing
+shares a packet, so a transaction caused about 44 messages and 6 syncs:
+
+| Step | Messages before | After, with 4 transactions per batch |
+|---|---|---|
+| Node and store, with the verdict | 4 | 4 |
+| Barrier | 4 | 4 |
+| Reads from other stores | 2.6 | 2.6 |
+| Entry to the leader, its acknowledgement, and the verdict to the store | 3 | 3 |
+| Replication of the entry | 6, and 3 syncs | 0 |
+| Replication of the batch | 6, and 3 syncs | 1.5, and 0.75 syncs |
+| Entry and batch to 9 stores without the log | 18 | 0.45 |
+
+These counts are from the code. A trace of the system calls, before the last four changes below, agreed with them: per
+transaction, the stores made 4 sends for barriers, 2.6 for shard reads and 0.5 for the streams to storage.
+
+## Method
+
+All figures are from one 32-core VM whose other 12 cores were overloaded by builds and tests, with the stores on 14 cores
+and 200 nodes on 6. There, three stores alone use 3.6 cores at 2,000 tx/s, so the figures are far above those of a quiet
+machine. Single changes were switched every 2 s within a run, as in [poll-loop.md](poll-loop.md#method), with 300,000
+players and no automatic placement. Rows have two or three periods each, which differ by up to 1 core.
+
+## Each change by itself
+
+12 stores at 2,000 tx/s. Each row starts from the code with all changes but the last.
+
+| Change | Cores without, with | p50 ms without, with |
+|---|---|---|
+| Storage gets its batches every 10 ms, or on demand | 6.7, 5.9 | 2.4, 2.2 |
+| Entries are sent and synced with their batch | 5.9, 5.9 | 2.3, 2.2 |
+| Reports replace pings; polling loops share a timer; a few verdicts are written without a goroutine | 5.9, 5.9 | 2.1, 2.2 |
+| At most one batch per 2 ms | 5.9, 4.4 | 2.2, 3.2 |
+| The same with 1 ms, which was not kept | 5.9, 5.2 | 2.2, 2.7 |
+
+The paced stream, its entries, the deferred sync and shard reads without a goroutine together took 8.5 cores to 7.2 in a
+busier minute, and p50 at 20,000 tx/s from 18.6 to 14.7 ms. The split of entries and the barrier without a goroutine had
+no switch, and were not timed. The split matters with more stores: a source decodes an entry once, not once per receiver.
+
+The deferred sync gains almost nothing without the interval between batches, because the saved work becomes more batches.
+The leader's store fell from 1.75 to 1.56 cores. Three stores used 3.8 cores without it and 3.6 with it at 2,000 tx/s,
+and 9.3 and 9.1 at 40,000, with the same p50.
+
+## Why batches may wait
+
+A speculative read needs the batches that write its keys, and the filters through the barrier's batch. So a late stream
+costs nothing if the barrier's answer has the filters, and if a read that does need a batch can demand it.
+
+| Option | Verdict |
+|---|---|
+| Send a batch only to the stores that it writes to | Not built. A trade and its outcome touch 58% of 12 stores, and a batch of four nearly all. |
+| A fixed interval without demands | Not built. Scans and reads at a version would wait for it. |
+| The follower adds its batches to its answer to a barrier | Not built. It may not yet know that the leader's last batch is committed. |
+| **An interval, demands, and filters from the leader** | Chosen. Above 4 KiB of filters the reads wait, so they demand, and the stream is immediate as before. |
+
+A copy can be ahead of the barrier. Waiting for those filters would demand, which would put more copies ahead. So such a
+part is accepted if all its keys have values that are older than the barrier.
+
+## What failed
+
+At 20,000 tx/s the stores use the cores that they get, because fewer messages only make rounds and batches more frequent.
+
+| Option, with 2 ms between batches | Cores | p50 ms |
+|---|---|---|
+| None | 11.2 | 9.1 |
+| Receive rounds of 1 ms instead of 250 µs | 10.8 | 9.5 |
+| Rounds of 2 ms | 10.4 | 8.9 |
+| Also 2 blocks and 1 barrier in flight instead of 3 and 2 | 10.3 | 9.1 |
+| Reads for a peer share a frame for 1.5 ms | 11.4 | 8.8 |
+
+Rounds of 2 ms save 7%, but on an idle machine they would add that time to every transaction, so they were not kept.
+GOMAXPROCS 1 saved 28% at 2,000 tx/s, and raised p50 from 8 to 28 ms. `runMonitor` is 1.4% of the profile, not 5%.
+
+## The floor
+
+A third of the profile is the kernel waking threads and switching to them. The stores made 31,000 sends, 55,000 `epoll`
+calls and 39,000 `futex` calls per second, and used about 200 µs per send. The 15 messages that remain belong to one
+transaction each, except 2, and heartbeats add 2 more at 2,000 tx/s. A quarter of `b5e2587` would be less than three
+stores use for the same load, without any shard read. What is left is the cost per message: a read still passes from the
+receive loop to a worker, which each reply wakes again.
