@@ -276,7 +276,7 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts bool) (map[string]int, e
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
 	steps := []func() error{r.prepare, r.prefetch, r.prefetch, r.prefetch, r.resolve, r.commit, r.acknowledge}
-	r.generator.HasDeadlines, r.generator.HasExpiringAdds = hasDeadlines, hasDeadlines
+	r.generator.HasDeadlines = hasDeadlines
 	if hasDeadlines {
 		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
 	}

@@ -133,7 +133,7 @@ func (g *Generator) drawTTL() time.Duration {
 func (g *Generator) addDeadlines(t *txn.Transaction, now int64) {
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
-		if g.HasExpiringAdds && mutation.Kind == txn.MutationAdd && g.isChosen(30) {
+		if mutation.Kind == txn.MutationAdd && g.isChosen(30) {
 			if ttl := g.drawTTL(); ttl != 0 {
 				*mutation = txn.NewExpiringAdd(mutation.Key, mutation.Delta, ttl)
 			}

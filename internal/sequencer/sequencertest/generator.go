@@ -45,8 +45,6 @@ func DrawLimits(random *rand.Rand, isWindowSmall bool) resolver.Limits {
 type Generator struct {
 	// HasDeadlines gives deadlines to some keys.
 	HasDeadlines bool
-	// HasExpiringAdds lets adds set deadlines too, which requires cluster version 5.
-	HasExpiringAdds bool
 
 	random   *rand.Rand
 	store    *Store
