@@ -127,13 +127,17 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 		}
 		fmt.Fprintln(table, strings.Join(formatted, "\t"))
 	}
+	var clusterVersion, version any = status.ClusterVersion, status.Version
+	if status.ClusterVersion == 0 && status.Version == 0 {
+		clusterVersion, version = "unknown", "unknown"
+	}
 	printRow("Health", getHealth(status))
-	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %d)", cmp.Or(status.ClusterId, "none"),
-		status.Backend, status.ClusterVersion))
+	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %v)", cmp.Or(status.ClusterId, "none"),
+		status.Backend, clusterVersion))
 	printRow("Sequencer", fmt.Sprintf("%s (epoch %d, standby %s)", cmp.Or(status.Sequencer, "none"), status.Epoch,
 		cmp.Or(status.Standby, "none")))
 	printRow("Store leader", cmp.Or(status.StoreLeader, "none"))
-	printRow("Version", status.Version)
+	printRow("Version", version)
 	printRow("Queue depth", status.QueueDepth)
 	for _, warning := range status.Warnings {
 		printRow("Warning", warning)

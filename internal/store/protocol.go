@@ -84,7 +84,8 @@ const (
 
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.
 func NewNotJoinedError(name string) error {
-	return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet", name)
+	return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet; 'seqkv status' says what it waits for",
+		name)
 }
 
 // The defaults of the settings that each view passes on.
