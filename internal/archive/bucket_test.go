@@ -90,6 +90,18 @@ func TestBucketRestoresByTimeAndRefusesDamage(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "third", string(content))
 
+	versioned, err := objectstore.Open("s3://archive/erased", options)
+	require.NoError(t, err)
+	archiveSecrets(t, versioned)
+	count, err := eraseRows(t, versioned, secretRanges, 4)
+	require.NoError(t, err)
+	require.Equal(t, 2, count)
+	require.Equal(t, state{"other": "3:visible"}, replayState(t, versioned, RestorePoint{}, 1<<20))
+	for object := range client.ListObjectsIter(t.Context(), "archive",
+		minio.ListObjectsOptions{Prefix: "erased/log/", Recursive: true, WithVersions: true}) {
+		require.True(t, object.IsLatest, object)
+	}
+
 	options.SecretAccessKey = "wrong"
 	objects, err = objectstore.Open("s3://archive/game", options)
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store"
@@ -19,6 +20,10 @@ import (
 
 // A purge does not infer from the history of compactions which files have erased rows. It reads the files, without
 // regard to tombstones, and rewrites or awaits those that have one. See journal/erasure.md.
+
+// maxConcurrentRewrites ranges share one compaction of level 0, which rewrites the whole level below. Pebble runs
+// requested compactions in order, so more of them would delay one that a checkpoint waits for.
+const maxConcurrentRewrites = 8
 
 // CheckHistoryAfter returns nil if every readable snapshot and every export of a backup includes the batch with
 // sequence. That remains so.
@@ -46,8 +51,12 @@ func (e *Engine) PurgeFiles(ctx context.Context, erasure store.Erasure) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.lifetime, cancel)()
-	for _, keyRange := range erasure.Ranges {
-		if err := e.purgeTables(ctx, keyRange, erasure.Version); err != nil {
+	for ranges := range slices.Chunk(erasure.Ranges, maxConcurrentRewrites) {
+		var rewrites errgroup.Group
+		for _, keyRange := range ranges {
+			rewrites.Go(func() error { return e.purgeTables(ctx, keyRange, erasure.Version) })
+		}
+		if err := rewrites.Wait(); err != nil {
 			return err
 		}
 	}

@@ -120,3 +120,27 @@ func TestPurgeDiscardsSavedRowsOnlyIfTheyHaveErasedOnes(t *testing.T) {
 	requirePurge(t, e, erasure)
 	requireValue(t, reopenEngine(t, e), "old", listEvery(7)[:400]...)
 }
+
+func TestPurgeOfManyRanges(t *testing.T) {
+	e := openEngine(t, Options{tableBytes: 16 << 10})
+	writes := makePuts(0, 5000, 100)
+	var ranges []txn.Range
+	var deletes []store.Write
+	for index := 0; index < len(writes); index += len(writes) / (3 * maxConcurrentRewrites) {
+		keyRange := txn.PrefixRange(writes[index].Key)
+		writes[index].Value, ranges = []byte(erasedValue), append(ranges, keyRange)
+		deletes = append(deletes, store.Write{Kind: txn.MutationDeleteRange, Key: keyRange.Start, Value: keyRange.End})
+	}
+	applyWrites(t, e, writes...)
+	makeCheckpoint(t, e)
+	compactAll(t, e)
+	applyWrites(t, e, deletes...)
+	erasure := deleteForErasure(t, e, ranges[0])
+	erasure.Ranges = ranges
+	requirePurge(t, e, erasure)
+	e = reopenEngine(t, e)
+	for _, write := range writes {
+		version, _ := readKey(t, e, write.Key, nil)
+		require.Equal(t, string(write.Value) == erasedValue, version == 0, "key %s", write.Key)
+	}
+}
