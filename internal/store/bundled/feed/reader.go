@@ -210,7 +210,8 @@ func (r *Reader) getTimeout() time.Duration {
 // openStream connects to r.source.
 func (r *Reader) openStream(ctx context.Context) (err error) {
 	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
-		r.request.Interval = 2 * r.source.GetCoalescingInterval().Microseconds()
+		// However short the round trip, the batch of an entry must still be cut and synced.
+		r.request.Interval = max(2*r.source.GetCoalescingInterval(), timing.PollInterval).Microseconds()
 	}
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
