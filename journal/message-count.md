@@ -45,6 +45,35 @@ The deferred sync gains almost nothing without the interval between batches, bec
 The leader's store fell from 1.75 to 1.56 cores. Three stores used 3.8 cores without it and 3.6 with it at 2,000 tx/s,
 and 9.3 and 9.1 at 40,000, with the same p50.
 
+Two more were switched in other runs. With two partitions at 5,000 tx/s, collecting the entries of the second for 2 ms took
+10.6 cores to 10.3 and p50 from 6.8 to 5.9 ms; 4 ms gained no more. At 10 tx/s, 1.81 cores become 1.89 with pings, and
+1.98 with separate timers. `market`, whose reads at a version wait for batches, has the same CPU and p50 with and without
+the paced stream, at 500 and at 5,000 tx/s.
+
+## The result
+
+Three runs each in turn, on the busy machine above, before the entries of other partitions were collected. All passed the
+answer check.
+
+```sh
+seqkv bench --stores 12 --nodes 200 --players 1000000 --node-cores 6 --rate 20000,2000 --warmup 6s --duration 60s --skip-scan
+```
+
+| tx/s | Code | Cores of the stores | p50 ms | p99 ms | Failed |
+|---|---|---|---|---|---|
+| 2,000 | `b5e2587` | 11.1, 11.1, 11.1 | 7.9, 8.6, 7.8 | 32, 40, 31 | 0 |
+| | New | 5.8, 7.0, 7.5 | 3.8, 4.4, 4.7 | 15, 14, 25 | 0 |
+| 20,000 | `b5e2587` | 12.9, 13.0, 12.7 | 130, 97, 93 | Failed, 456, 1,034 | 14,001, 302, 3,884 |
+| | New | 11.8, 12.1, 12.0 | 18, 46, 33 | 69, 199, 168 | 0, 13, 3 given up |
+
+**Both CPU targets are missed:** 0.52 to 0.67 of `b5e2587` at 2,000 tx/s, where the target is 0.25, and 0.92 to 0.94 at
+20,000, where it is 0.5. The latency target holds. At 20,000 both nearly fill their 14 cores, so that ratio says little about
+a quiet machine. The rows include the choice of the [number of partitions](partition-count.md).
+
+They are worse than those with switches, probably for two reasons. The bulk load opens a second partition, which stays
+open for most of the first minute. And automatic placement copied 57 shards in the one run whose logs were read, after
+which reads miss the cache.
+
 ## Why batches may wait
 
 A speculative read needs the batches that write its keys, and the filters through the barrier's batch. So a late stream
@@ -73,7 +102,7 @@ At 20,000 tx/s the stores use the cores that they get, because fewer messages on
 | Reads for a peer share a frame for 1.5 ms | 11.4 | 8.8 |
 
 Rounds of 2 ms save 7%, but on an idle machine they would add that time to every transaction, so they were not kept.
-GOMAXPROCS 1 saved 28% at 2,000 tx/s, and raised p50 from 8 to 28 ms. `runMonitor` is 1.4% of the profile, not 5%.
+GOMAXPROCS 1 saved 28% at 2,000 tx/s, and raised p50 from 8 to 28 ms. `runMonitor` is 1.4% of the profile at that rate, and 7% at 10 tx/s.
 
 ## The floor
 
@@ -82,3 +111,8 @@ calls and 39,000 `futex` calls per second, and used about 200 µs per send. The 
 transaction each, except 2, and heartbeats add 2 more at 2,000 tx/s. A quarter of `b5e2587` would be less than three
 stores use for the same load, without any shard read. What is left is the cost per message: a read still passes from the
 receive loop to a worker, which each reply wakes again.
+
+An idle cluster is not nearly idle yet: 1.8 cores at 10 tx/s. Its 7,600 sends per second are mostly the heartbeats of 200
+nodes with their barriers, the reports, and the sequencer's announcements. It also makes 21,000 `getsockopt` calls for the
+loss rates, and in its first 30 s about 300 connection attempts per second, probably from the log's replicas to the seeds
+that have none.
