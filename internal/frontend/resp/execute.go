@@ -18,10 +18,10 @@ const (
 )
 
 var (
-	// errConflict means that the attempts of a command had no effect because its keys kept changing.
+	// errConflict means that the attempts of a command conflicted or were aborted, and had no effect.
 	errConflict = &txn.Error{
 		Code: txn.CodeUnavailable, Reason: "CONFLICT",
-		Message: "other transactions kept changing the keys; the command had no effect",
+		Message: "every attempt conflicted with another transaction or was aborted; the command had no effect",
 	}
 	errWatchedKeyChanged = errors.New("a watched key has changed")
 )
