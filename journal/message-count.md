@@ -70,7 +70,11 @@ seqkv bench --stores 12 --nodes 200 --players 1000000 --node-cores 6 --rate 2000
 20,000, where it is 0.5. The latency target holds. At 20,000 both nearly fill their 14 cores, so that ratio says little about
 a quiet machine. The rows include the choice of the [number of partitions](partition-count.md).
 
-They are worse than those with switches, probably for two reasons. The bulk load opens a second partition, which stays
+In a fourth pair, with all changes, the host withheld 4 to 24% of the CPU, most of it from the new code at 2,000 tx/s. That
+had 8.1 cores and p50 12.0 ms against 11.2 and 11.6. At 20,000 it had 11.3 cores, p50 64 ms and 212 failures, against 12.7,
+190 and 34,801.
+
+All these runs are worse than those with switches, probably for two reasons. The bulk load opens a second partition, which stays
 open for most of the first minute. And automatic placement copied 57 shards in the one run whose logs were read, after
 which reads miss the cache.
 
