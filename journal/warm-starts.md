@@ -103,7 +103,9 @@ Wrong guesses:
   to misses, each of which serves three copies.
 - Images at first had only ranges with a reference bit. Eviction clears that of online players too.
 
-None of this has run on the large cluster. On one machine, the rolling restart could not be timed at a load average of 200. By
+One run on the large cluster, at `eb9503d`, lost its reports and has no answer check. Every fifth second of one load machine's log
+showed a warm p50 of 28 to 35 ms and no refusal in the rolling restart. After each of three kills of all stores, failures ended within
+20 s. On one machine, the rolling restart could not be timed at a load average of 200. By
 reading, nodes and peers avoid a store until it is warm. Its load, about 30 s of CPU on 8 threads, competes with the other stores
 there, and is the likely cause of the p99; the moves of leaders are another.
 
