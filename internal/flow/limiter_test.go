@@ -339,9 +339,9 @@ func TestOnlySlowNodeSamplesItsTimers(t *testing.T) {
 			require.Equal(t, expected, meter.takeSample(time.Second))
 			time.Sleep(Interval)
 		}
-		meter = timerMeter{samples: samples{time.Second, time.Second, time.Second}}
-		require.Zero(t, meter.takeSample(time.Millisecond))
-		require.False(t, meter.hasTimer)
+		fastMeter := timerMeter{samples: samples{time.Second, time.Second, time.Second}}
+		require.Zero(t, fastMeter.takeSample(time.Millisecond))
+		require.False(t, fastMeter.hasTimer)
 	})
 }
 
