@@ -55,7 +55,7 @@ func (w *workload) writeMarkedRows() (ids []txn.ID) {
 	sequence := w.Apply(decisions...).Sequence
 	w.applyUntil(func() (err error) {
 		for _, process := range w.cluster.processes {
-			if process.shards.GetStore().GetEngine().GetDurable().Sequence < sequence {
+			if data := process.shards.GetStore(); data == nil || data.GetEngine().GetDurable().Sequence < sequence {
 				err = errors.Join(err, fmt.Errorf("%s has no checkpoint of batch %d", process.name, sequence))
 			}
 			if process.replicas.GetReplica(0) != nil {
