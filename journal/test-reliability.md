@@ -74,3 +74,15 @@ test was a timed one, and also a weak one, because the next restart often made a
 It now builds both releases with a timer of 3 s, so it no longer fails on a verdict that is merely 1 to 3 s late. It waits for
 the commits in progress before each restart. A relay
 that drops one frame of verdicts in 300 fails it. It passed 11 runs at load averages of 150 to 250.
+
+## A second failure of that test
+
+The same subtest failed again in CI with the timer of 3 s: three fallback lookups on `node-2`, 7.8 s after its start. Its logs
+were not available. It did not fail in 120 whole runs at load averages near 100, in 109 runs of its first upgrade, or in 135 of
+those beside `dd conv=fsync`. So the cause is not established, and a stall is no longer the only suspect.
+
+Reading the verdict path found one way to the timer without a stall. A request to resend a deferred entry is not stored. If it
+is lost while a relay has no link to the sequencer, the lookup after the gap finds nothing, and the entry waits for the timer.
+A node now resends a small entry that is still undecided one commit timeout after a gap, within its limit of 32 resends per
+second. Resending every waiting entry at the gap would double the backlog of a failover.
+`TestLostResendRequestNeedsNoFallbackLookup` fails without this. Nodes of `b5e2587` still have that path.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
 )
 
 var mixedSeed = flag.Uint64("mixed-seed", 1, "seed of the tests that mix two releases")
@@ -78,7 +79,8 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 					client.WaitForOutcomeCalls()
 				}
 				for _, node := range c.Nodes {
-					require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)
+					require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"),
+						"%s, previous release: %t", node.Name, node.Command[0] == oldBinary)
 				}
 			}
 			for _, binary := range []string{c.newBinary, c.oldBinary, c.newBinary} {
@@ -96,4 +98,27 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 			checkHistory(t, c.Cluster, withFaults)
 		})
 	}
+}
+
+// TestLostResendRequestNeedsNoFallbackLookup runs stores that discard every second entry and report missed verdicts.
+// A node observes the same when the sequencer defers its entry and the request to resend it is lost.
+func TestLostResendRequestNeedsNoFallbackLookup(t *testing.T) {
+	t.Parallel()
+	binary := laterFallback.buildBinary(t, "..", sourcePatch{
+		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
+			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
+			return nil
+		}`,
+	})
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: binary}})
+	for range 4 {
+		for _, client := range cluster.Clients {
+			require.Equal(t, history.Committed, commit(t, client, newAdd("counter", 1)).Status)
+		}
+	}
+	for _, node := range cluster.Nodes {
+		require.Positive(t, getCounter(t, node, "seqkv_resends_total"), node.Name)
+		require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)
+	}
+	checkHistory(t, cluster, withFaults)
 }

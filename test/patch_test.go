@@ -27,15 +27,20 @@ func (p sourcePatch) getSource(t *testing.T, moduleDirectory string) (path, cont
 	return path, string(source)
 }
 
-// buildBinary builds the module in moduleDirectory with the patch, and leaves its files unchanged.
-func (p sourcePatch) buildBinary(t *testing.T, moduleDirectory string) string {
-	path, content := p.getSource(t, moduleDirectory)
+// buildBinary builds the module in moduleDirectory with p and otherPatches, each of another file, and leaves its
+// files unchanged.
+func (p sourcePatch) buildBinary(t *testing.T, moduleDirectory string, otherPatches ...sourcePatch) string {
+	patchedPaths := map[string]string{}
+	for _, patch := range append(otherPatches, p) {
+		path, content := patch.getSource(t, moduleDirectory)
+		patchedPaths[path] = filepath.Join(t.TempDir(), "patched.go")
+		content = strings.Replace(content, patch.original, patch.replacement, 1)
+		require.NoError(t, os.WriteFile(patchedPaths[path], []byte(content), 0o600))
+	}
 	directory := t.TempDir()
-	patchedPath, overlayPath, binary :=
-		filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
+	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "seqkv")
+	overlay, err := json.Marshal(map[string]any{"Replace": patchedPaths})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(content, p.original, p.replacement, 1)), 0o600))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	require.NoError(t, harness.BuildBinary(moduleDirectory, harness.FaultBinaryPackage, binary, "-overlay", overlayPath))
 	return binary

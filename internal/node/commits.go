@@ -19,7 +19,7 @@ import (
 const (
 	// largeFallbackDelay is the delay of the last-resort timer for a large entry, which may wait at two gates.
 	largeFallbackDelay = 3500 * time.Millisecond
-	// fallbackResendRate limits those resends per second. The store reports a failed enqueue, so
+	// fallbackResendRate limits the resends of late entries per second. The store reports a failed enqueue, so
 	// many late entries mean a backlog, which their copies would lengthen.
 	fallbackResendRate = 32
 )
@@ -167,8 +167,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 	defer func() { n.waiters.remove(w, sent.Forget()) }()
 	n.requestStoreWait()
 
-	// lastExplainedAge is the last age at which the delay had a known cause or a fallback was made.
-	var lastExplainedAge, lastSendAge time.Duration
+	// fallbackStartAge is the last age at which the delay had a known cause or a fallback was made.
+	var fallbackStartAge, lastSendAge time.Duration
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
@@ -182,7 +182,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				// The sequencer may have withheld a conflict.
-				if lastErr == nil && lastExplainedAge == 0 && !isLarge &&
+				if lastErr == nil && fallbackStartAge == 0 && !isLarge &&
 					event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
 				}
@@ -198,11 +198,11 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			}
 		case <-retry:
 			resends.Inc()
-			retry, sent, lastSendAge = nil, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)
+			retry, lastSendAge, sent = nil, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
 		case <-w.deferred:
 			// Otherwise the enqueue has failed, which leads to a resend too.
 			if sent.Forget() {
-				lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), time.Since(start)
+				lastErr, lastSendAge, sent = errDeferred, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
 			}
 		case <-w.timer.C:
 			age := time.Since(start)
@@ -221,14 +221,15 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				fallbackDelay = largeFallbackDelay
 			}
 			if !n.store.IsRelaying() || retry != nil {
-				lastExplainedAge = age
-			} else if age-lastExplainedAge >= fallbackDelay {
+				fallbackStartAge = age
+			} else if age-fallbackStartAge >= fallbackDelay {
 				fallbackLookups.Inc()
 				n.lookups.add([]txn.ID{entry.ID()})
-				lastExplainedAge = age
+				fallbackStartAge = age
 			}
 			// No lookup finds an entry that was deferred, so this also applies while a link is down.
-			if age-lastSendAge >= fallbackDelay && n.fallbackResends.Allow() && sent.Forget() {
+			needsResend := age-lastSendAge >= fallbackDelay || (!isLarge && n.isLateAfterGap(start.Add(lastSendAge)))
+			if needsResend && retry == nil && n.fallbackResends.Allow() && sent.Forget() {
 				lastErr, retry = errNoVerdict, n.store.RequestRetry(sent)
 			}
 			w.timer.Reset(client.GetCheckDelay(age))
@@ -236,6 +237,14 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 		}
 	}
+}
+
+// isLateAfterGap reports whether verdicts may have been missed since sendTime, and the link has since been up for
+// longer than a commit takes. The missed verdict can be a request to resend, which no lookup finds.
+func (n *Node) isLateAfterGap(sendTime time.Time) bool {
+	gapTime := n.lastGapTime.Load()
+	return gapTime != nil && gapTime.After(sendTime) && n.store.IsRelaying() &&
+		time.Since(*gapTime) >= n.commitLatency.GetTimeout(timing.LinkTimeout)
 }
 
 var (

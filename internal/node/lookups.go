@@ -129,6 +129,7 @@ func (h verdictHandler) HandleUnparseable(ids []txn.ID) {
 }
 
 func (h verdictHandler) HandleGap() {
+	h.node.lastGapTime.Store(new(time.Now()))
 	h.node.lookups.add(h.node.waiters.listIDs())
 	h.node.requestStoreWait()
 }

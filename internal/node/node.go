@@ -52,6 +52,8 @@ type Node struct {
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter
+	// lastGapTime is when a store last reported that verdicts may have been missed.
+	lastGapTime atomic.Pointer[time.Time]
 
 	ctx       context.Context
 	cancel    context.CancelFunc
