@@ -47,8 +47,8 @@ type Limiter struct {
 	hasTimer bool
 }
 
-// Ticket is the charge of one request in flight.
-type Ticket struct {
+// Permit is the charge of one request in flight.
+type Permit struct {
 	class                   sizeClass
 	chargedBytes, sentBytes int
 	// Start is the time of the admission, which took WaitTime.
@@ -66,31 +66,31 @@ func NewLimiter(timeout time.Duration, getReport func(latency time.Duration) Del
 	return l
 }
 
-// Admit returns a ticket, which must be released, or txn.ErrOverloaded. size is that of the request.
+// Admit returns a permit, which must be released, or txn.ErrOverloaded. size is that of the request.
 // isContinuation says that its transaction has already begun.
-func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Ticket, error) {
-	t := Ticket{chargedBytes: requestBytes + size, Start: time.Now()}
+func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Permit, error) {
+	permit := Permit{chargedBytes: requestBytes + size, Start: time.Now()}
 	if size > lane.MaxSmallBytes {
-		t.class = classLarge
+		permit.class = classLarge
 	} else if size > lane.MaxUnpacedBytes {
-		t.class = classBulk
+		permit.class = classBulk
 	}
-	w := &l.windows[t.class]
+	w := &l.windows[permit.class]
 	l.mutex.Lock()
 	if !isContinuation {
-		l.backlogs[t.class].observeArrival(t.Start.Sub(l.start), w.hasCapacity())
+		l.backlogs[permit.class].observeArrival(permit.Start.Sub(l.start), w.hasCapacity())
 	}
-	if w.hasCapacity() || (isContinuation && t.class != classLarge && w.usedBytes < maxWindowBytes) {
-		t.sentBytes = w.addCharge(t.chargedBytes)
+	if w.hasCapacity() || (isContinuation && permit.class != classLarge && w.usedBytes < maxWindowBytes) {
+		permit.sentBytes = w.addCharge(permit.chargedBytes)
 		l.mutex.Unlock()
-		return t, nil
+		return permit, nil
 	}
-	waiting := &waiter{chargedBytes: t.chargedBytes, arrival: t.Start.Sub(l.start), done: make(chan struct{})}
-	l.backlogs[t.class].add(waiting)
+	waiting := &waiter{chargedBytes: permit.chargedBytes, arrival: permit.Start.Sub(l.start), done: make(chan struct{})}
+	l.backlogs[permit.class].add(waiting)
 	l.scheduleRefusal(l.timeout)
 	bottleneck := w.bottleneck
 	l.mutex.Unlock()
-	if t.class == classLarge {
+	if permit.class == classLarge {
 		bottleneck = BulkLog
 	}
 	delayedRequests[bottleneck].Inc()
@@ -100,27 +100,27 @@ func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Tic
 	case <-ctx.Done():
 		l.mutex.Lock()
 		if waiting.element != nil {
-			l.backlogs[t.class].remove(waiting)
+			l.backlogs[permit.class].remove(waiting)
 		}
 		l.mutex.Unlock()
 	}
-	if t.sentBytes = waiting.sentBytes; t.sentBytes > 0 {
-		t.WaitTime = time.Since(t.Start)
-		t.Start = t.Start.Add(t.WaitTime)
-		return t, nil
+	if permit.sentBytes = waiting.sentBytes; permit.sentBytes > 0 {
+		permit.WaitTime = time.Since(permit.Start)
+		permit.Start = permit.Start.Add(permit.WaitTime)
+		return permit, nil
 	}
 	refusedRequests.Inc()
 	if ctx.Err() != nil {
-		return Ticket{}, txn.ErrOverloaded.Withf(
+		return Permit{}, txn.ErrOverloaded.Withf(
 			"%w while admission was limited by %s; the request was not enqueued", ctx.Err(), bottleneck)
 	}
-	return Ticket{}, refusals[bottleneck]
+	return Permit{}, refusals[bottleneck]
 }
 
 // Reservation is the charge of a transaction from its admission until its first request.
 type Reservation struct {
 	limiter    *Limiter
-	ticket     Ticket
+	permit     Permit
 	isReleased atomic.Bool
 }
 
@@ -133,11 +133,11 @@ func (l *Limiter) Reserve(ctx context.Context) (*Reservation, error) {
 	if hasCapacity {
 		return nil, nil
 	}
-	ticket, err := l.Admit(ctx, 0, false)
+	permit, err := l.Admit(ctx, 0, false)
 	if err != nil {
 		return nil, err
 	}
-	return &Reservation{limiter: l, ticket: ticket}, nil
+	return &Reservation{limiter: l, permit: permit}, nil
 }
 
 // Release accepts a nil r, and reports whether r still had its charge.
@@ -145,7 +145,7 @@ func (r *Reservation) Release() bool {
 	if r == nil || r.isReleased.Swap(true) {
 		return false
 	}
-	r.limiter.Release(r.ticket)
+	r.limiter.Release(r.permit)
 	return true
 }
 
@@ -182,45 +182,45 @@ func (l *Limiter) refuseWaiters() {
 }
 
 // Release ends the request of t, whose latency tells nothing about queues.
-func (l *Limiter) Release(t Ticket) {
+func (l *Limiter) Release(permit Permit) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.removeCharge(t, time.Since(l.start))
+	l.removeCharge(permit, time.Since(l.start))
 }
 
 // ReleaseAnswered ends the request of t, which was answered after latency.
-func (l *Limiter) ReleaseAnswered(t Ticket, stage Stage, latency time.Duration) {
-	w, now := &l.windows[t.class], t.Start.Sub(l.start)+latency
+func (l *Limiter) ReleaseAnswered(permit Permit, stage Stage, latency time.Duration) {
+	w, now := &l.windows[permit.class], permit.Start.Sub(l.start)+latency
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if t.class != classLarge {
-		w.observeAnswer(stage, latency, t.sentBytes)
+	if permit.class != classLarge {
+		w.observeAnswer(stage, latency, permit.sentBytes)
 		if l.IgnoresLateness {
 			w.unreportedDelay = 0
 		}
 		if w.isAdjustmentDue(now) {
-			delays := l.getDelays(t.class)
+			delays := l.getDelays(permit.class)
 			w.adjust(now, &delays)
 		}
 	}
-	l.removeCharge(t, now)
+	l.removeCharge(permit, now)
 }
 
 // ReleaseFailed ends the request of t, which failed with err. A store's refusal counts as a late answer.
-func (l *Limiter) ReleaseFailed(t Ticket, stage Stage, err error) {
+func (l *Limiter) ReleaseFailed(permit Permit, stage Stage, err error) {
 	isRefused := errors.Is(err, txn.ErrOverloaded)
-	if !isRefused && time.Since(t.Start) < resources[Unreported].target {
-		l.Release(t)
+	if !isRefused && time.Since(permit.Start) < resources[Unreported].target {
+		l.Release(permit)
 		return
 	}
 	if !isRefused {
 		l.mutex.Lock()
-		l.windows[t.class].observeTimeout(stage, t.Start.Sub(l.start))
+		l.windows[permit.class].observeTimeout(stage, permit.Start.Sub(l.start))
 		l.mutex.Unlock()
 	}
 	latency := 2 * resources[Unreported].target
-	t.Start = time.Now().Add(-latency)
-	l.ReleaseAnswered(t, stage, latency)
+	permit.Start = time.Now().Add(-latency)
+	l.ReleaseAnswered(permit, stage, latency)
 }
 
 // getDelays requires l.mutex.
@@ -235,9 +235,9 @@ func (l *Limiter) getDelays(class sizeClass) Delays {
 }
 
 // removeCharge requires l.mutex.
-func (l *Limiter) removeCharge(t Ticket, now time.Duration) {
-	w, b := &l.windows[t.class], &l.backlogs[t.class]
-	w.removeCharge(t.chargedBytes)
+func (l *Limiter) removeCharge(permit Permit, now time.Duration) {
+	w, b := &l.windows[permit.class], &l.backlogs[permit.class]
+	w.removeCharge(permit.chargedBytes)
 	for admitted := b.takeAdmitted(now, w); admitted != nil; admitted = b.takeAdmitted(now, w) {
 		close(admitted.done)
 	}

@@ -24,8 +24,8 @@ func (n *Node) ReserveAdmission(ctx context.Context) (*flow.Reservation, error) 
 	return n.limiter.Reserve(ctx)
 }
 
-// admit returns a ticket for a request of size, which must be released, or txn.ErrOverloaded.
-func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.Ticket, error) {
+// admit returns a permit for a request of size, which must be released, or txn.ErrOverloaded.
+func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.Permit, error) {
 	if hasReadVersion {
 		return n.limiter.Admit(ctx, size, true)
 	}
@@ -38,11 +38,11 @@ func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.T
 	return n.limiter.Admit(ctx, size, isContinuation)
 }
 
-// limitContext makes the wait of ticket count toward the timeout of its call. Most requests do not wait
+// limitContext makes the wait of permit count toward the timeout of its call. Most requests do not wait
 // and need no timer.
-func limitContext(ctx context.Context, ticket flow.Ticket) (context.Context, context.CancelFunc) {
-	if ticket.WaitTime == 0 {
+func limitContext(ctx context.Context, permit flow.Permit) (context.Context, context.CancelFunc) {
+	if permit.WaitTime == 0 {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, timing.CallTimeout-ticket.WaitTime)
+	return context.WithTimeout(ctx, timing.CallTimeout-permit.WaitTime)
 }

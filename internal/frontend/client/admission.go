@@ -39,7 +39,7 @@ func (a *admission) runAdmitted(ctx context.Context, request convert.Message, se
 	if !isFirstRead(request) {
 		return send()
 	}
-	ticket, err := a.Admit(ctx, 0, false)
+	permit, err := a.Admit(ctx, 0, false)
 	if err != nil {
 		return err
 	}
@@ -47,10 +47,10 @@ func (a *admission) runAdmitted(ctx context.Context, request convert.Message, se
 	if errors.Is(err, txn.ErrOverloaded) {
 		a.hasRefusal.Store(true)
 	} else if err != nil {
-		a.Release(ticket)
+		a.Release(permit)
 		return err
 	}
-	a.ReleaseAnswered(ticket, flow.StageRead, time.Since(ticket.Start))
+	a.ReleaseAnswered(permit, flow.StageRead, time.Since(permit.Start))
 	return err
 }
 
