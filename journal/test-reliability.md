@@ -79,10 +79,18 @@ that drops one frame of verdicts in 300 fails it. It passed 11 runs at load aver
 
 The same subtest failed again in CI with the timer of 3 s: three fallback lookups on `node-2`, 7.8 s after its start. Its logs
 were not available. It did not fail in 120 whole runs at load averages near 100, in 109 runs of its first upgrade, or in 135 of
-those beside `dd conv=fsync`. So the cause is not established, and a stall is no longer the only suspect.
+those beside `dd conv=fsync`. So its cause is not established.
 
 Reading the verdict path found one way to the timer without a stall. A request to resend a deferred entry is not stored. If it
 is lost while a relay has no link to the sequencer, the lookup after the gap finds nothing, and the entry waits for the timer.
 A node now resends a small entry that is still undecided one commit timeout after a gap, within its limit of 32 resends per
 second. Resending every waiting entry at the gap would double the backlog of a failover.
 `TestLostResendRequestNeedsNoFallbackLookup` fails without this. Nodes of `b5e2587` still have that path.
+
+The next full run failed in the subtest `postgres`, on a node of `b5e2587`, and kept its history. Two commits that wrote hot keys
+began 56 and 196 ms after a handover of the lease. Both took 3.1 s while other nodes committed. One conflicted with a write
+made 1.9 s after its start, so only its resend decided it. That fits a lost request to resend, and rules out a stall. The verdict
+"no verdict was lost" on the first failure above was therefore probably wrong.
+
+The test required of the previous release what that release documents that it does not do. Its build for this test now resends
+the entries that the lookup after a gap finds undecided. The assertion, the workload and the seed are unchanged.

@@ -43,12 +43,20 @@ var laterFallback = sourcePatch{
 	"internal/node/commits.go", "fallbackDelay := ", "fallbackDelay, _ := 3*time.Second, ",
 }
 
+// resendAfterGap is for the previous release, whose nodes need the timer when a request to resend is among the missed
+// verdicts. It resends only the entries for which the lookup after a reported gap finds no outcome.
+var resendAfterGap = sourcePatch{
+	"internal/node/lookups.go",
+	"h.node.lookups.add(h.node.waiters.listIDs())", "h.node.lookups.insert(h.node.waiters.listIDs(), true)",
+}
+
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
 	commit := getPreviousRelease(t)
 	getReleaseBinary(t, commit)
-	oldBinary, newBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit)), laterFallback.buildBinary(t, "..")
+	oldBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit), resendAfterGap)
+	newBinary := laterFallback.buildBinary(t, "..")
 	shuffle := func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
 		order := slices.Concat(c.Stores, c.Nodes)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })

@@ -86,8 +86,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "deferral reported as refusal", path: "internal/node/commits.go",
-		original: "lastErr, sent, lastSendAge = errDeferred, n.store.Enqueue(entry, w.deliverFailure), " +
-			"time.Since(start)",
+		original: "lastErr, lastSendAge, sent = errDeferred, time.Since(start), " +
+			"n.store.Enqueue(entry, w.deliverFailure)",
 		replacement: "sent = n.store.Enqueue(entry, w.deliverFailure); return verdict.Result{}, txn.ErrOverloaded",
 		rules:       []history.Rule{history.RuleNoEffect}, hasContention: true,
 	},
