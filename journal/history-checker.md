@@ -352,3 +352,9 @@ The last two are not in the list of planted bugs. Reading found no way to a stal
 | The export across snapshots sets `AllowInconsistent`. | Yes. That is the former behaviour. |
 | `TestImportedCopyGetsReadsGradually`, `TestLeaderTimeoutFollowsTheRateOfAppends`, `TestStaleViewsDoNotRaiseTheTargetForGood` and the tests of protocol version 3 are deleted. | So are their mechanisms. |
 | The PostgreSQL upgrade at default retention runs without watches. | No: it checks no feed. `TestUpgradeInAnyOrderNeedsNoFallbackLookup` now watches a PostgreSQL upgrade. |
+
+## After the resend at a gap
+
+An independent check of `bc5593e` used this checker on plain, sharded, PostgreSQL and mixed clusters, most with `+contention`. Eight runs
+had 1,082 faults and 376,790 commits, and two more forced 125,181 resends. None broke a rule. A sequencer that never reads stored
+outcomes broke three. TLS, large data and peak load were not covered.

@@ -120,3 +120,19 @@ An idle cluster is not nearly idle yet: 1.8 cores at 10 tx/s. Its 7,600 sends pe
 nodes with their barriers, the reports, and the sequencer's announcements. It also makes 21,000 `getsockopt` calls for the
 loss rates, and in its first 30 s about 300 connection attempts per second, probably from the log's replicas to the seeds
 that have none.
+
+## On an idle machine
+
+Alternated runs of 60 s per rate. None failed.
+
+| Flags | Code | Cores of the stores | p50 ms | p99 ms |
+|---|---|---|---|---|
+| `--stores 12 --nodes 200 --players 1000000 --rate 20000,2000 --skip-scan`, at 20,000 | `b5e2587` | Not reported | 30, 32 | 118, 97 |
+| | New | Not reported | 14, 12 | 73, 54 |
+| The same at 2,000 | `b5e2587` | 10.9, 10.7 | 4.3, 3.9 | 15, 13 |
+| | New | 5.5, 6.0 | 3.4, 3.7 | 7, 10 |
+| `--nodes 400 --rate 60000` | `b5e2587` | | 8.3, 7.3, 7.4 | 20, 19, 20 |
+| | New | | 14.3, 6.8, 5.9 | 45, 20, 17 |
+
+At 20,000 tx/s the machine was 56% busy with `b5e2587` and 51 to 52% with the new code. The slow first run at 60,000 directly
+followed a run that wrote 29 GB; whether that caused it is unknown.

@@ -94,3 +94,7 @@ made 1.9 s after its start, so only its resend decided it. That fits a lost requ
 
 The test required of the previous release what that release documents that it does not do. Its build for this test now resends
 the entries that the lookup after a gap finds undecided. The assertion, the workload and the seed are unchanged.
+
+An independent review found that diagnosis plausible but unproven, and the test less strict: no node in it now reveals an entry that
+is lost just before a reported gap. A relay that drops one frame in 300 still failed it in 3 of 3 runs. A test that a draining
+store appends, fails or disconnects each entry is missing.

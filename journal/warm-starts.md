@@ -119,3 +119,14 @@ there, and is the likely cause of the p99; the moves of leaders are another.
   placement had made 27 shards. A store that rebuilds from empty storage now lets those snapshots expire at once. As after a
   restart, other copies answer for them. Twelve shards of 22 MB then took 1.8 to 5.6 s each at a load average of 120. Moves
   in the same run took 11 s each: they still wait, because all copies of a shard may be importing.
+
+## On one machine
+
+```sh
+seqkv bench --stores 6 --players 10000000 --online-players 1000000 --login-rate 1000 --store-memory-mib 3072 \
+    --store-flag=--log-retention=1GiB --nodes 200 --rate 30000 --warmup 60s --duration 30s --event rolling-restart --skip-scan
+```
+
+One run with saved rows, on an otherwise idle machine, refused none of 2,796,827 measured transactions; its warm-up had refusals
+and timeouts. p99 was 50 ms without the restart, 87 ms in the worst phase of the restart, and 122 ms in the worst 10 s, so the
+target of 1.5 times is missed. The longest transaction took 887 ms, against 183 ms. The run was not profiled.
