@@ -29,3 +29,10 @@ Without the dirty rows in the reserve, a store with 2 GiB of memory accepted 425
 that the disk was full, and deleting a tenth did not end that.
 
 The first guess was that the 15% explained the missing space. The test failed alike with 1%, which showed the snapshots.
+
+## A store that accepted too much
+
+`scattered_keys` failed once in CI and in 2 of 6 further runs, with 365 to 382 MiB of rows. Every deleted byte was freed, but
+that disk holds only about 337 MiB beside the log and the reserve. The reserve counted dirty rows for their compaction and not
+for their checkpoint. Counting both gave 338 to 372 MiB. It also omitted the rows of a running checkpoint, and took the size of the
+tables from the sample for placement. With those corrected too, 8 runs accepted 316 to 367 MiB.

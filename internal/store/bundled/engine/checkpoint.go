@@ -189,6 +189,11 @@ func (e *Engine) serveCheckpointRequest(request *checkpointRequest) {
 func (e *Engine) makeCheckpoint(s *snapshot) error {
 	start := time.Now()
 	previousBytes := e.checkpointedBytes.Swap(s.dirtiedBytes)
+	e.checkpointingBytes.Store(s.dirtiedBytes - previousBytes)
+	defer func() {
+		e.tableBytes.Store(e.db.Metrics().Total().TablesSize)
+		e.checkpointingBytes.Store(0)
+	}()
 	if err := e.ingestChanges(s); err != nil {
 		e.checkpointedBytes.Store(previousBytes)
 		if e.lifetime.Err() != nil {

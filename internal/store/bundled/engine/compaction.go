@@ -84,8 +84,10 @@ func (e *Engine) runForcedCompactions() {
 		case <-e.lifetime.Done():
 			return
 		}
+		sample := e.db.Metrics()
+		e.tableBytes.Store(sample.Total().TablesSize)
 		var err error
-		if sample := e.db.Metrics(); e.isLevel0Stalled(sample) {
+		if e.isLevel0Stalled(sample) {
 			err = e.compactLongestChain()
 		} else {
 			err = errors.Join(e.compactLateOutcomes(sample), garbage.compactIfDue(sample))

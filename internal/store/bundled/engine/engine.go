@@ -75,6 +75,8 @@ type table struct {
 type Engine struct {
 	// isOpening is set during pebble.Open, and isOpen once the history exists too.
 	isOpening, isOpen, isWarming, isDiskFull atomic.Bool
+	// checkpointingBytes is the size of the rows in the running checkpoint, which then count in tableBytes.
+	checkpointingBytes, tableBytes atomic.Int64
 
 	options Options
 	// lifetime ends when Close is called.

@@ -26,11 +26,12 @@ const (
 // maxCompactionTables is a table and those that Pebble lets it overlap in the next level.
 const maxCompactionTables = 12
 
-// EstimateCompactionBytes returns the usual limit of what one compaction writes before it frees any space, once the
-// dirty rows have joined storedBytes of tables. One out of level 0 can rewrite the whole level below.
-func (e *Engine) EstimateCompactionBytes(storedBytes int64) int64 {
+// EstimateCompactionBytes returns the usual limit of what is written before a compaction frees any space: the dirty
+// rows, which join the tables, and the compaction's output. One out of level 0 can rewrite the next level.
+func (e *Engine) EstimateCompactionBytes() int64 {
 	maxBytes := e.options.getBaseLevelBytes() + maxCompactionTables*int64(e.options.getTableBytes())
-	return min(storedBytes+e.dirtyBytes.Load(), maxBytes)
+	dirtyBytes := e.dirtyBytes.Load() + e.checkpointingBytes.Load()
+	return dirtyBytes + min(e.tableBytes.Load()+dirtyBytes, maxBytes)
 }
 
 // garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range

@@ -25,7 +25,7 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 	}
 	m.config.pacer.update(now, m.config.Cluster.GetView().Reports)
 	report.StoredBytes, report.Load = data.storedBytes.Load(), data.load.Load()
-	m.config.Directory.SetCompactionBytes(data.engine.EstimateCompactionBytes(int64(report.StoredBytes)))
+	m.config.Directory.SetCompactionBytes(data.engine.EstimateCompactionBytes())
 	report.MissDelay = data.engine.GetMissDelay().Microseconds()
 	durable := data.engine.GetDurable().Sequence
 	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
