@@ -96,5 +96,15 @@ The test required of the previous release what that release documents that it do
 the entries that the lookup after a gap finds undecided. The assertion, the workload and the seed are unchanged.
 
 An independent review found that diagnosis plausible but unproven, and the test less strict: no node in it now reveals an entry that
-is lost just before a reported gap. A relay that drops one frame in 300 still failed it in 3 of 3 runs. A test that a draining
-store appends, fails or disconnects each entry is missing.
+is lost just before a reported gap. A relay that drops one frame in 300 still failed it in 3 of 3 runs.
+
+`TestUpgradeInAnyOrderLosesNoEntry` restores that detection: it runs the same upgrades without deferrals by reservations, and
+without resends after a gap. A store that drops the 20th entry of a connection and then reports a gap failed it, and passed the
+other test, in one run each. Neither detects a verdict that is 1 to 3 s late.
+
+## A store without storage in `writeMarkedRows`
+
+`TestImportWithoutASourceDoesNotBlockOtherShards` panicked once under the race detector, because `GetStore` returned nil. The helper
+now waits in that case. Its commit message blames an engine that is still opening, which a review found unlikely: a delay of
+4 s in the opening gave no nil. The test's log of 256 KiB was probably truncated ahead of one copy, but 131 runs did not reproduce
+that. So the helper no longer reveals such a rebuild.

@@ -53,10 +53,25 @@ var resendAfterGap = sourcePatch{
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
+	runUpgradesWithoutFallback(t, []sourcePatch{resendAfterGap}, nil)
+}
+
+// TestUpgradeInAnyOrderLosesNoEntry runs nodes that do not resend after a gap, which would hide an entry that a
+// stopping store has dropped. Its reservations defer no entry, so they have no request to resend that could be lost.
+func TestUpgradeInAnyOrderLosesNoEntry(t *testing.T) {
+	t.Parallel()
+	noDeferrals := sourcePatch{
+		"internal/sequencer/resolver/retries.go", "r.reservations.Defer(", "false && r.reservations.Defer(",
+	}
+	noResendAfterGap := sourcePatch{"internal/node/lookups.go", "h.node.lastGapTime.Store(new(time.Now()))", ""}
+	runUpgradesWithoutFallback(t, []sourcePatch{noDeferrals}, []sourcePatch{noDeferrals, noResendAfterGap})
+}
+
+func runUpgradesWithoutFallback(t *testing.T, oldPatches, newPatches []sourcePatch) {
 	commit := getPreviousRelease(t)
 	getReleaseBinary(t, commit)
-	oldBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit), resendAfterGap)
-	newBinary := laterFallback.buildBinary(t, "..")
+	oldBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit), oldPatches...)
+	newBinary := laterFallback.buildBinary(t, "..", newPatches...)
 	shuffle := func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
 		order := slices.Concat(c.Stores, c.Nodes)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
