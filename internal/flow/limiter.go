@@ -181,14 +181,14 @@ func (l *Limiter) refuseWaiters() {
 	}
 }
 
-// Release ends the request of t, whose latency tells nothing about queues.
+// Release ends the request of permit, whose latency tells nothing about queues.
 func (l *Limiter) Release(permit Permit) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.removeCharge(permit, time.Since(l.start))
 }
 
-// ReleaseAnswered ends the request of t, which was answered after latency.
+// ReleaseAnswered ends the request of permit, which was answered after latency.
 func (l *Limiter) ReleaseAnswered(permit Permit, stage Stage, latency time.Duration) {
 	w, now := &l.windows[permit.class], permit.Start.Sub(l.start)+latency
 	l.mutex.Lock()
@@ -206,7 +206,7 @@ func (l *Limiter) ReleaseAnswered(permit Permit, stage Stage, latency time.Durat
 	l.removeCharge(permit, now)
 }
 
-// ReleaseFailed ends the request of t, which failed with err. A store's refusal counts as a late answer.
+// ReleaseFailed ends the request of permit, which failed with err. A store's refusal counts as a late answer.
 func (l *Limiter) ReleaseFailed(permit Permit, stage Stage, err error) {
 	isRefused := errors.Is(err, txn.ErrOverloaded)
 	if !isRefused && time.Since(permit.Start) < resources[Unreported].target {
