@@ -100,7 +100,9 @@ is lost just before a reported gap. A relay that drops one frame in 300 still fa
 
 `TestUpgradeInAnyOrderLosesNoEntry` restores that detection: it runs the same upgrades without deferrals by reservations, and
 without resends after a gap. A store that drops the 20th entry of a connection and then reports a gap failed it, and passed the
-other test, in one run each. Neither detects a verdict that is 1 to 3 s late.
+other test, in one run each. Neither detects a verdict that is 1 to 3 s late. An independent reading found that neither detects a
+handover that omits its requests to resend. It also found that the new test can fail on a correct system, if a gap loses the request
+for an entry that a failed or late read deferred.
 
 ## A store without storage in `writeMarkedRows`
 

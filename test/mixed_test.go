@@ -58,6 +58,7 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 
 // TestUpgradeInAnyOrderLosesNoEntry runs nodes that do not resend after a gap, which would hide an entry that a
 // stopping store has dropped. Its reservations defer no entry, so they have no request to resend that could be lost.
+// A failed or late read of the sequencer still defers, and the loss of that request in a gap also fails this test.
 func TestUpgradeInAnyOrderLosesNoEntry(t *testing.T) {
 	t.Parallel()
 	noDeferrals := sourcePatch{
