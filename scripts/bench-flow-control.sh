@@ -7,7 +7,7 @@ set -uo pipefail
 
 declare -A flags_by_row=(
   [round-trip-nodes]="--nodes 40 --rate 10000 --node-delay 100ms"
-  [round-trip-all]="--nodes 40 --rate 10000 --node-delay 50ms --store-delay 50ms"
+  [round-trip-all]="--nodes 40 --rate 10000 --node-delay 50ms --store-delay 50ms --skip-scan"
   [guild-400]="--workload guild --nodes 400 --rate 60000 --duration 30s"
   [guild-1]="--workload guild --nodes 1 --nodes-per-process 16 --rate 60000 --duration 30s"
   [cpu-hog]="--nodes 400 --rate 60000 --duration 2s --event cpu-hog --event-duration 10s"

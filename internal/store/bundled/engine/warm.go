@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -18,8 +15,6 @@ const (
 	// Limits of one step of warming the cache.
 	warmWindowRows  = 512
 	warmWindowBytes = 256 << 10
-	// maxWarmers limits the key ranges that are loaded at once.
-	maxWarmers = 8
 	// A page of the cache list is left to misses if images have supplied minSavedPercent of its ranges. Loading the
 	// rest would read nearly as much as loading all, while one miss serves all copies.
 	minSavedPercent = 80
@@ -44,19 +39,20 @@ func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 	defer e.isWarming.Store(false)
 	defer e.shrinkBlockCache()()
 	start := time.Now()
-	images, group := newWarmerGroup(), newWarmerGroup()
+	images := e.newWarmerGroup()
 	for index, table := range slices.Backward(saved.tables) {
 		if table.isImage {
-			images.Go(func() error { return e.loadImage(saved, index, base) })
+			images.startTask(func() error { return e.loadImage(saved, index, base) })
 		}
 	}
 	pages := e.readCacheList()
-	if err := images.Wait(); e.isLoadFailure(err) {
+	if err := images.awaitTasks(); e.isLoadFailure(err) {
 		e.options.Logger.Warn("storage could not load all of its saved rows, and reads its tables instead", "error", err)
 	}
 	imageBytes, imageDuration := e.cache.GetUsedBytes(), time.Since(start)
+	group := e.newWarmerGroup()
 	for _, page := range pages {
-		group.Go(func() error {
+		group.startTask(func() error {
 			if len(saved.tables) > 0 && e.isMostlyCached(page) {
 				return nil
 			}
@@ -65,23 +61,17 @@ func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 	}
 	if e.fitsInMemory() {
 		for _, page := range pages {
-			group.Go(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, isUnused) })
+			group.startTask(func() error { return e.newWarmer(e.lifetime, warmPercent).loadPage(page, isUnused) })
 		}
 		if len(pages) == 0 {
 			e.warmAllRows(group)
 		}
 	}
-	if err := group.Wait(); e.isLoadFailure(err) {
+	if err := group.awaitTasks(); e.isLoadFailure(err) {
 		e.options.Logger.Warn("storage could not load all of its cache", "error", e.reportError(err))
 	}
 	e.options.Logger.Info("storage has loaded its cache", "bytes", e.cache.GetUsedBytes(), "duration", time.Since(start),
 		"bytes_after_saved_rows", imageBytes, "saved_rows_duration", imageDuration)
-}
-
-func newWarmerGroup() *errgroup.Group {
-	group := new(errgroup.Group)
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWarmers))
-	return group
 }
 
 func (e *Engine) isLoadFailure(err error) bool {
@@ -104,10 +94,10 @@ func (e *Engine) isMostlyCached(page []byte) bool {
 	return err == nil && cachedCount*100 >= rangeCount*minSavedPercent
 }
 
-func (e *Engine) warmAllRows(group *errgroup.Group) {
+func (e *Engine) warmAllRows(group *warmerGroup) {
 	bounds := e.listTableBounds()
 	for index := 1; index < len(bounds); index++ {
-		group.Go(func() error {
+		group.startTask(func() error {
 			w := e.newWarmer(e.lifetime, warmPercent)
 			defer w.closeReader()
 			return w.loadRange(bounds[index-1], bounds[index], int(e.poolBytes), false)
