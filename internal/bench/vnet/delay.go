@@ -35,8 +35,17 @@ func (n Network) SetDelay(name string, delay time.Duration) error {
 			return fmt.Errorf("delay the packets of %s: %w", name, err)
 		}
 	}
-	host.delayLine.delay.Store(int64(delay))
-	return nil
+	hadDelay := host.delayLine.delay.Swap(int64(delay)) != 0
+	if hadDelay == (delay != 0) {
+		return nil
+	}
+	// Without a delay, packets bypass the line, whose goroutines would slow them.
+	verb := "add"
+	if hadDelay {
+		verb = "delete"
+	}
+	return runIP(nil, fmt.Sprintf("rule %s iif %s priority 2 table %d\n", verb, host.routerLink,
+		firstDelayTable+host.index))
 }
 
 func (h *Host) startDelayLine() error {
@@ -53,12 +62,11 @@ func (h *Host) startDelayLine() error {
 			return err
 		}
 	}
-	replacer := strings.NewReplacer("DEVICE", device, "LINK", h.routerLink, "MTU", fmt.Sprint(mtu),
+	replacer := strings.NewReplacer("DEVICE", device, "MTU", fmt.Sprint(mtu),
 		"LENGTH", fmt.Sprint(maxDelayedPackets), "TABLE", fmt.Sprint(firstDelayTable+h.index))
 	return runIP(nil, replacer.Replace(`link set DEVICE addrgenmode none
 link set DEVICE mtu MTU txqueuelen LENGTH up
 route add default dev DEVICE table TABLE
-rule add iif LINK priority 2 table TABLE
 `))
 }
 
