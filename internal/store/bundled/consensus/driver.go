@@ -128,6 +128,10 @@ func (l *Log) runWriter() {
 			next = nil
 			l.update(func(r *replica) {
 				r.finishBatch()
+				if l.backlogDrained != nil && !r.hasDiskBacklog() {
+					close(l.backlogDrained)
+					l.backlogDrained = nil
+				}
 				next = r.takeBatch()
 			})
 		}

@@ -257,10 +257,9 @@ func (r *replica) tickLeader() {
 	}
 	r.advanceVoters()
 	// If the other disks are no better, a new leader would not help.
-	trailsFollowers := r.getUnsyncedBytes()-r.log.getWeightAfter(r.commit) > maxPendingBytes*3/4
-	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks || trailsFollowers
+	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks
 	if hasFaultyDisk && r.now-r.transferTick >= transferRetryTicks && hasQuorum(membership, r.canSucceed) {
-		r.logger.Warn("transferring leadership: the disk is full, stalled or slow", "is_disk_full", r.isDiskFull)
+		r.logger.Warn("transferring leadership: the disk is full or stalled", "is_disk_full", r.isDiskFull)
 		_ = r.transferLeadership("")
 	}
 }

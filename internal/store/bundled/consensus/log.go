@@ -41,6 +41,8 @@ type Log struct {
 	links                                   map[string]*peerLinks
 	inbound                                 map[inboundKey]*wire.Conn
 	publishedCommit, publishedLeaderVersion uint64
+	// backlogDrained is nil unless a call of RunAfterBacklog waits for it to be closed.
+	backlogDrained chan struct{}
 }
 
 // Open loads the log files and starts recovery. It does not wait for peers.
@@ -111,6 +113,26 @@ func (l *Log) ProposeControl(data []byte) (index, term uint64, err error) {
 func (l *Log) ProposeAfter(data []byte, requiredIndex, requiredTerm uint64) (index, term uint64, err error) {
 	return l.propose(data, position{index: requiredIndex, term: requiredTerm},
 		func(r *replica, data []byte) (position, error) { return r.propose(data, true) })
+}
+
+// RunAfterBacklog calls done at once, unless this replica's disk has a backlog. It then calls it on another goroutine
+// when that has drained or the replica has stopped. A leader commits on its followers' syncs, so only proposers that
+// wait like this keep to the pace of its own disk.
+func (l *Log) RunAfterBacklog(done func()) {
+	l.mutex.Lock()
+	if l.replica.hasDiskBacklog() && l.backlogDrained == nil {
+		l.backlogDrained = make(chan struct{})
+	}
+	drained := l.backlogDrained
+	l.mutex.Unlock()
+	if drained == nil {
+		done()
+		return
+	}
+	go func() {
+		await(l, drained)
+		done()
+	}()
 }
 
 // HasEntry reports whether the log is known to have, or to have compacted, the given entry.

@@ -258,6 +258,38 @@ func TestFollowerWithStalledDiskDelaysNobodyAndCatchesUpFromDisk(t *testing.T) {
 	c.requireEntry(last, stalled)
 }
 
+func TestProposersWaitWhileTheDiskHasABacklog(t *testing.T) {
+	for name, end := range map[string]func(only *testReplica){
+		"sync": func(only *testReplica) { only.faults.syncGate.Unlock() },
+		"stop": func(only *testReplica) {
+			only.stop(ErrClosed)
+			t.Cleanup(only.faults.syncGate.Unlock)
+		},
+	} {
+		c := startCluster(t, 1, useRealDisk(t, 1))
+		only, calls := c.waitForLeader(), make(chan struct{}, 1)
+		only.faults.syncGate.Lock()
+		proposeAndCountCalls := func(mebibytes int) int {
+			for range mebibytes {
+				_, _, err := only.Propose(make([]byte, 1<<20))
+				assert.NoError(t, err, name)
+			}
+			only.RunAfterBacklog(func() { calls <- struct{}{} })
+			return len(calls)
+		}
+		if assert.Equal(t, 1, proposeAndCountCalls(maxPendingBytes>>21-1), name) {
+			<-calls
+		}
+		assert.Zero(t, proposeAndCountCalls(2), name)
+		end(only)
+		select {
+		case <-calls:
+		case <-c.ctx.Done():
+			t.Fatalf("%s: the function was not called", name)
+		}
+	}
+}
+
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)

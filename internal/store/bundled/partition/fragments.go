@@ -25,8 +25,7 @@ import (
 
 // isLarge reports whether r, which may be compressed, is one entry that takes the large lane.
 func (r record) isLarge() bool {
-	return (r.getKind() == recordEntries || r.getKind() == recordCompressedEntries) &&
-		r.getCount() == 1 && r.getExpandedBytes() > lane.MaxSmallBytes
+	return r.hasEntries() && r.getCount() == 1 && r.getExpandedBytes() > lane.MaxSmallBytes
 }
 
 func newSeriesRecord(kind recordKind, clusterTime int64, term uint64, content []byte) record {

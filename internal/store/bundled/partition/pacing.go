@@ -41,6 +41,18 @@ func (r *Replica) awaitStorage() {
 	}
 }
 
+// delayByBacklog returns a function that calls done once this leader's disk has no backlog. Enqueuers then wait, where
+// the log would refuse their further entries. See journal/health.md.
+func (r *Replica) delayByBacklog(done resultFunc) resultFunc {
+	return func(state *pb.State, err error) {
+		if err != nil {
+			done(state, err)
+			return
+		}
+		r.Log.RunAfterBacklog(func() { done(state, nil) })
+	}
+}
+
 // limitUnapplied calls propose, which gives the one entry of expanded its position, within maxUnappliedCount.
 func (r *Replica) limitUnapplied(expanded record, done resultFunc, propose func(resultFunc) error) error {
 	if len(expanded) <= lane.MaxMediumBytes {

@@ -49,6 +49,10 @@ func (r record) appendElement(element []byte) record {
 	return txn.AppendBytes(r, element)
 }
 
+func (r record) hasEntries() bool {
+	return r.getKind() == recordEntries || r.getKind() == recordCompressedEntries
+}
+
 func (r record) getKind() recordKind       { return recordKind(r[1]) }
 func (r record) setKind(kind recordKind)   { r[1] = byte(kind) }
 func (r record) getTime() int64            { return int64(binary.LittleEndian.Uint64(r[2:])) }

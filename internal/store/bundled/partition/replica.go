@@ -274,6 +274,9 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		return errClockNotRunning
 	}
 	data.setTime(now)
+	if data.hasEntries() {
+		done = r.delayByBacklog(done)
+	}
 	if data.isLarge() {
 		go func() {
 			if err := r.proposeLarge(data, done); err != nil {
