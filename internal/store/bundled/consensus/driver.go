@@ -40,6 +40,10 @@ func (l *Log) update(input func(*replica)) bool {
 	if r.hasBatch() {
 		wakeup.Notify(l.writable)
 	}
+	if l.backlogDrained != nil && !r.isLeaderWithBacklog() {
+		close(l.backlogDrained)
+		l.backlogDrained = nil
+	}
 	conns := make([]*wire.Conn, 0, 2*maxMembers)
 	for _, outgoing := range r.outbox {
 		links := l.getLinks(outgoing.address)
@@ -128,10 +132,6 @@ func (l *Log) runWriter() {
 			next = nil
 			l.update(func(r *replica) {
 				r.finishBatch()
-				if l.backlogDrained != nil && !r.hasDiskBacklog() {
-					close(l.backlogDrained)
-					l.backlogDrained = nil
-				}
 				next = r.takeBatch()
 			})
 		}

@@ -115,12 +115,12 @@ func (l *Log) ProposeAfter(data []byte, requiredIndex, requiredTerm uint64) (ind
 		func(r *replica, data []byte) (position, error) { return r.propose(data, true) })
 }
 
-// RunAfterBacklog calls done at once, unless this replica's disk has a backlog. It then calls it on another goroutine
-// when that has drained or the replica has stopped. A leader commits on its followers' syncs, so only proposers that
-// wait like this keep to the pace of its own disk.
+// RunAfterBacklog calls done at once, unless this replica leads and its disk has a backlog. It then calls it on another
+// goroutine when either has ended. A leader commits on its followers' syncs, so only proposers that wait like this keep
+// to the pace of its own disk.
 func (l *Log) RunAfterBacklog(done func()) {
 	l.mutex.Lock()
-	if l.replica.hasDiskBacklog() && l.backlogDrained == nil {
+	if l.replica.isLeaderWithBacklog() && l.backlogDrained == nil {
 		l.backlogDrained = make(chan struct{})
 	}
 	drained := l.backlogDrained
@@ -129,6 +129,7 @@ func (l *Log) RunAfterBacklog(done func()) {
 		done()
 		return
 	}
+	l.metrics.backlogWaits.Inc()
 	go func() {
 		await(l, drained)
 		done()

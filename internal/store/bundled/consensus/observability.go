@@ -24,6 +24,9 @@ var (
 	leaderChanges = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_log_leader_changes_total", Help: "Leaders that this replica has observed.",
 	}, []string{"group"})
+	backlogWaits = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "seqkv_log_backlog_waits_total", Help: "Answers that the leader delayed because its disk was behind.",
+	}, []string{"group"})
 	replicaLag = newGauge("seqkv_log_replica_lag_entries",
 		"Entries that a member has not synced. Reported by the leader.", "member")
 	applyLag       = newGauge("seqkv_log_apply_lag_entries", "Committed entries that this replica has not applied.")
@@ -42,13 +45,14 @@ type groupMetrics struct {
 	group         string
 	syncSeconds   prometheus.Observer
 	leaderChanges prometheus.Counter
+	backlogWaits  prometheus.Counter
 }
 
 func newGroupMetrics(group uint32) *groupMetrics {
 	label := strconv.FormatUint(uint64(group), 10)
 	return &groupMetrics{
 		group: label, syncSeconds: syncSeconds.WithLabelValues(label),
-		leaderChanges: leaderChanges.WithLabelValues(label),
+		leaderChanges: leaderChanges.WithLabelValues(label), backlogWaits: backlogWaits.WithLabelValues(label),
 	}
 }
 

@@ -38,8 +38,10 @@ func (w *writeState) getUnsyncedBytes() int64 {
 	return w.open.weight + w.writing.weight
 }
 
-// hasDiskBacklog leaves half of maxPendingBytes to the proposals that are already in flight.
-func (w *writeState) hasDiskBacklog() bool { return w.getUnsyncedBytes() > maxPendingBytes/2 }
+// isLeaderWithBacklog leaves half of maxPendingBytes to the proposals that are already in flight.
+func (r *replica) isLeaderWithBacklog() bool {
+	return r.isLeader() && r.getUnsyncedBytes() > maxPendingBytes/2
+}
 
 func (w *writeState) isSynced() bool { return !w.open.isDirty && w.writing == nil }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -38,8 +39,8 @@ func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 	defer warmingGauge.Dec()
 	defer e.isWarming.Store(false)
 	defer e.shrinkBlockCache()()
-	start := time.Now()
-	images := e.newWarmerGroup()
+	start, procCount := time.Now(), runtime.GOMAXPROCS(0)
+	images := e.newWarmerGroup(procCount)
 	for index, table := range slices.Backward(saved.tables) {
 		if table.isImage {
 			images.startTask(func() error { return e.loadImage(saved, index, base) })
@@ -50,7 +51,7 @@ func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 		e.options.Logger.Warn("storage could not load all of its saved rows, and reads its tables instead", "error", err)
 	}
 	imageBytes, imageDuration := e.cache.GetUsedBytes(), time.Since(start)
-	group := e.newWarmerGroup()
+	group := e.newWarmerGroup(procCount)
 	for _, page := range pages {
 		group.startTask(func() error {
 			if len(saved.tables) > 0 && e.isMostlyCached(page) {

@@ -24,7 +24,9 @@ const (
 // warmerGroup runs the tasks that load the cache, on the cores that other processes leave. One goroutine calls its
 // methods.
 type warmerGroup struct {
-	engine       *Engine
+	engine *Engine
+	// procCount is GOMAXPROCS at the start. Later it follows the CPU usage, and so the limit itself.
+	procCount    int
 	tasks        errgroup.Group
 	runningCount atomic.Int64
 	finished     chan struct{}
@@ -35,8 +37,8 @@ type warmerGroup struct {
 	limitTime time.Time
 }
 
-func (e *Engine) newWarmerGroup() *warmerGroup {
-	g := &warmerGroup{engine: e, finished: make(chan struct{}, 1), limit: 1, limitTime: time.Now()}
+func (e *Engine) newWarmerGroup(procCount int) *warmerGroup {
+	g := &warmerGroup{engine: e, procCount: procCount, finished: make(chan struct{}, 1), limit: 1, limitTime: time.Now()}
 	g.meter.TakeSample()
 	return g
 }
@@ -51,19 +53,20 @@ func getWarmerLimit(procCount, cpuCount int, foreignCores float64, hasWaitingRea
 	return int64(min(max(limit, 1), maxWarmers))
 }
 
-// startTask returns once task has started.
+// startTask returns once task has started, or without it if the engine closes.
 func (g *warmerGroup) startTask(task func() error) {
 	for {
 		if time.Since(g.limitTime) >= timing.HeartbeatInterval {
 			g.limitTime = time.Now()
-			g.limit = getWarmerLimit(runtime.GOMAXPROCS(0), runtime.NumCPU(), g.meter.TakeSample(),
+			g.limit = getWarmerLimit(g.procCount, runtime.NumCPU(), g.meter.TakeSample(),
 				g.engine.missQueue.waiterCount.Load() > 0)
 		}
-		// The tasks of a closed engine end at once.
-		if g.runningCount.Load() < g.limit || g.engine.lifetime.Err() != nil {
+		if g.runningCount.Load() < g.limit {
 			break
 		}
-		wakeup.Wait(g.engine.lifetime, g.finished, timing.HeartbeatInterval)
+		if !wakeup.Wait(g.engine.lifetime, g.finished, timing.HeartbeatInterval) {
+			return
+		}
 	}
 	g.runningCount.Add(1)
 	g.tasks.Go(func() error {

@@ -31,7 +31,7 @@ func TestWarmersLeaveCoresToOtherProcesses(t *testing.T) {
 
 func TestWarmerGroupRunsEveryTaskWithinTheLimit(t *testing.T) {
 	const taskCount = 1000
-	group, errTask := (&Engine{lifetime: t.Context()}).newWarmerGroup(), errors.New("task failed")
+	group, errTask := (&Engine{lifetime: t.Context()}).newWarmerGroup(32), errors.New("task failed")
 	var runningCount, finishedCount atomic.Int64
 	for range taskCount {
 		group.startTask(func() error {
