@@ -61,7 +61,40 @@ after a gap as lost. The one run with the most withheld CPU, and a run on a busy
 
 In turn with its parent, it caused no handover for delay in 6 runs, against 2 of 3. With 2% loss, the leadership and the lease
 still moved after 2.6 to 2.8 s, in two trials each at 2,000 tx/s. One of the 6 runs moved the leadership by the rule for a
-stalled or trailing disk, while the host withheld 8% of the CPU; that rule is unchanged.
+stalled or trailing disk, while the host withheld 8% of the CPU; the next section replaces half of that rule.
+
+### A trailing disk is not a fault
+
+A flood of 30 kB commits on loopback writes 1.3 GB/s, which saturates the one disk of three stores. It changed the epoch 2, 1, 1
+and 4 times in four runs of 10 s. The three runs with logs all named the rule for a stalled or trailing disk. A leader commits on its followers' syncs, so nothing
+held the load to the pace of its own disk. Of three equal disks it is at times the slowest, and it handed over when it was 48 MiB behind.
+
+| Option | Assessment |
+|---|---|
+| Only delete the rule | Not built. At 64 MiB the log refuses all entries, small ones too. |
+| Require that the backlog lasts | Not built. Under a lasting flood it would. |
+| **Above 32 MiB, delay the answers to enqueues, and delete the rule** | Kept. The enqueuers' windows then bound the backlog, and the wait shows as the delay of `log`. No epoch changed in three runs. |
+
+A disk below about 64 MiB/s still loses the role, because a sync of its backlog takes 500 ms. The cost is that a faster disk which
+is slower than the load keeps the role and limits its partition; `seqkv_log_backlog_waits_total` shows that. The p99 of small transactions
+did not change: 90, 125, 183 and 133 ms before, and 214, 113 and 143 ms after.
+
+### A leader whose packets are delayed
+
+With 50 ms added to the leader's packets at 60,000 tx/s, the role moves after 3.4 s. Until then there are two limits. A store
+has at most eight blocks of 256 KiB in flight, which is about 22,000 tx/s at 100 ms per commit. And the test machine uses BBR, which
+presumably keeps the window of the old round trip for 10 s. One trial per cell, except the first:
+
+| Refused | 8 blocks | 32 blocks |
+|---|---|---|
+| BBR | About 95,000 in each of two trials | 119,910 |
+| CUBIC | 11,440 | 0 |
+
+Neither change was kept. A window of 32 blocks puts 8 MiB per store ahead of a lease renewal on a slow link, and one that follows
+the round trip would grow with its own queue. The congestion control is the operator's choice, and BBR is the better one under loss.
+
+The first of those runs also had 27 s of refusals after a later pause, with idle CPU. That was the benchmark: a store's packets still
+passed through its delay line after the delay had ended. Four pauses in a run without that line refused nothing.
 
 ## The handover
 

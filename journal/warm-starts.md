@@ -127,6 +127,38 @@ seqkv bench --stores 6 --players 10000000 --online-players 1000000 --login-rate 
     --store-flag=--log-retention=1GiB --nodes 200 --rate 30000 --warmup 60s --duration 30s --event rolling-restart --skip-scan
 ```
 
-One run with saved rows, on an otherwise idle machine, refused none of 2,796,827 measured transactions; its warm-up had refusals
-and timeouts. p99 was 50 ms without the restart, 87 ms in the worst phase of the restart, and 122 ms in the worst 10 s, so the
-target of 1.5 times is missed. The longest transaction took 887 ms, against 183 ms. The run was not profiled.
+With saved rows and eight warmers, two runs refused nothing after the warm-up. The p99 of the worst 10 s was 122 and 57 ms in the
+restart, against 50 and 17 ms before it.
+
+The six stores share 16 cores, and use 13 of them without a restart. In a system-wide profile of the restart, the load of the cache
+was 8.4% of the samples, compactions 9.4% and socket writes 14%. The slow seconds were those in which a store began its load.
+The guess had been that nice values protect the serving stores. They do give them their CPU time, which is why eight warmers
+were hardly faster than two. But no core was idle any more, and a commit has about 15 wake-ups that can each wait for a time slice.
+That wait is inferred from the rows below, and was not traced.
+
+These are three rolling restarts of one cluster, whose worst 10 s had a p99 of 21 ms before them:
+
+| Warmers | p99 of the worst 10 s, ms | Longest transaction, ms | Load of one store, s |
+|---|---|---|---|
+| 2 | 33 | 219 | 4.1 to 6.6 |
+| 8, starting 3 s later, after the log has caught up | 77 | 492 | 3.9 to 7.6 |
+| 1 | 26 | 75 | 8.8 to 14.8 |
+
+| Design | Assessment |
+|---|---|
+| Always one or two warmers | A store on its own machine would start up to six times as slowly, for no gain. |
+| One warmer while other copies serve | Not built. The same loss for a planned restart. |
+| `SCHED_IDLE` for the warmers' threads | Not built. They hold locks of the row cache, and a garbage collection waits for them. |
+| **Three quarters of the cores, less those that other processes use** | Kept. It changes nothing on a store's own machine. While reads wait for the load, it yields to nobody. |
+
+Alternated with `b5e2587` once, at `9562596`:
+
+| Code | Refused | Worst 10 s before the restart, p99 ms | In the restart | Longest transaction, ms | Bytes written per transaction | Tables written in 30 s, GB |
+|---|---|---|---|---|---|---|
+| New | 0 | 12 | 23 | 65 | 7,165 | 4.55 |
+| New | 0 | 23 | 27 | 93 | 6,795 | 4.17 |
+| `b5e2587` | 208,013 | 54 over all 30 s | Failed | 4,073 | 7,625 | 4.18 |
+| New; the host withheld 1.4% of the CPU | 0 | 77 | 168 | 1,945 | 7,033 | 4.58 |
+
+So the ratio is 1.8, 1.2 and 2.2, and **the target of 1.5 is missed in two runs of three**. One warmer, the final checkpoint and the
+catch-up of the log still raise the use of the shared cores from about 72% to 82%. A login cost 509, 577 and 1,149 µs.
