@@ -42,3 +42,19 @@ and 167 with them. That is within the variation between runs. One to four stores
 run, and a store with a penalty of 50 to 80% received about half of the packets of the others, because it remains a
 follower and a source of entries. [health.md](health.md) covers leaders and the lease, and replaces the mean
 round trip with the shortest.
+
+## A store that loses its CPU
+
+`scripts/bench-flow-control.sh ./seqkv store-starved` confines a follower to one core. In a trace of its metrics, its reads
+were slow for 2 s, until its lag had raised the penalty to 100%. Afterwards it had no nodes, and p99 was that of the other two
+stores. So the miss of the target of 1.2 times is the time of detection. Two designs shorten it. These are two alternated runs each,
+with the p99 in ms of the seconds from the fault until it was under 20 ms:
+
+| Penalty | First run | Second run | p99 after 5 s, against before the fault |
+|---|---|---|---|
+| Rises within 3 s (kept) | 194, 57, 46, 36 | 238, 586, 317, 121, 66 | 13 against 12; 9.8 against 12 |
+| Within 0.5 s | 143, 61 | 424, 239, 162 | 9.6 against 12; 11 against 12 |
+| The same, and a margin of 1 ms for reads instead of 10 | 99 | 725, 338, 82 | 10 against 9.6; 12 against 12 |
+
+Neither meets the target, because the first second is as slow as before. Both would move all nodes of a store after one stall of
+half a second, so neither was kept. An earlier run of the kept version had 26 against 7.8 ms after 5 s.
