@@ -28,8 +28,21 @@ type Attempt struct {
 	IsNew bool
 }
 
+// maxSignatures is the number of signatures of an attempt that reads both keys and ranges.
+const maxSignatures = 3
+
 // signatures are the values by which a later attempt is recognized.
-type signatures [2]uint64
+type signatures struct {
+	values [maxSignatures]uint64
+	count  int
+}
+
+func (s *signatures) add(value uint64) {
+	s.values[s.count] = value
+	s.count++
+}
+
+func (s *signatures) getValues() []uint64 { return s.values[:s.count] }
 
 // minDistinctReadCount is the number of reads from which equal sets are taken for one transaction,
 // even from different origins. Many callers share a smaller set, such as one counter.
@@ -37,23 +50,28 @@ const minDistinctReadCount = 4
 
 var rangeSeed = maphash.MakeSeed()
 
-// ComputeSignatures identifies a transaction across attempts, which have different IDs. The first read
-// depends on no data, and the set of reads does not depend on their order or on the node. A wrong
-// match only changes the order of retries. It needs no Table, so it runs outside the serial stage.
+// ComputeSignatures identifies a transaction across attempts, which have different IDs. The first read depends on no
+// data. It is the first key or the first range, and an entry does not say which. The set of reads does not depend on
+// their order or on the node. A wrong match only changes the order of retries. It needs no Table, so it runs outside
+// the serial stage.
 func (a *Attempt) ComputeSignatures() {
-	var first, sum uint64
-	for _, keyRange := range slices.Backward(a.Transaction.ReadRanges) {
-		first = maphash.Bytes(rangeSeed, keyRange.Start)
-		sum += first
+	a.Signatures = signatures{}
+	var sum uint64
+	for index, keyRange := range a.Transaction.ReadRanges {
+		hash := maphash.Bytes(rangeSeed, keyRange.Start)
+		if sum += hash; index == 0 {
+			a.Signatures.add(hash + a.Origin)
+		}
 	}
-	for _, hash := range slices.Backward(a.ReadHashes) {
-		first = hash
-		sum += hash
+	for index, hash := range a.ReadHashes {
+		if sum += hash; index == 0 {
+			a.Signatures.add(hash + a.Origin)
+		}
 	}
 	if len(a.ReadHashes)+len(a.Transaction.ReadRanges) < minDistinctReadCount {
 		sum += a.Origin
 	}
-	a.Signatures = signatures{first + a.Origin, ^sum}
+	a.Signatures.add(^sum)
 }
 
 func getIDSignature(id txn.ID) uint64 { return binary.BigEndian.Uint64(id[8:]) }

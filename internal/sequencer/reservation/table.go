@@ -77,7 +77,9 @@ type Reservation struct {
 	// releaseVersion and releaseTime describe the batch with which the verdict was published.
 	releaseVersion uint64
 	releaseTime    time.Duration
-	signatureNodes [len(signatures{})]hashNode
+	// Only the first signatureCount of signatureNodes are in use.
+	signatureNodes [maxSignatures]hashNode
+	signatureCount int
 	deadline       time.Duration
 	// blocker is the active reservation for which a waiting one was last found to wait. It has that in waiters.
 	blocker *Reservation
@@ -161,7 +163,7 @@ func (t *Table) LoadSignatures(attempts []*Attempt) (sum uint64) {
 	}
 	t.loadedNodes = t.loadedNodes[:0]
 	for _, attempt := range attempts {
-		for _, signature := range attempt.Signatures {
+		for _, signature := range attempt.Signatures.getValues() {
 			t.loadedNodes = append(t.loadedNodes, t.activeSignatures.getChain(signature),
 				t.inactiveSignatures.getChain(signature))
 		}
@@ -194,7 +196,7 @@ func (t *Table) findDeferred(attempt *Attempt) *Reservation {
 
 // findRetried returns the oldest reservation in x of which attempt can be the retry, or nil.
 func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
-	for _, signature := range attempt.Signatures {
+	for _, signature := range attempt.Signatures.getValues() {
 		s := search{}
 		for node := x.getChain(signature); node != nil; node = node.next {
 			if node.hash != signature {
@@ -226,8 +228,8 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 		return false
 	}
 	r.lossCount++
-	r.isDeferred = false
-	for index, signature := range attempt.Signatures {
+	r.isDeferred, r.signatureCount = false, attempt.Signatures.count
+	for index, signature := range attempt.Signatures.getValues() {
 		r.signatureNodes[index] = hashNode{hash: signature, owner: r}
 	}
 	return true
@@ -346,7 +348,7 @@ func (t *Table) deactivate(r *Reservation) {
 func (r *Reservation) linkSignatures(x *hashIndex) {
 	if !r.isDeferred {
 		r.unlinkSignatures()
-		for index := range r.signatureNodes {
+		for index := range r.signatureCount {
 			x.add(&r.signatureNodes[index])
 		}
 	}

@@ -72,6 +72,28 @@ func TestRetryIsRecognized(t *testing.T) {
 	}
 }
 
+func TestRetryWithKeysAndRangesIsRecognizedByEitherFirstRead(t *testing.T) {
+	newScan := func(start, key string) *Attempt {
+		attempt := newAttempt(1, key)
+		attempt.Transaction.ReadRanges = []txn.Range{{Start: []byte(start), End: []byte(start + "0")}}
+		attempt.ComputeSignatures()
+		return attempt
+	}
+	for name, test := range map[string]struct {
+		attempt  *Attempt
+		expected bool
+	}{
+		"the key depends on the range": {newScan("a/", "y"), true},
+		"the range depends on the key": {newScan("b/", "x"), true},
+		"another transaction":          {newScan("b/", "y"), false},
+	} {
+		var table Table
+		addLoss(&table, newScan("a/", "x"), 0)
+		finishBatch(&table, 0)
+		require.Equal(t, test.expected, table.Find(test.attempt, 0) != nil, name)
+	}
+}
+
 func TestExclusiveReservationCoversRanges(t *testing.T) {
 	var table Table
 	for range 2 {
