@@ -109,3 +109,12 @@ One turn is a verdict, a read, an enqueue and a batch. Neither of these was buil
   entries waiting for the 1 s timer. A node now resends an ID whose verdict was unparseable and has no outcome.
 - A first version of the simulation's burst test expected two attempts at most. Seed 11 had a slow first attempt
   overtake the first retry, which the design allows; it now expects three, and one conflict per transaction in all.
+- An entry lists its keys and its ranges separately, and the signature took the first key for the first read. In `guild` that key
+  depends on a scan, so four of five retries were not recognized, and each waiter sat out a whole reservation. The rate and p99 hid
+  it. It showed as exactly one transaction given up in four of five runs of `scripts/bench-flow-control.sh ./seqkv guild-400`. The first
+  range is now a signature too. Its cost in the serial stage was not measured. The first five runs below preceded the change, and the sixth ran between the new ones:
+
+| Signatures | Longest transaction, ms | Given up | Most attempts | Reservations that expired |
+|---|---|---|---|---|
+| First key | 886, 2,194, 2,115, 2,127, 2,092, 1,873 | 0, 1, 1, 1, 1, 0 | 11 to 22 | 80 to 83% |
+| And first range | 130, 163, 286, 148, 131 | 0 | 3 or 4 | 1.5 to 2.1% |

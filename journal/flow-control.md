@@ -215,3 +215,42 @@ of the CPU at 45,000 tx/s caused no failure in either version, and a p99 of 45 m
 their refusal. A collection then needs about 10 ms of CPU, which takes 320 to 450 ms on a twenty-fifth of a core. It happens every
 3.3 s, so it delays far more than 1% of the transactions, whatever the window. Without the waiters a collection takes 2.5 ms of CPU.
 An earlier refusal would remove them only for callers that do not retry.
+
+## The table of targets
+
+`scripts/bench-flow-control.sh ./seqkv ROW` on a VM of 32 cores with no other work, one value per run. The first run of most rows had
+`4d45901`, the floods `47bfc8e` or later. The host withheld up to 4% of the CPU, and once 10%. All answer checks passed. Misses are bold.
+
+| Row | Result |
+|---|---|
+| `round-trip-nodes`, `round-trip-all`, at 10,000 tx/s | None refused in five runs each; 5 to 14 and 170 to 223 given up after conflicts. At 60,000 tx/s a long round trip between stores [is refused](health.md#a-leader-whose-packets-are-delayed). |
+| `guild-400`, after the [fix of retries](fair-retries.md#what-went-wrong) | None failed; p99 22, 23, 26, 21, 16 ms |
+| `guild-1` | None failed; p99 9.3, 13, 13, 11, 15 ms |
+| `cpu-hog` | None failed; p99 25, 37, 35, 32, 67 ms; normal at its end |
+| `bursts` | p99 in the bursts 14, 19, 27, 12, 27 ms |
+| `store-slow` | p99 after 5 s, against that before: 1.17, 1.17, **2.5**, 0.9, 1.1 |
+| `store-starved` | [**3.3**, 1.1, 0.8](slow-machines.md#a-store-that-loses-its-cpu), and up to 586 ms in the first seconds |
+| `store-cold` | **1.25**, and **1.27** right after its start, in one run |
+| The same three, sharded | Under 1 in one run each, but their reference was still slow from the bulk load: 57, 36 and 49 ms |
+| `flood-4k`; sharded | p99 55, 19, 47, 19, 23 ms; 61, 35, 37, 51, 49 ms |
+| `flood-30k`; sharded | **196, 151, 106, 112, 169**; **223, 263, 163, 338, 191** ms |
+| `flood-4m`; sharded | 29, **551, 126, 106, 654**, and after [a fix](health.md#a-trailing-disk-is-not-a-fault) **108**, 90, 97; **803, 217, 214, 220, 168** ms |
+| Epoch changes in those 30 floods | None |
+| No fault for 600 s, as five clusters at once with 40 nodes and 500 to 20,000 tx/s | No leader or epoch changed |
+
+The floods write 0.7 to 1.3 GB/s to one disk. The logs' writers are then 90 to 96% busy and most cores are idle, so a small transaction
+waits for syncs that any other write, presumably a checkpoint's, prolongs. The rows with limited links were not repeated.
+
+Twice the capacity for 30 s was run once per row, because every row **misses** the p99 of 200 ms and the 90% of the peak.
+[The cause](#the-wait-for-the-kernel) is that the load's own processes have no CPU left. None collapsed, and no epoch changed.
+
+| Transport | Worst, median and best second, thousands | Admitted p99, ms | p99 under 50 ms again after, s | Errors |
+|---|---|---|---|---|
+| Embedded | 111, 134, 162 | 1,612 | 1 | 0 |
+| With retries | 120, 150, 177 | 1,659 | 3 | 0 |
+| `Dial` | 72, 88, 98 | 1,632 | 1, but 50 ms in the sixth second | 0 |
+| With retries | 52, 70, 87 | 2,245 | 4 | 895 |
+| RESP | 58, 66, 79 | 1,449 | Not within 6 | 57 |
+| With retries | 20, 64, 73 | 2,019 | 5 | 392 |
+| gRPC | 22, 39, 59 | 1,294 | 1 | 0 |
+| With retries | 61, 69, 87 | 1,592 | 3 | 0 |

@@ -79,6 +79,10 @@ A disk below about 64 MiB/s still loses the role, because a sync of its backlog 
 is slower than the load keeps the role and limits its partition; `seqkv_log_backlog_waits_total` shows that. The p99 of small transactions
 did not change: 90, 125, 183 and 133 ms before, and 214, 113 and 143 ms after.
 
+The first version delayed every record of entries, and a flood of 4 MiB commits then had a p99 of 551 and 654 ms in two runs of five.
+Records of up to 4 KiB now pass. Three alternated runs of that flood, on a host that withheld up to 3% of the CPU, gave 107, 172 and
+116 ms before any delay, 157, 128 and 104 ms with the first version, and 108, 90 and 97 ms with this one.
+
 ### A leader whose packets are delayed
 
 With 50 ms added to the leader's packets at 60,000 tx/s, the role moves after 3.4 s. Until then there are two limits. A store

@@ -241,3 +241,28 @@ Bottlenecks, from timelines of smaller runs:
 80,401 and 85,744 transactions were refused. At 3,000 tx/s it moves within 2.2 s. Guesses, none checked: in an overload the
 followers are not "ready" or not twice as fast, which `findFasterMember` requires, or the queue delay that is subtracted
 from the leader's latency hides the loss.
+
+## Ten trials of the third release
+
+400 nodes at 60,000 tx/s on a VM with no other work, after `47bfc8e`. The trials of a run follow each other within seconds.
+The first five rows are one run with `--sequencer-nodes 1`, the next three a second, and the last a third, whose host withheld 2.2% of the CPU.
+All answer checks passed, and nothing was refused. Times are in ms, and leave out the return of the target.
+
+| Event | Goal | Longest with retries | Range of the ten | Longest single attempt | Without a fault | Given up |
+|---|---|---|---|---|---|---|
+| Kill of the sequencer | 200 | 192 | From 65 | 168 | 126 | 0 |
+| Its pause | 1,000 | 845 | From 527 | 556 | 126 | 0 |
+| Its partition | 1,000 | 712 | From 571 | 536 | 126 | 0 |
+| Pause of it and of the store leader | 1,000 | **2,838** | From 1,600 | 1,572 | 126 | 8 |
+| Partition of both | 1,000 | **3,193** | From 1,582 | 1,422 | 126 | 7 |
+| Pause of the store leader, which has the sequencer | 1,000 | **1,427** | From 725 | 958 | 74 | 0 |
+| Its partition | 1,000 | **1,574** | From 955 | 1,184 | 74 | 0 |
+| Its kill | 500 | **839** | From 460 | 750 | 74 | 11, during one return |
+| Rolling restart of all nodes and stores | 224; 100 for one attempt | **559** | From 129 | **408** | 124 | 0 |
+
+The killed store was ready after 9.6, 8.7, 8.8, **17.9, 15.4, 12.9, 29.4, 10.3, 24.7 and 13.7** s. Its cache was loaded after 3.7 to 11.3 s, so the
+[replay](replay.md) always ended last. It had 3 to 5 cores beside two stores that used 9. One return had a transaction of 2.3 s.
+
+The timelines agree with the earlier ones. A silent leader is replaced after [400 ms](failure-detection.md#cost). With both roles
+gone, the standby then waits 410 ms for the holder and takes 60 to 210 ms to rebuild its window. The backlog and the retries of the most
+popular player about double each stall. The shorter timeouts that met these goals cost a healthy leader its role.

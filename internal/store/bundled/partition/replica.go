@@ -274,7 +274,8 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		return errClockNotRunning
 	}
 	data.setTime(now)
-	if data.hasEntries() {
+	// Records this small cause no backlog, and their entries should pass those that do.
+	if data.hasEntries() && data.getExpandedBytes() > lane.MaxUnpacedBytes {
 		done = r.delayByBacklog(done)
 	}
 	if data.isLarge() {
