@@ -254,3 +254,18 @@ Twice the capacity for 30 s was run once per row, because every row **misses** t
 | With retries | 20, 64, 73 | 2,019 | 5 | 392 |
 | gRPC | 22, 39, 59 | 1,294 | 1 | 0 |
 | With retries | 61, 69, 87 | 1,592 | 3 | 0 |
+
+### Open: refusals on the network transports while the host withholds CPU
+
+`seqkv bench --nodes 400 --transport T --rate R --duration 10s`, alternated, with `dial` and `resp` at 45,000 tx/s and `grpc` at 30,000.
+Each value is p99 in ms, the refusals, and the share of the CPU that the host withheld.
+
+| Transport | `b5e2587` | Queueing delays |
+|---|---|---|
+| `dial` | 21, 0, 0.1%; 128, 0, 4.8%; 43, 0, 1.3% | 19, 0, 0.1%; 184, **1,138**, 12.5%; 119, **292**, 6.1% |
+| `resp` | 144, 0, 13.6%; 66, 0, 3.5%; 80, 0, 2.8% | 93, 0, 5.8%; 140, **154**, 7.9%; 163, 0, 9.4% |
+| `grpc` | 38, 0, 0.1%; 77, 0, 9.9%; 66, 0, 1.6% | 124, **371**, 8.0%; 86, 0, 1.1%; 62, 0, 3.8% |
+
+CPU per transaction is the same within the noise, and the latency follows the host. But the new code refused in four of the six runs with over 5% withheld,
+and `b5e2587` in neither of its two. Each run's refusals fall within about one second, and name `node_cpu`. An unchecked guess: the arrivals that
+follow a stall of the host count as a surge, so the newest are admitted first, and the oldest wait for 2 s although the backlog would drain.
