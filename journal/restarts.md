@@ -266,3 +266,7 @@ The killed store was ready after 9.6, 8.7, 8.8, **17.9, 15.4, 12.9, 29.4, 10.3, 
 The timelines agree with the earlier ones. A silent leader is replaced after [400 ms](failure-detection.md#cost). With both roles
 gone, the standby then waits 410 ms for the holder and takes 60 to 210 ms to rebuild its window. The backlog and the retries of the most
 popular player about double each stall. The shorter timeouts that met these goals cost a healthy leader its role.
+
+In five trials each, a store leader with 2% loss lost its role after 2.6 to 3.1 s, and one with 50 ms of delay after 3.3 to 3.4 s. The first refused
+nothing, and the second [65,000 to 110,000 transactions](health.md#a-leader-whose-packets-are-delayed) per trial. The host withheld 3.3% of the CPU, and p99
+was 70 ms before the faults, so that run does not show whether p99 returns to 1.5 times its former value.
