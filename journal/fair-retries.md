@@ -27,7 +27,7 @@ Three details came from thinking through bad cases, not from measurements:
 
 - A waiting reservation blocks nobody, and only an older one blocks. Otherwise the queue of one popular player
   would hold the keys of all its trading partners.
-- Age ends after 1 s. On a key with more demand than commits, strict order would give each turn to a caller at
+- Age ended after 1 s, until [slow transactions starved](#slow-transactions-starved). On a key with more demand than commits, strict order would give each turn to a caller at
   its retry timeout, which would leave it unused.
 - Only "the older one writes what I read" makes a retry wait. The first version also waited for the reverse,
   which serializes pairs that can both commit. The gain was not measured.
@@ -93,6 +93,65 @@ Order still gave up twice as many transactions as a race. Single runs of 16 s:
 
 The last variant is kept. It also had the fewest failures in a series with about 90% of the load: 417, against
 761 with the age limit alone and 734 with no exclusive reservations for small transactions.
+
+## Slow transactions starved
+
+An independent check at a load average above 100 had 8 blind writers on 16 keys, and scanners that read those keys and
+wrote one of them. Most scanners lost 20 times in a row. The cause was the 200 ms age limit above. It took a long wait for
+a saturated key, where a race has a winner among the retries. But blind or faster writers win every race against a slower reader,
+and a few scanners in a queue reach that age even with short attempts.
+
+Most attempts of one scan in the simulation, over two seeds, with 8 closed-loop blind writers. A dash is more than 60, or more than 10
+in the last column:
+
+| Scanners | Code | 5 ms | 20 | 50 | 100 | 150 | 200 | 235 | 300 and 1,000 |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Before | 3 | 3 | 3 | 3 | 3 | - | - | - |
+| 1 | After | 3 | 3 | 3 | 3 | 3 | 4 | 4 | - |
+| 4 | Before | 3 | 3 | - | - | - | - | - | - |
+| 4 | After | 3 | 3 | 5 | 7 | 7 | 8 | 9 | - |
+| 8 | Before | 3 | 36 | - | - | - | - | - | - |
+| 8 | Exclusive at any age, which ends after 1 s | 3 | 4 | 12 | 36 | - | 41 | - | - |
+| 8 | After | 3 | 5 | 9 | 11 | 12 | 14 | 18 | - |
+
+Transactions that gave up after 2 s on saturated keys, in the workload of `TestSimulationWithSaturatedKeys`: attempts of about 50 ms,
+12 seeds of 20 s. Age has no end unless the row says so.
+
+| Variant | 1 key, 20 tx/s | 30 | 60 | 200 keys, 125 tx/s | 250 |
+|---|---|---|---|---|---|
+| Transactions, about | 4,800 | 7,200 | 14,500 | 30,000 | 60,000 |
+| Before (age ends after 1 s) | 0 | 219 | 5,765 | 50 | 5,461 |
+| Exclusive at any age, which ends after 1 s | 907 | 3,759 | 11,084 | 2,812 | 16,984 |
+| Exclusive at any age | 1,462 | 5,312 | 12,860 | 4,474 | 21,953 |
+| From 200 ms, exclusive in every second attempt | 0 | 1,602 | 6,959 | 635 | 7,808 |
+| That, unless a retry of similar duration won the last race | 0 | 600 | 6,146 | 269 | 6,228 |
+| That, unless only such retries won it | 0 | 807 | 6,220 | 208 | 6,977 |
+| Exclusive after 16 bypasses, prototype | 0 | 145 | 5,976 | 17 | 5,485 |
+| After 64, prototype | 0 | 109 | 5,914 | 34 | 5,209 |
+| After 32, kept | 0 | 109 | 5,891 | 17 | 5,320 |
+
+Classifying the winner was the first guess. It probably fails because new arrivals also win races on a saturated key. A count of
+bypasses needs no classification, and limits the cost to one exclusive attempt in 32 commits. The 2% more failures at 60 tx/s do not come
+from exclusive attempts: the prototype had the same 5,914 with no limit on bypasses. The 1 s age limit is gone, since it sent a
+scanner to the end of the queue before its turn.
+
+Exclusivity alone is not enough. If exclusive attempts follow each other, deferred writes reach their 250 ms in the middle of one,
+commit and defeat it, and this can repeat without end. So:
+
+- The attempt that counts bypasses also lets the deferred entries commit, and no younger reservation can defer them meanwhile. The price is
+  that a fast, younger transaction on the same keys has no protection during that attempt.
+- A deferred entry is released when its blocker stops being exclusive. Without that, four scanners of 150 ms that did not conflict with
+  each other starved in a prototype.
+- A transaction that loses its exclusive attempt starts anew, or one that can never commit would stay the oldest. The first version did
+  that even if an older reservation had interfered, and 8 scanners needed up to 31 attempts instead of 18.
+
+Attempts of 250 ms or more still starve. Protecting an attempt means deferring the writers of its keys for as long as it takes, so some
+bound must exist. A longer one was not tried: one slow caller would add it to the latency of every such writer, and a node
+resends an undecided entry after about 1 s.
+
+`TestSlowScannersDoNotStarveAmongBlindWriters` runs four scanners of 100 ms on a cluster. At a load average near 200 it failed three times of
+three before the change, with 30 losses in a row. Afterwards no scan needed more than 8 attempts, also on two cores. The change was not
+measured on separate machines.
 
 ## The bound that remains
 

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,25 +13,43 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// retryingClient runs one transaction that rewrites its keys, and retries at once. Like a node, it
+// retryingClient runs one transaction, and retries at once. Like a node, it
 // resends when it is asked to and looks its ID up after a change of epoch. It has no fallback timer.
 type retryingClient struct {
 	*simulation
-	origin       uint64
-	keys         [][]byte
-	entry        txn.Entry
-	attemptCount int
+	origin              uint64
+	readKeys, writeKeys [][]byte
+	readRanges          []txn.Range
+	entry               txn.Entry
+	attemptCount        int
 	// stopsAfterConflict makes the first verdict the last.
 	stopsAfterConflict bool
-	start, latency     time.Duration
+	// functionDuration is the time between the read and the commit of an attempt.
+	functionDuration time.Duration
+	// retryTimeout, unless it is zero, is the time after start from which a conflict is the last verdict.
+	retryTimeout time.Duration
+	// onFinish, unless it is nil, gets the status of the last verdict.
+	onFinish       func(txn.Status)
+	start, latency time.Duration
 }
 
-func (s *simulation) startClient(keyIndexes ...int) *retryingClient {
-	s.lastOrigin++
-	c := &retryingClient{simulation: s, origin: s.lastOrigin, start: s.now}
+func formatKeys(keyIndexes ...int) (keys [][]byte) {
 	for _, index := range keyIndexes {
-		c.keys = append(c.keys, fmt.Appendf(nil, "k%d", index))
+		keys = append(keys, fmt.Appendf(nil, "k%d", index))
 	}
+	return keys
+}
+
+// startClient starts a transaction that reads and rewrites the keys of keyIndexes.
+func (s *simulation) startClient(keyIndexes ...int) *retryingClient {
+	keys := formatKeys(keyIndexes...)
+	return s.startTransaction(&retryingClient{readKeys: keys, writeKeys: keys})
+}
+
+// startTransaction starts c, on a node of its own unless c.origin is set.
+func (s *simulation) startTransaction(c *retryingClient) *retryingClient {
+	s.lastOrigin++
+	c.simulation, c.origin, c.start = s, cmp.Or(c.origin, s.lastOrigin), s.now
 	c.startAttempt()
 	return c
 }
@@ -42,13 +61,13 @@ func (c *retryingClient) startAttempt() {
 	c.afterHop(func() {
 		t := &txn.Transaction{
 			ID: sequencertest.NewID(c.random, c.getClusterTime()), HasReadVersion: true,
-			ReadVersion: c.store.State.Version, ReadKeys: c.keys,
+			ReadVersion: c.store.State.Version, ReadKeys: c.readKeys, ReadRanges: c.readRanges,
 		}
-		for _, key := range c.keys {
+		for _, key := range c.writeKeys {
 			t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationPut, Key: key})
 		}
 		c.entry, c.retryingClients[t.ID] = txn.EncodeEntry(t, c.origin), c
-		c.afterHop(c.enqueue)
+		c.schedule(c.now+c.functionDuration+c.drawDuration(c.maxDelay), c.enqueue)
 		c.watchEpoch(t.ID, c.store.State.Epoch)
 	})
 }
@@ -81,8 +100,11 @@ func (s *simulation) pushVerdict(id txn.ID, status txn.Status) {
 		return
 	}
 	delete(s.retryingClients, id)
-	if status == txn.StatusCommitted || c.stopsAfterConflict {
+	if status == txn.StatusCommitted || c.stopsAfterConflict || c.retryTimeout != 0 && s.now-c.start >= c.retryTimeout {
 		c.latency = s.now - c.start
+		if c.onFinish != nil {
+			c.onFinish(status)
+		}
 	} else {
 		c.afterHop(c.startAttempt)
 	}
@@ -91,10 +113,14 @@ func (s *simulation) pushVerdict(id txn.ID, status txn.Status) {
 // newContendedSimulation returns a cluster with a sequencer, in which a hop takes up to 1 ms.
 func newContendedSimulation(seed uint64) *simulation {
 	s := newSimulation(seed)
+	s.prepareForContention()
+	return s
+}
+
+func (s *simulation) prepareForContention() {
 	s.config.Limits.BatchEntries, s.config.Limits.BatchBytes, s.maxDelay = 30, 8000, time.Millisecond
 	s.store.State.ClusterVersion, s.retryingClients = wire.MaxVersion, map[txn.ID]*retryingClient{}
 	s.runUntil(2 * time.Second)
-	return s
 }
 
 // checkClients fails unless every client has finished within the limits.
@@ -102,7 +128,7 @@ func (s *simulation) checkClients(clients []*retryingClient, maxAttemptCount int
 	for _, c := range clients {
 		if c.latency == 0 || c.latency > maxLatency || c.attemptCount > maxAttemptCount {
 			s.fail(fmt.Errorf("transaction of %d keys from %s has latency %s (0 if unfinished) and %d attempts, "+
-				"limits are %s and %d", len(c.keys), c.start, c.latency, c.attemptCount, maxLatency, maxAttemptCount))
+				"limits are %s and %d", len(c.readKeys), c.start, c.latency, c.attemptCount, maxLatency, maxAttemptCount))
 		}
 	}
 }

@@ -3,7 +3,7 @@ package reservation
 const (
 	indexSlots = 1 << 13
 	// maxSearchSteps limits the elements that the searches for one entry or one reservation reject. A search that
-	// reaches it finds nothing, so the retries race.
+	// reaches it finds nothing more, so the retries race.
 	maxSearchSteps = 256
 )
 

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// readIndex finds the exclusive reservations that read a key.
+// readIndex finds the reservations that read a key, among the active ones that are or can become exclusive.
 type readIndex struct {
 	byHash hashIndex
 	// ranges is in order of start.
@@ -65,21 +65,41 @@ func (x *readIndex) countStartsThrough(key *orderedKey) int {
 	return sort.Search(len(x.ranges), func(index int) bool { return key.isBelow(&x.ranges[index].start) })
 }
 
-// findReader returns a match that reads a key that attempt writes, or nil.
-func (s *search) findReader(x *readIndex, attempt *Attempt) *Reservation {
-	if r := s.findHashes(&x.byHash, attempt.MutationHashes); r != nil || len(x.ranges) == 0 {
-		return r
+// findOldestReader returns the oldest match that reads a key that attempt writes, or nil, and resets the bypassCount
+// of the other readers. At maxSearchSteps it returns the oldest one so far.
+func (s *search) findOldestReader(x *readIndex, attempt *Attempt) (oldest *Reservation) {
+	visitReader := func(r *Reservation) {
+		if s.isMatch(r) {
+			s.order, oldest, r = r.order, r, oldest
+		}
+		if r != nil && r != oldest {
+			r.bypassCount = 0
+		}
+	}
+	for _, hash := range attempt.MutationHashes {
+		for node := x.byHash.getChain(hash); node != nil; node = node.next {
+			if node.hash != hash {
+				continue
+			}
+			visitReader(node.owner)
+			if !s.takeStep() {
+				return oldest
+			}
+		}
+	}
+	if len(x.ranges) == 0 {
+		return oldest
 	}
 	for index := range attempt.Transaction.Mutations {
 		key := newOrderedKey(attempt.Transaction.Mutations[index].Key)
 		for count := x.countStartsThrough(&key); count > 0 && key.isBelow(&x.ranges[count-1].highestEnd); count-- {
-			if element := &x.ranges[count-1]; key.isBelow(&element.end) && s.isMatch(element.owner) {
-				return element.owner
+			if element := &x.ranges[count-1]; key.isBelow(&element.end) {
+				visitReader(element.owner)
 			}
 			if !s.takeStep() {
-				return nil
+				return oldest
 			}
 		}
 	}
-	return nil
+	return oldest
 }

@@ -8,6 +8,11 @@
 // commit a write to a key that it reads is deferred. Such an entry gets no outcome, and its node is
 // told to resend it.
 //
+// From maxExclusiveAge on, such an entry commits and counts as a bypass, until maxBypassCount bypasses make
+// the reservation exclusive for one more attempt. Only the oldest reservation that reads a key decides
+// between the two. Entries that were deferred earlier therefore commit before that attempt, and do not
+// reach MaxDelay during it.
+//
 // The Table changes no outcome, and nothing in it is needed for safety. See journal/fair-retries.md.
 package reservation
 
@@ -25,15 +30,15 @@ const (
 	// in which an entry can be deferred again.
 	MaxDelay = 250 * time.Millisecond
 	// maxWait limits the time for which a conflict verdict is withheld, and maxExclusiveAge the age at
-	// which losses make a reservation exclusive. Longer times mean that retries exceed the commit rate of a key.
-	// They then race, which commits more of them, because a race waits for no verdict.
+	// which losses alone make a reservation exclusive. Longer times suggest that retries exceed the commit rate of a
+	// key. They then race, which commits more of them, because a race waits for no verdict.
 	maxWait         = 100 * time.Millisecond
 	maxExclusiveAge = 2 * maxWait
 	// minTimeout is the shortest time for which a reservation is active.
 	minTimeout = 10 * time.Millisecond
-	// maxAge is the time after which a transaction that still loses counts as a new one. On a key with
-	// more demand than commits, the oldest callers would otherwise be those about to stop retrying.
-	maxAge = time.Second
+	// maxBypassCount is the number of bypasses after which a reservation is exclusive at any age. A commit bypasses
+	// only one reservation, so a key on which retries race has at most one exclusive attempt in that many commits.
+	maxBypassCount = 32
 	// largeReadCount is the number of reads from which the first reservation is already exclusive.
 	largeReadCount = 64
 
@@ -41,10 +46,10 @@ const (
 	maxCount = 4096
 	maxBytes = 8 << 20
 	// These bound the indexes. Beyond them a reservation does not become active, or not exclusive.
-	maxActiveCount     = 256
-	maxActiveWrites    = 16 << 10
-	maxExclusiveCount  = 64
-	maxExclusiveRanges = 2 * maxOperations
+	maxActiveCount  = 256
+	maxActiveWrites = 16 << 10
+	maxReaderCount  = 64
+	maxActiveRanges = 2 * maxOperations
 	// slabReservations is the number of reservations that are allocated together.
 	slabReservations = 64
 )
@@ -66,10 +71,11 @@ const (
 // Reservation is the state of one transaction across its attempts.
 type Reservation struct {
 	// order is lower for an older reservation, and index is that in Table.all.
-	order       uint64
-	index       int
-	state       state
-	isExclusive bool
+	order uint64
+	index int
+	state state
+	// hasIndexedReads says that the reservation is in Table.activeReads, which isExclusive requires.
+	hasIndexedReads, isExclusive bool
 	// slot is that in Table.activeWrites.
 	slot int32
 	// isDeferred says that verdict is a request to resend, first issued at deferTime.
@@ -85,14 +91,17 @@ type Reservation struct {
 	blocker *Reservation
 	waiters []*Reservation
 	footprint
-	// readNodes has readHashes while the reservation is exclusive.
+	// readNodes has readHashes while hasIndexedReads is set.
 	readNodes             []hashNode
 	verdict               store.Verdict
 	createTime, deferTime time.Duration
 	// attemptDuration is the time that the last retry took from releaseTime to its decision.
 	attemptDuration time.Duration
 	lossCount       int
-	memory          *footprintMemory
+	// bypassCount counts the younger entries that committed a write of which this was the oldest reader. It restarts
+	// at an older reservation, which may leave deferred entries that would defeat an exclusive attempt.
+	bypassCount int
+	memory      *footprintMemory
 }
 
 // timer says when FinishBatch must look at a reservation. Timers are adjacent in memory, and reservations are not.
@@ -113,7 +122,7 @@ type Table struct {
 	// deferred entry.
 	activeSignatures, inactiveSignatures hashIndex
 	activeWrites                         writeIndex
-	exclusiveReads                       readIndex
+	activeReads                          readIndex
 	size                                 int
 	lastOrder                            uint64
 	deadline                             time.Duration
@@ -219,7 +228,9 @@ func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
 // AddLoss records that attempt conflicted. r is the result of Find. If it returns true, t has copied
 // verdict and returns it from FinishBatch, for this batch or a later one.
 func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) bool {
-	if r != nil && now-r.createTime > maxAge {
+	// A transaction that loses its exclusive attempt as the oldest reader may never commit, and must not stay
+	// ahead of the others.
+	if r != nil && r.isExclusive && r.bypassCount >= maxBypassCount {
 		t.End(r)
 		r = nil
 	}
@@ -239,15 +250,19 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 // If it returns true, FinishBatch later returns the verdict that asks for that.
 func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool {
 	wasDeferred := r != nil && r.isDeferred
-	if t.exclusiveReads.ownerCount == 0 || wasDeferred && now-r.deferTime >= MaxDelay {
+	if t.activeReads.ownerCount == 0 || wasDeferred && now-r.deferTime >= MaxDelay {
 		return false
 	}
 	s := search{order: math.MaxUint64}
 	if r != nil {
 		s.order = r.order
 	}
-	blocker, id := s.findReader(&t.exclusiveReads, attempt), attempt.Transaction.ID
+	blocker, id := s.findOldestReader(&t.activeReads, attempt), attempt.Transaction.ID
 	if blocker == nil {
+		return false
+	}
+	if !blocker.isExclusive {
+		blocker.bypassCount++
 		return false
 	}
 	r = t.withhold(r, attempt, store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}, now)
@@ -332,9 +347,9 @@ func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 func (t *Table) deactivate(r *Reservation) {
 	t.activeCount--
 	t.activeWrites.remove(r)
-	if r.isExclusive {
-		r.isExclusive = false
-		t.exclusiveReads.remove(r)
+	if r.hasIndexedReads {
+		r.hasIndexedReads, r.isExclusive = false, false
+		t.activeReads.remove(r)
 	}
 	for _, waiter := range r.waiters {
 		if waiter.blocker == r {
@@ -386,6 +401,9 @@ func (t *Table) advance(r *Reservation, now time.Duration) bool {
 		r.blocker.waiters, t.timers[r.index].time = append(r.blocker.waiters, r), min(r.deadline, r.blocker.deadline)
 	case stateActive:
 		t.Counts.Expired++
+		if r.isExclusive {
+			r.bypassCount = 0
+		}
 		t.setState(r, stateInactive, now+MaxDelay)
 		r.linkSignatures(&t.inactiveSignatures)
 	default:
@@ -414,7 +432,7 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	previous := r.blocker
 	switch {
 	case now >= r.deadline:
-	case previous != nil && previous.state == stateActive:
+	case previous != nil && previous.state == stateActive && (previous.isExclusive || !r.isDeferred):
 		return false
 	case r.isDeferred:
 		// The resend probably conflicts now, and an active reservation for it would leave the keys idle.
@@ -426,9 +444,12 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 			if previous == nil {
 				t.Counts.Withheld++
 			}
+			r.bypassCount = 0
 			return false
 		}
-		if t.activeCount < maxActiveCount && t.activeWrites.count+len(r.writes) <= maxActiveWrites {
+		// A retry that is known to outlast the reservation would delay other entries for nothing.
+		if r.attemptDuration < MaxDelay && t.activeCount < maxActiveCount &&
+			t.activeWrites.count+len(r.writes) <= maxActiveWrites {
 			t.activate(r, now)
 			return true
 		}
@@ -451,14 +472,11 @@ func (t *Table) findBlocker(r *Reservation) *Reservation {
 
 func (t *Table) activate(r *Reservation, now time.Duration) {
 	timeout := max(minTimeout, t.attemptDurations.getUpperBound())
-	// A retry that is known to outlast the reservation would delay other entries for nothing.
-	hasLostRepeatedly := r.lossCount > 1 && now-r.createTime < maxExclusiveAge
-	isExclusive := (hasLostRepeatedly || len(r.readHashes)+len(r.readRanges) >= largeReadCount) &&
-		r.attemptDuration < MaxDelay && t.exclusiveReads.ownerCount < maxExclusiveCount &&
-		len(t.exclusiveReads.ranges)+len(r.readRanges) <= maxExclusiveRanges
-	if isExclusive {
-		timeout, r.isExclusive = 2*max(timeout, r.attemptDuration), true
-		t.exclusiveReads.add(r)
+	if (r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= largeReadCount) &&
+		t.activeReads.ownerCount < maxReaderCount && len(t.activeReads.ranges)+len(r.readRanges) <= maxActiveRanges {
+		timeout, r.hasIndexedReads = 2*max(timeout, r.attemptDuration), true
+		r.isExclusive = r.bypassCount >= maxBypassCount || now-r.createTime < maxExclusiveAge
+		t.activeReads.add(r)
 	}
 	t.setState(r, stateActive, now+min(timeout, MaxDelay))
 	t.activeCount, r.waiters = t.activeCount+1, r.memory.waiters[:0]

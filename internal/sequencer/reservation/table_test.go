@@ -117,17 +117,69 @@ func TestExclusiveReservationCoversRanges(t *testing.T) {
 
 func TestDeferralEndsAfterMaxDelay(t *testing.T) {
 	var table Table
-	writer := newAttempt(2, "a")
-	for now := time.Duration(0); now <= 2*MaxDelay; now += time.Millisecond {
-		// A reservation with this many reads is exclusive at any age.
-		addLoss(&table, newAttempt(1, slices.Repeat([]string{"a"}, largeReadCount)...), now)
+	// Two older reservations are exclusive one after the other, for longer than MaxDelay in all.
+	const start = maxExclusiveAge / 2
+	addLoss(&table, newAttempt(1, "a"), 0)
+	addLoss(&table, newAttempt(2, "b"), 0)
+	finishBatch(&table, 0)
+	addLoss(&table, newAttempt(1, "a"), start)
+	writer := newAttempt(3, "a", "b")
+	for now := start; now <= start+MaxDelay; now += time.Millisecond {
+		if now == maxExclusiveAge-time.Millisecond {
+			addLoss(&table, newAttempt(2, "b"), now)
+		}
 		finishBatch(&table, now)
-		if now > 0 && !table.Defer(table.Find(writer, now), writer, now) {
-			require.Equal(t, time.Millisecond+MaxDelay, now)
-			return
+		require.Equal(t, now < start+MaxDelay, table.Defer(table.Find(writer, now), writer, now), "at %s", now)
+	}
+	require.True(t, table.Defer(nil, newAttempt(4, "b"), start+MaxDelay), "a new entry must still be deferred")
+}
+
+// An entry that stayed deferred would reach MaxDelay, and commit, during the next exclusive attempt.
+func TestDeferralEndsWithTheExclusiveAttempt(t *testing.T) {
+	var table Table
+	for _, now := range []time.Duration{0, maxWait} {
+		addLoss(&table, newAttempt(1, "a"), now)
+		finishBatch(&table, now)
+	}
+	require.True(t, table.Defer(nil, newAttempt(2, "a"), maxWait))
+	require.Empty(t, finishBatch(&table, maxWait))
+	addLoss(&table, newAttempt(1, "a"), maxExclusiveAge)
+	require.Equal(t, []uint64{1, 2}, finishBatch(&table, maxExclusiveAge))
+}
+
+// loseToWriters makes origin 1 lose on key "a" to one write per attempt. It returns the number of those
+// writes and the time at which a write is deferred instead.
+func loseToWriters(t *testing.T, table *Table, now time.Duration) (int, time.Duration) {
+	t.Helper()
+	for writeCount := 0; ; writeCount++ {
+		require.Less(t, writeCount, 2*maxBypassCount)
+		now += maxExclusiveAge
+		addLoss(table, newAttempt(1, "a"), now)
+		finishBatch(table, now)
+		if table.Defer(nil, newAttempt(2, "a"), now) {
+			return writeCount, now
 		}
 	}
-	t.Fatal("the writer is still deferred")
+}
+
+func TestBypassesMakeAReservationExclusiveForOneAttempt(t *testing.T) {
+	var table Table
+	var writeCount int
+	var now time.Duration
+	for range 2 {
+		writeCount, now = loseToWriters(t, &table, now)
+		// The write after the first loss is no bypass.
+		require.Equal(t, 1+maxBypassCount, writeCount)
+	}
+}
+
+func TestRetryThatOutlastsMaxDelayBlocksNoLoser(t *testing.T) {
+	var table Table
+	addLoss(&table, newAttempt(1, "a"), 0)
+	finishBatch(&table, 0)
+	addLoss(&table, newAttempt(1, "a"), MaxDelay)
+	addLoss(&table, newAttempt(2, "a"), MaxDelay)
+	require.Equal(t, []uint64{1, 2}, finishBatch(&table, MaxDelay))
 }
 
 func TestRetriesRaceOnAKeyWithMoreDemandThanTurns(t *testing.T) {
@@ -253,10 +305,12 @@ func TestIndexesEqualLinearSearches(t *testing.T) {
 				continue
 			}
 			r := table.Find(attempt, now)
-			expected := slices.ContainsFunc(table.all, func(other *Reservation) bool {
-				return other.isExclusive && (r == nil || other.order < r.order) && slices.ContainsFunc(
+			oldestIndex := slices.IndexFunc(table.all, func(other *Reservation) bool {
+				return other.hasIndexedReads && (r == nil || other.order < r.order) && slices.ContainsFunc(
 					attempt.Transaction.Mutations, func(m txn.Mutation) bool { return other.hasRead(m.Key) })
-			}) && (r == nil || !r.isDeferred || now-r.deferTime < MaxDelay)
+			})
+			expected := oldestIndex >= 0 && table.all[oldestIndex].isExclusive &&
+				(r == nil || !r.isDeferred || now-r.deferTime < MaxDelay)
 			require.Equal(t, expected, table.Defer(r, attempt, now))
 			if expected {
 				deferredCount++
