@@ -153,6 +153,10 @@ resends an undecided entry after about 1 s.
 three before the change, with 30 losses in a row. Afterwards no scan needed more than 8 attempts, also on two cores. The change was not
 measured on separate machines.
 
+`BenchmarkSerialStage` at 60,000 tx/s shows no difference, but it ran at a load average of 250, where runs differ by 20% or more. Medians of
+seven pairs, in µs of thread CPU time per entry, before and after: `game` 2.3 and 2.6, `points-conflicts` 5.5 and 4.8,
+`game-conflicts` 5.3 and 5.5, `mixed-conflicts` 6.8 and 6.9.
+
 ## The bound that remains
 
 One turn is a verdict, a read, an enqueue and a batch. Neither of these was built:
