@@ -38,11 +38,6 @@ func TestFaultsInMixedCluster(t *testing.T) {
 	})
 }
 
-// laterFallback tells a lost verdict, which waits for the timer however long that is, from a machine that stalls.
-var laterFallback = sourcePatch{
-	"internal/node/commits.go", "fallbackDelay := ", "fallbackDelay, _ := 3*time.Second, ",
-}
-
 // resendAfterGap is for the previous release, whose nodes need the timer when a request to resend is among the missed
 // verdicts. It resends only the entries for which the lookup after a reported gap finds no outcome.
 var resendAfterGap = sourcePatch{
@@ -71,8 +66,8 @@ func TestUpgradeInAnyOrderLosesNoEntry(t *testing.T) {
 func runUpgradesWithoutFallback(t *testing.T, oldPatches, newPatches []sourcePatch) {
 	commit := getPreviousRelease(t)
 	getReleaseBinary(t, commit)
-	oldBinary := laterFallback.buildBinary(t, getReleaseDirectory(commit), oldPatches...)
-	newBinary := laterFallback.buildBinary(t, "..", newPatches...)
+	oldBinary := buildPatchedBinary(t, getReleaseDirectory(commit), oldPatches...)
+	newBinary := buildPatchedBinary(t, "..", newPatches...)
 	shuffle := func(c *mixedCluster, random *rand.Rand) []*devcluster.Process {
 		order := slices.Concat(c.Stores, c.Nodes)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
@@ -128,7 +123,7 @@ func runUpgradesWithoutFallback(t *testing.T, oldPatches, newPatches []sourcePat
 // A node observes the same when the sequencer defers its entry and the request to resend it is lost.
 func TestLostResendRequestNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
-	binary := laterFallback.buildBinary(t, "..", sourcePatch{
+	binary := buildPatchedBinary(t, "..", sourcePatch{
 		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
 			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
 			return nil

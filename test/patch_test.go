@@ -27,11 +27,15 @@ func (p sourcePatch) getSource(t *testing.T, moduleDirectory string) (path, cont
 	return path, string(source)
 }
 
-// buildBinary builds the module in moduleDirectory with p and otherPatches, each of another file, and leaves its
-// files unchanged.
-func (p sourcePatch) buildBinary(t *testing.T, moduleDirectory string, otherPatches ...sourcePatch) string {
+func (p sourcePatch) buildBinary(t *testing.T, moduleDirectory string) string {
+	return buildPatchedBinary(t, moduleDirectory, p)
+}
+
+// buildPatchedBinary builds the module in moduleDirectory with patches, each of another file, and leaves its files
+// unchanged.
+func buildPatchedBinary(t *testing.T, moduleDirectory string, patches ...sourcePatch) string {
 	patchedPaths := map[string]string{}
-	for _, patch := range append(otherPatches, p) {
+	for _, patch := range patches {
 		path, content := patch.getSource(t, moduleDirectory)
 		patchedPaths[path] = filepath.Join(t.TempDir(), "patched.go")
 		content = strings.Replace(content, patch.original, patch.replacement, 1)
