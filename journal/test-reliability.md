@@ -71,7 +71,7 @@ that cache before. One build now precedes them.
 the whole machine for 2 s: handshakes on loopback timed out, and three partitions lost their quorum. No verdict was lost. So the
 test was a timed one, and also a weak one, because the next restart often made a node look up a lost verdict before the timer did.
 
-It now builds both releases with a timer of 3 s, so it no longer fails on a verdict that is merely 1 to 3 s late. It waits for
+It then built both releases with a timer of 3 s, which was a mistake and [is undone](#the-products-timer-again). It waits for
 the commits in progress before each restart. A relay
 that drops one frame of verdicts in 300 fails it. It passed 11 runs at load averages of 150 to 250.
 
@@ -100,9 +100,44 @@ is lost just before a reported gap. A relay that drops one frame in 300 still fa
 
 `TestUpgradeInAnyOrderLosesNoEntry` restores that detection: it runs the same upgrades without deferrals by reservations, and
 without resends after a gap. A store that drops the 20th entry of a connection and then reports a gap failed it, and passed the
-other test, in one run each. Neither detects a verdict that is 1 to 3 s late. An independent reading found that neither detects a
+other test, in one run each. With the timer of 3 s, neither detected a verdict that was 1 to 3 s late. An independent reading found that neither detects a
 handover that omits its requests to resend. It also found that the new test can fail on a correct system, if a gap loses the request
 for an entry that a failed or late read deferred.
+
+## The product's timer again
+
+The timer of 3 s changed the limit of a failing fault test instead of fixing the system. The two upgrade tests and
+`TestLostResendRequestNeedsNoFallbackLookup` run the product's timer again, with the same assertion, workload and seed.
+These are all runs, beside a full CI run, at load averages mostly of 140 to 350:
+
+| Build | Cores | Runs | Failed subtests of the upgrades |
+|---|---|---|---|
+| As committed | 32 | 32 | 1 of 320 |
+| As committed | 2 | 7 | 0 of 70 |
+| A new holder delays the verdicts of its first 200 ms by 1.5 s | 32 | 1 | 10 of 10 |
+| A relay drops one frame of verdicts in 300 | 32 | 1 | 6 of 10, 3 in each test |
+| `b5e2587` without `resendAfterGap`, only the first test | 32 | 22 | 0 of 110 |
+
+`resendAfterGap` stays, because 22 runs say little about a failure that 120 runs did not reproduce either.
+
+The one failure was two fallback lookups on a current node, in `nodes first`, at a load average of 250. While `store-2` restarted,
+the leader had no response from `store-1` for 520 ms. It ran `b5e2587`, which steps down after that time, where the current
+release waits 2 s. The election took 650 ms and two terms. Reads and commits on all four nodes stalled together, the commits for
+1.4 to 1.6 s, and the node's two commits ended 200 ms after the election. So the log had no quorum, and no verdict was late.
+The logs do not show why `store-1` was silent. CPU starvation is likely: the history has two other gaps of about 0.5 s within 5 s.
+
+A node counts such an outage as a fallback lookup if its relay keeps the link to the sequencer. Pausing both followers for 1.7 s
+reproduced that in 5 of 5 runs. So the upgrade tests fail on any outage of the log of over 1 s that a node does not notice.
+
+Planted omissions of the requests to resend at a handover:
+
+| Omitted requests | Detected before by |
+|---|---|
+| The successor's | `TestSimulationWithFailoverDuringDeferral` |
+| All of the holder's | `TestHolderWhoseProbesAllTimeOutHandsOver` |
+| The holder's, for entries that a reservation deferred | No test in `internal/sequencer` |
+
+`TestHolderAndSuccessorRequestResendAtHandover` detects all three, in virtual time.
 
 ## A store without storage in `writeMarkedRows`
 
