@@ -16,6 +16,9 @@ const (
 	surgeFactor    = 1.5
 	surgeEndFactor = 1.2
 	minSurgeCount  = 32
+	// The excess must also be above the admissions of burstSpan. After a wait for the CPU, a node receives the requests
+	// of that time at once.
+	burstSpan = 3 * Interval
 	// A recent rate is a mean over recentSpan, and a usual rate over usualSpan.
 	recentSpan = 4 * Interval
 	usualSpan  = 100 * recentSpan
@@ -45,11 +48,14 @@ type backlog struct {
 	// The counts are of the requests that begin a transaction, since lastUpdate. The rates are per second.
 	arrivalCount, admissionCount      int
 	admissionRate, usualAdmissionRate float64
-	lastUpdate                        time.Duration
+	firstArrival, lastUpdate          time.Duration
 }
 
 // observeArrival records a request that begins a transaction. isAdmitted says that it does not wait.
 func (b *backlog) observeArrival(now time.Duration, isAdmitted bool) {
+	if b.firstArrival == 0 {
+		b.firstArrival, b.lastUpdate = now, now
+	}
 	b.updateRates(now)
 	if b.arrivalCount++; isAdmitted {
 		b.admissionCount++
@@ -66,13 +72,13 @@ func (b *backlog) updateRates(now time.Duration) {
 	}
 	update(&b.admissionRate, b.admissionCount, recentSpan)
 	if b.waiters.Len() == 0 {
-		// A new node has no longer history.
-		update(&b.usualAdmissionRate, b.admissionCount, min(usualSpan, now))
+		// A new node has no longer history, and the time before it had callers is no part of it.
+		update(&b.usualAdmissionRate, b.admissionCount, min(usualSpan, now-b.firstArrival))
 	} else {
 		update(&b.usualAdmissionRate, b.admissionCount, usualSpan)
 	}
 	rate := max(b.admissionRate, b.usualAdmissionRate)
-	factor, surgeCount := surgeFactor, minSurgeCount+rate*Interval.Seconds()
+	factor, surgeCount := surgeFactor, minSurgeCount+rate*burstSpan.Seconds()
 	if b.isSurging {
 		factor = surgeEndFactor
 	}
@@ -81,6 +87,15 @@ func (b *backlog) updateRates(now time.Duration) {
 	b.excessCount = min(max(excessCount, 0), minSurgeCount+rate*(3*recentSpan).Seconds())
 	b.isSurging = b.excessCount > surgeCount || (b.isSurging && b.excessCount > 0)
 	b.arrivalCount, b.admissionCount, b.lastUpdate = 0, 0, now
+}
+
+// discountCPUDelay lowers the delay of NodeCPU by half of the oldest wait, unless the newest waiters go first. If the
+// demand has not risen, other work has taken the CPU. A narrower window then lengthens the backlog by more than it
+// shortens that delay. See journal/flow-control.md.
+func (b *backlog) discountCPUDelay(now time.Duration, delays *Delays) {
+	if oldest := b.waiters.Front(); oldest != nil && !b.isSurging && !b.isOverloaded {
+		delays[NodeCPU] = max(delays[NodeCPU]-(now-oldest.Value.(*waiter).arrival)/2, 0)
+	}
 }
 
 func (b *backlog) add(added *waiter) { added.element = b.waiters.PushBack(added) }
