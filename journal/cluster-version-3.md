@@ -25,6 +25,22 @@ has that service, which went unnoticed while 4 was the highest version; simulati
 sequencer's relayed report would do, but it omits the nodes of a store to which it has no link, and is absent without
 a sequencer. The command asks each store instead.
 
+## Finalization right after a restart
+
+`TestUpgradeInAnyOrderLosesNoEntry/sharded` failed once in CI with `store "store-4" speaks up to version 4`. That store had
+been restarted last, and the logs end 72 ms after it became ready with the new binary. The code had two defects.
+
+- A store keeps a peer's last report, which counts as live if it is under 500 ms old and the peer is connected. After a fast
+  restart, the new connection made the previous process's report live again until the next heartbeat. After a rollback, that
+  would have permitted the finalization. The status now takes the build and the version from the connection's handshake.
+  Requiring a report from the current connection was not built: it would delay routing after every reconnection.
+- The command read one store's view once. A store redials every 50 ms, and a PostgreSQL gateway reads the members every
+  500 ms, so a ready store could also have been refused as one that "does not answer". The command now polls for up to 2 s
+  before it refuses because of a store.
+
+`TestStatusHasVersionOfReconnectedPeer` and `TestFinalizationWaitsForStatusOfRestartedStore` fail without these changes.
+A PostgreSQL gateway's view can still miss a rollback for one such interval.
+
 ## The PostgreSQL upgrade test
 
 At the default feed retention the log is reclaimed after 10 minutes, or after 64 MiB while no feed is open. The test

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -20,7 +21,7 @@ import (
 // Finalize raises the cluster version to wire.MaxVersion and returns it. It refuses while a store
 // process or a node runs an older binary, or while a store process does not answer.
 func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
-	status, err := source.GetStatus(ctx)
+	status, err := waitForUpgradedStores(ctx, source.GetStatus)
 	if err != nil {
 		return 0, err
 	}
@@ -42,6 +43,22 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 	defer log.Close()
 	state, err := log.Update(ctx, &pb.Update{Kind: pb.Update_KIND_FINALIZE, ClusterVersion: wire.MaxVersion})
 	return state.GetClusterVersion(), err
+}
+
+// waitForUpgradedStores polls getStatus until no store blocks the finalization or timing.LinkTimeout has passed, and
+// returns the last status. A status is the view of one store, which can learn of a restarted peer after that is ready.
+func waitForUpgradedStores(
+	ctx context.Context, getStatus func(context.Context) (*pb.StoreStatus, error),
+) (*pb.StoreStatus, error) {
+	for start := time.Now(); ; {
+		status, err := getStatus(ctx)
+		if err != nil || status.State.GetClusterVersion() >= wire.MaxVersion || len(listStoreBlockers(status)) == 0 {
+			return status, err
+		}
+		if time.Since(start) >= timing.LinkTimeout || !wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+			return status, nil
+		}
+	}
 }
 
 func listStoreBlockers(stores *pb.StoreStatus) (blockers []string) {

@@ -21,6 +21,10 @@ func (v *View) DescribeMember(name, address string) *pb.Member {
 	if report != nil {
 		member.Health, member.Sequence = report.Health, report.AppliedSequence
 		member.Build, member.MaxVersion = report.Build, report.MaxVersion
+		// Until a restarted peer has reported, report is that of its previous process, which may have had another binary.
+		if link := v.Peers[name].GetLink(LinkControl); link != nil {
+			member.Build, member.MaxVersion = link.Peer.Build, link.Peer.MaxVersion
+		}
 	}
 	if replica := topology.FindReplicaReport(report, 0); replica != nil {
 		member.Role = replica.Role
