@@ -99,6 +99,32 @@ every larger document. It was not built.
 On a machine of its own, the final version had p99 100, 98 and 90 ms at 16 to 17 MB/s. A `trade` passes the tolerated
 20 ms about three times: for its barrier, its entry and its batch.
 
+## Jitter shrinks the window
+
+`TestSeedsThatHaveFailed/large-9301` failed once in CI at a load average of about 200 on 32 cores. Its initial load, 8 concurrent
+commits of about 220 kB, exceeded its 3 minutes before any fault. The history has 1,301 commits, between 9 and 406 per 10 s,
+and no gap above 2.3 s. After the start, the logs have no warning, election or epoch change. A commit spent over 85% of its time
+before its commit time, by the medians of each full 10 s. The window's state was not recorded.
+
+A lack of CPU is the trigger, and the window probably amplified it. Its margin is 3 ms plus a quarter of the lowest delay, so it takes
+scheduling jitter for its own queue. On a simulated path with exponentially distributed delays of 20 ms on average and no
+bandwidth limit, it stays at 32 KiB and carries 1.0 MB/s. Most of the failed run had 0.5 to 1.5 MB/s.
+
+The same load ran on 2 shared cores beside 24 busy loops, alternately without and with a wider margin: four times the moving
+average of the amount by which a probe is faster than the idle delay. The simulated link has 37.5 MB/s.
+
+| | Current margin | Wider margin |
+|---|---|---|
+| Entries proposed per second, three runs | 14, 9, 4 | 22, 14, 9 |
+| Median window of the log | 91, 73, 151 KiB | 341, 356, 330 KiB |
+| Simulated link, jitter of 20 ms, one window | 0.9 MB/s, no queue | 26 MB/s, queue of 18 ms |
+| The same with 16 windows | 25 MB/s, queue of 12 ms | 38 MB/s, queue of 170 ms |
+| Simulated link, no jitter, three windows | Queue of 12 ms | Queue of 71 ms |
+
+The wider margin was rejected, because each window takes the queues of the others for jitter. The mean absolute deviation also
+takes a rise of the delay for jitter, and failed `TestWindowFillsThePathWithAShortQueue`. The wait for storage was a wrong guess:
+its mean was at most 1 ms in these runs. Nothing was changed, so the test can fail again at such a load.
+
 ## Not solved
 
 Same command and machine.
