@@ -89,15 +89,6 @@ func (b *backlog) updateRates(now time.Duration) {
 	b.arrivalCount, b.admissionCount, b.lastUpdate = 0, 0, now
 }
 
-// discountCPUDelay lowers the delay of NodeCPU by half of the oldest wait, unless the newest waiters go first. If the
-// demand has not risen, other work has taken the CPU. A narrower window then lengthens the backlog by more than it
-// shortens that delay. See journal/flow-control.md.
-func (b *backlog) discountCPUDelay(now time.Duration, delays *Delays) {
-	if oldest := b.waiters.Front(); oldest != nil && !b.isSurging && !b.isOverloaded {
-		delays[NodeCPU] = max(delays[NodeCPU]-(now-oldest.Value.(*waiter).arrival)/2, 0)
-	}
-}
-
 func (b *backlog) add(added *waiter) { added.element = b.waiters.PushBack(added) }
 
 func (b *backlog) remove(removed *waiter) *waiter {

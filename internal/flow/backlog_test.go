@@ -2,7 +2,6 @@ package flow
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -32,22 +31,4 @@ func TestOnlyLongBurstIsSurge(t *testing.T) {
 		b.updateRates(now + Interval)
 		require.Equal(t, isSurge, b.isSurging, "%d arrivals at once, after 5,000 per second", burstCount)
 	}
-}
-
-func TestCPUDelayThatLoadDoesNotCauseRefusesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster()
-		cluster.offerLoad(t.Context(), 5000, time.Second).callers.Wait()
-		for stage := range stageCount {
-			cluster.serve[stage] = func() {
-				receiveTime := time.Now()
-				time.Sleep(25 * millisecond)
-				cluster.Wakeups.ObserveWakeup(receiveTime)
-			}
-		}
-		result := cluster.offerLoad(t.Context(), 5000, 5*time.Second)
-		result.callers.Wait()
-		require.Zero(t, result.refusalCount.Load())
-		require.Less(t, result.lastLatency, 300*millisecond)
-	})
 }

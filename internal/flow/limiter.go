@@ -200,7 +200,6 @@ func (l *Limiter) ReleaseAnswered(permit Permit, stage Stage, latency time.Durat
 		}
 		if w.isAdjustmentDue(now) {
 			delays := l.getDelays(permit.class)
-			l.backlogs[permit.class].discountCPUDelay(now, &delays)
 			w.adjust(now, &delays)
 		}
 	}

@@ -295,7 +295,6 @@ func (m *model) receive(tx *modelTransaction, stage Stage, start time.Duration, 
 		if m.bug == bugNoRecovery {
 			n.window.lastNarrowing = m.now
 		}
-		n.backlog.discountCPUDelay(m.now, &delays)
 		n.window.adjust(m.now, &delays)
 	}
 	n.window.removeCharge(requestBytes)
