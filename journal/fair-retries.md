@@ -181,3 +181,8 @@ One turn is a verdict, a read, an enqueue and a batch. Neither of these was buil
 |---|---|---|---|---|
 | First key | 886, 2,194, 2,115, 2,127, 2,092, 1,873 | 0, 1, 1, 1, 1, 0 | 11 to 22 | 80 to 83% |
 | And first range | 130, 163, 286, 148, 131 | 0 | 3 or 4 | 1.5 to 2.1% |
+
+## Cost of counting bypasses
+
+`BenchmarkSerialStage` on an otherwise idle machine, three alternated runs of 1,000 batches. Its slowest case took 4,096, 4,488 and 4,517 ns per entry
+before, and 4,429, 4,089 and 4,158 after. In each of the other six cases the ranges overlap too.

@@ -255,7 +255,7 @@ Twice the capacity for 30 s was run once per row, because every row **misses** t
 | gRPC | 22, 39, 59 | 1,294 | 1 | 0 |
 | With retries | 61, 69, 87 | 1,592 | 3 | 0 |
 
-### Open: refusals on the network transports while the host withholds CPU
+### Refusals on the network transports while the host withholds CPU
 
 `seqkv bench --nodes 400 --transport T --rate R --duration 10s`, alternated, with `dial` and `resp` at 45,000 tx/s and `grpc` at 30,000.
 Each value is p99 in ms, the refusals, and the share of the CPU that the host withheld.
@@ -269,3 +269,53 @@ Each value is p99 in ms, the refusals, and the share of the CPU that the host wi
 CPU per transaction is the same within the noise, and the latency follows the host. But the new code refused in four of the six runs with over 5% withheld,
 and `b5e2587` in neither of its two. Each run's refusals fall within about one second, and name `node_cpu`. An unchecked guess: the arrivals that
 follow a stall of the host count as a surge, so the newest are admitted first, and the oldest wait for 2 s although the backlog would drain.
+
+The guess was right about the surge, and wrong about the 2 s: `seqkv node` refuses after 400 ms. To reproduce it, one real-time thread per core took
+that core in bursts of exponentially distributed length, at 1.9 times the mean share for 2 s of every 5. The `dial` run had 1,000,000 players, and
+each node logged every adjustment. Every first refusal in eight traced runs followed a surge, although the offered rate was constant. The traces and the code show three causes:
+
+- The usual rate was a mean since the start of the process, which had been idle for its first 9 s.
+- An excess of 25 ms of admissions began a surge, and a node that has waited for a core receives more than that at once.
+- `node_cpu` narrows the window for a delay that the node's load does not cause.
+
+Refusals of about 450,000, one value per run. The runs of a column alternated, except those with a threshold of 200 ms. Other tests used up to
+four cores during the first column, so its later runs may have had less interference.
+
+| Version | 12% in bursts of 5 ms | 14%, 5 ms | 18%, 8 ms |
+|---|---|---|---|
+| `b5e2587` | 0, 487 | | 53, 3,900, 3,086 |
+| Before | 246, 2,119 | 0, 0, 0 | 7,026, 0, 6,097 |
+| The timer's lateness counts only in a surge or an overload | 1,301, 3,128 | | |
+| A quarter of the delay counts outside those | 363, 0 | | |
+| Discount: outside those, half of the oldest waiter's wait is subtracted from the delay | 0, 1,437 | | |
+| Usual rate since the first arrival, and a threshold of 200 ms | 0, 0, 0 | | |
+| That and the discount | 0, 0, 0 | | |
+| **Usual rate since the first arrival, and a threshold of 75 ms (kept)** | | 0, 0, 0 | 1,523, 0, 6,320 |
+| That and the discount (`dcf67a9`) | | 0, 0, 0 | 1,762, 2,490, 0 |
+
+The counts are too noisy to show a gain, and the two kept changes were not measured apart. The traces show more: with them, one of four first
+refusals followed a surge, and the others a wait of 400 ms in arrival order. At 18%, `b5e2587` refuses as much. A threshold of 100 ms or
+more misses the model's latency at the start of an overload of the disks.
+
+The discount was removed, because it harms an overload. Presumably the windows of `Dial` clients hide a real surge from their node. `overload-dial`, alternated:
+
+| Version | Median second, thousands | Admitted p99, ms | Given up | Timeouts |
+|---|---|---|---|---|
+| Before | 89, 85, 76 | 1,516, 1,488, 1,565 | 875, 549, 482 | 0, 0, 0 |
+| Kept | 82, 80 | 1,854, 1,605 | 925, 622 | 0, 0 |
+| With the discount | 77, 79, 74 | 2,357, 1,998, 2,198 | 2,992, 2,943, 3,724 | 2,675, 12, 1,724 |
+
+So the third cause is **open**. A `Dial` client could repeat a refused first read instead of sleeping for the rest of its 2 s, which was not built.
+With the kept version, one run each of `guild-400`, `guild-1`, `cpu-hog` and `bursts` had no failure, and a p99 of 35, 17, 76 and 26 ms.
+
+### A round trip of 100 ms between stores at full load
+
+`BENCH_FLAGS="--rate 60000 --players 2000000"` with `round-trip-all`, one run each, with half of the CPU idle:
+
+| Full blocks in flight per store | Committed per second | Refused | Most waits name |
+|---|---|---|---|
+| 8 | 38,000 | 220,249 | `log` |
+| 32 | 56,000 | 50,011 | `sequencer` |
+
+The next limit is thus at the sequencer, presumably its batches in flight. The 8 blocks [remain](health.md#a-leader-whose-packets-are-delayed). A window that
+follows the shortest commit time since the leader was elected would not grow with its own queue, and was not built.

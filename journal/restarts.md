@@ -270,3 +270,24 @@ popular player about double each stall. The shorter timeouts that met these goal
 In five trials each, a store leader with 2% loss lost its role after 2.6 to 3.1 s, and one with 50 ms of delay after 3.3 to 3.4 s. The first refused
 nothing, and the second [65,000 to 110,000 transactions](health.md#a-leader-whose-packets-are-delayed) per trial. The host withheld 3.3% of the CPU, and p99
 was 70 ms before the faults, so that run does not show whether p99 returns to 1.5 times its former value.
+
+## Upgrades and slow sequencers in the third release
+
+400 nodes at 60,000 tx/s, with `dcf67a9`, on a VM whose host withheld at most 0.2% of the CPU where a run reported it.
+
+`--event rolling-upgrade --old-binary` `b5e2587` `--trials 10` committed all of its 52 million transactions, and its check passed. Without a fault, p99 was
+27 ms and the longest transaction 147 ms. The stalls miss the goal of 250 ms, and were not traced.
+
+| Phase | p99, ms | Longest with retries, ms | Longest single attempt |
+|---|---|---|---|
+| Upgrade | 26, **63**, 40, 36, 33, 32, 24, **93**, 33, 37 | **878, 537, 613**, 227, 211, **257**, 102, **819, 272, 726** | 878 |
+| Rollback | 40, 35, 26, 37, 28, 31, 23, 29, 33, 37 | **618, 472**, 128, **714**, 176, **350**, 134, 153, **313, 586** | 552 |
+
+| Event | Trials | The lease moved after, s | p99 then, against that before, ms | Refused | Given up |
+|---|---|---|---|---|---|
+| `drop-sequencer` | 3 | 2.8 to 3.2 | 25 to 29; no reference | 0 | 1 |
+| `delay-sequencer`, with `e8eeb88` | 1 | 3.5 | **35**, against 18 | 0 | 221 |
+| `busy-sequencer` | 10 | 3.1 to 3.4 | 14 to 27 and once **57**, against 22 | 252 | 9,088 |
+
+The first run ended without a report or a check in its fourth trial. The node's wait for the return of the lease doubled with each trial, and exceeded
+the 2 minutes that the benchmark waits. In four trials of `busy-sequencer`, a transaction took 2.7 to 3.6 s after the move. Its node was not recorded.
