@@ -126,10 +126,8 @@ release waits 2 s. The election took 650 ms and two terms. Reads and commits on 
 1.4 to 1.6 s, and the node's two commits ended 200 ms after the election. So the log had no quorum, and no verdict was late.
 The logs do not show why `store-1` was silent. CPU starvation is likely: the history has two other gaps of about 0.5 s within 5 s.
 
-A node counted such an outage as a fallback lookup if its relay kept the link to the sequencer. Pausing both followers for 1.7 s
-reproduced that in 5 of 5 runs. The timer now starts again when no store has answered a heartbeat for 500 ms, and
-`TestQuorumOutageCountsNoFallbackLookup` passed 11 of 11 runs. On 2 cores the upgrade tests then passed their one run, and each
-of the two planted bugs above failed 5 of 5 subtests. Only nodes of `b5e2587` still fail these tests on an outage of the log.
+A node counts such an outage as a fallback lookup if its relay keeps the link to the sequencer. Pausing both followers for 1.7 s
+reproduced that in 5 of 5 runs. So the upgrade tests fail on any outage of the log of over 1 s that a node does not notice.
 
 Planted omissions of the requests to resend at a handover:
 

@@ -220,7 +220,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			if isLarge {
 				fallbackDelay = largeFallbackDelay
 			}
-			if !n.store.IsRelaying() || retry != nil || n.store.HasOutageSince(start.Add(fallbackStartAge)) {
+			if !n.store.IsRelaying() || retry != nil {
 				fallbackStartAge = age
 			} else if age-fallbackStartAge >= fallbackDelay {
 				fallbackLookups.Inc()

@@ -51,9 +51,6 @@ type Client struct {
 	// verified is closed and replaced each time a primary link has proved that it can serve.
 	verified  atomic.Pointer[chan struct{}]
 	lastError atomic.Pointer[error]
-	// searchStart is the start of the verification in progress, or nil. outageEnd is the end of the last one that took
-	// timing.StallTimeout or longer.
-	searchStart, outageEnd atomic.Pointer[time.Time]
 	// readLatency covers reads and heartbeats.
 	readLatency Estimator
 	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after

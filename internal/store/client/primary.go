@@ -152,13 +152,6 @@ func (l *link) sendPing() {
 
 func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }
 
-// HasOutageSince reports whether, at some time after since, no store process had answered a heartbeat for
-// timing.StallTimeout. A heartbeat needs a quorum of the commit log, but no sequencer.
-func (c *Client) HasOutageSince(since time.Time) bool {
-	start, end := c.searchStart.Load(), c.outageEnd.Load()
-	return (start != nil && time.Since(*start) >= timing.StallTimeout) || (end != nil && end.After(since))
-}
-
 func (c *Client) maintainPrimary() {
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
@@ -177,12 +170,7 @@ func (c *Client) maintainPrimary() {
 			}
 		}
 		start := time.Now()
-		c.searchStart.Store(&start)
 		primary, view, err := c.findPrimary(c.ctx, current)
-		if time.Since(start) >= timing.StallTimeout {
-			c.outageEnd.Store(new(time.Now()))
-		}
-		c.searchStart.Store(nil)
 		if err != nil {
 			return
 		}
