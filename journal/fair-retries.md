@@ -186,3 +186,15 @@ One turn is a verdict, a read, an enqueue and a batch. Neither of these was buil
 
 `BenchmarkSerialStage` on an otherwise idle machine, three alternated runs of 1,000 batches. Its slowest case took 4,096, 4,488 and 4,517 ns per entry
 before, and 4,429, 4,089 and 4,158 after. In each of the other six cases the ranges overlap too.
+
+## Attempts of uneven length
+
+An independent check of `4df9e02` found two regressions of the bypass count, both with periodic durations. `TestUnevenAttemptsDoNotStarve` is its model.
+
+| Case | Cause | Change | Most consecutive losses: at `887ed57`, at `4df9e02`, now |
+|---|---|---|---|
+| Long and short attempts alternate | The exclusive timeout followed the short attempt, and expired in the long one | It follows the longest attempt | 13, 600, 4 |
+| An older scanner alternates 280 and 60 ms | It always expired before it lost, so it stayed the oldest and reset the others' counts | An attempt of 250 ms or more loses its age | 16, 351, 3 |
+
+That check had 17 clusters, 620 faults and 772,821 commits, on both backends, sharded and mixed with `b5e2587`, and found no other broken promise.
+It did not cover TLS, expiry, restores, long snapshots, range deletes, the libraries of other languages or separate machines.

@@ -145,3 +145,9 @@ Planted omissions of the requests to resend at a handover:
 now waits in that case. Its commit message blames an engine that is still opening, which a review found unlikely: a delay of
 4 s in the opening gave no nil. The test's log of 256 KiB was probably truncated ahead of one copy, but 131 runs did not reproduce
 that. So the helper no longer reveals such a rebuild.
+
+## Not counting an outage as a fallback
+
+`42dabf1` restarted the fallback timer whenever a heartbeat took 500 ms or more, so that an outage of the log counted no fallback lookup. An independent
+review found that the upgrade tests then missed a step that loses the quorum, and any verdict lost meanwhile. A slow link would also have suppressed the
+alert, and the stall itself was no shorter. It was reverted, so these tests still fail on an outage of the log of over 1 s.

@@ -73,7 +73,7 @@ var plantedBugs = []plantedBug{
 	{"add ignores its TTL", "resolver", "resolver/fold.go", "Or(expireTime, current.", "Or(current."},
 	{"no exclusive reservation", "machine", "reservation/table.go", "if !blocker.isExclusive {", "if true {"},
 	{"a retry loses its age", "machine", "reservation/table.go",
-		" && r.isExclusive && r.bypassCount >= maxBypassCount", ""},
+		"r.isExclusive && r.bypassCount >= maxBypassCount", "true"},
 	{"bypasses are not counted", "machine", "reservation/table.go", "blocker.bypassCount++", ""},
 	{"ID stays deferred after its outcome", "resolver", "resolver/duplicates.go", "delete(r.deferredIDs, id)", ""},
 	{"entry runs although its outcome is unknown", "resolver", "resolver/duplicates.go", "nil && isUnknown)",

@@ -97,7 +97,9 @@ type Reservation struct {
 	createTime, deferTime time.Duration
 	// attemptDuration is the time that the last retry took from releaseTime to its decision.
 	attemptDuration time.Duration
-	lossCount       int
+	// maxAttemptDuration is the longest of those.
+	maxAttemptDuration time.Duration
+	lossCount          int
 	// bypassCount counts the younger entries that committed a write of which this was the oldest reader. It restarts
 	// at an older reservation, which may leave deferred entries that would defeat an exclusive attempt.
 	bypassCount int
@@ -156,6 +158,7 @@ func (t *Table) Find(attempt *Attempt, now time.Duration) *Reservation {
 	}
 	if found != nil {
 		found.attemptDuration = now - found.releaseTime
+		found.maxAttemptDuration = max(found.maxAttemptDuration, found.attemptDuration)
 		t.attemptDurations.observe(min(found.attemptDuration, MaxDelay))
 		if found.state == stateActive {
 			t.Counts.Used++
@@ -228,17 +231,21 @@ func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
 // AddLoss records that attempt conflicted. r is the result of Find. If it returns true, t has copied
 // verdict and returns it from FinishBatch, for this batch or a later one.
 func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) bool {
-	// A transaction that loses its exclusive attempt as the oldest reader may never commit, and must not stay
-	// ahead of the others.
-	if r != nil && r.isExclusive && r.bypassCount >= maxBypassCount {
-		t.End(r)
-		r = nil
+	var attemptDuration time.Duration
+	if r != nil {
+		attemptDuration = r.attemptDuration
+		// A transaction that outlasts every reservation, or loses its exclusive attempt as the oldest reader, may never
+		// commit, and must not stay ahead of the others.
+		if attemptDuration >= MaxDelay || r.isExclusive && r.bypassCount >= maxBypassCount {
+			t.End(r)
+			r = nil
+		}
 	}
 	r = t.withhold(r, attempt, verdict, now)
 	if r == nil {
 		return false
 	}
-	r.lossCount++
+	r.lossCount, r.attemptDuration = r.lossCount+1, attemptDuration
 	r.isDeferred, r.signatureCount = false, attempt.Signatures.count
 	for index, signature := range attempt.Signatures.getValues() {
 		r.signatureNodes[index] = hashNode{hash: signature, owner: r}
@@ -474,7 +481,7 @@ func (t *Table) activate(r *Reservation, now time.Duration) {
 	timeout := max(minTimeout, t.attemptDurations.getUpperBound())
 	if (r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= largeReadCount) &&
 		t.activeReads.ownerCount < maxReaderCount && len(t.activeReads.ranges)+len(r.readRanges) <= maxActiveRanges {
-		timeout, r.hasIndexedReads = 2*max(timeout, r.attemptDuration), true
+		timeout, r.hasIndexedReads = 2*max(timeout, r.maxAttemptDuration), true
 		r.isExclusive = r.bypassCount >= maxBypassCount || now-r.createTime < maxExclusiveAge
 		t.activeReads.add(r)
 	}
