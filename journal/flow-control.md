@@ -305,7 +305,10 @@ The discount was removed, because it harms an overload. Presumably the windows o
 | Kept | 82, 80 | 1,854, 1,605 | 925, 622 | 0, 0 |
 | With the discount | 77, 79, 74 | 2,357, 1,998, 2,198 | 2,992, 2,943, 3,724 | 2,675, 12, 1,724 |
 
-So the third cause is **open**. A `Dial` client could repeat a refused first read instead of sleeping for the rest of its 2 s, which was not built.
+Other overload rows ran once, and only with the discount. Their admitted p99 and errors were: embedded 1,143 ms and 0 (954 ms before), with retries 1,002 and 0;
+`Dial` with retries 2,365 and 539; RESP 1,952 and 2, with retries 4,127 and 2,840; gRPC 1,546 and 0.
+
+One early request still makes later idle time count toward the usual rate. The third cause is **open**. A `Dial` client could repeat a refused first read instead of sleeping for the rest of its 2 s, which was not built.
 With the kept version, one run each of `guild-400`, `guild-1`, `cpu-hog` and `bursts` had no failure, and a p99 of 35, 17, 76 and 26 ms.
 
 ### A round trip of 100 ms between stores at full load
