@@ -108,18 +108,20 @@ func (m *Manager) Run(ctx context.Context) error {
 	release.Go(func() { m.runQuarantineRelease(ctx) })
 	for mustSkipLog := false; ctx.Err() == nil; {
 		err := m.runEngine(ctx, mustSkipLog)
-		mustSkipLog = errors.Is(err, txn.ErrTruncated)
+		isBehindLog := errors.Is(err, txn.ErrTruncated)
 		if ctx.Err() == nil && errors.Is(err, engine.ErrCorrupt) {
 			err = m.repairStorage(ctx, err)
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		if mustSkipLog || errors.Is(err, engine.ErrCorrupt) {
+		if isBehindLog || errors.Is(err, engine.ErrCorrupt) {
 			slog.Warn("setting storage aside until it has been rebuilt from its peers", "cause", err)
 			storageRebuilds.Inc()
 			err = m.setAside(m.config.Directory.QuarantineStorage)
 		}
+		// After a failure to set storage aside, the next engine may have the old rows.
+		mustSkipLog = isBehindLog && err == nil
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
 			wakeup.Sleep(ctx, timing.PersistentRetryDelay)

@@ -105,7 +105,8 @@ func (d *Store) awaitSequence(ctx context.Context, list *waitlist.List, sequence
 // GetExtents returns the complete copies. The caller must not modify them.
 func (d *Store) GetExtents() topology.ExtentSet { return d.copies.Load().served }
 
-// initialize loads the stored copies and waits until the process has joined its cluster.
+// initialize loads the stored copies and waits until the process has joined its cluster. mustSkipLog moves only an
+// empty engine to the head of the log, because any row could be outdated there.
 func (d *Store) initialize(mustSkipLog bool) error {
 	cluster, position := d.config.Cluster, d.engine.GetApplied()
 	served, loss, partial, err := decodeMetadata(position.Metadata)
@@ -119,6 +120,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 	}
 	d.loss.Store(loss)
 	d.applied.Advance(position.Sequence)
+	isEmpty := position.Sequence == 0 && position.Metadata == nil
 	start, err := d.awaitHead()
 	switch {
 	case err != nil:
@@ -131,7 +133,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 			start.Sequence,
 			d.config.Directory.GetStoragePath(),
 		)
-	case mustSkipLog:
+	case isEmpty && mustSkipLog:
 		state := cluster.GetState()
 		position = engine.Position{
 			Sequence:    state.Sequence,
@@ -144,7 +146,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 		}
 		d.applied.Advance(position.Sequence)
 		err = d.storeCopySet(nil, nil)
-	case position.Sequence == 0 && position.Metadata == nil:
+	case isEmpty:
 		// Every shard is empty before the first batch. FromSequence keeps peers from counting on
 		// these copies until the replay has shown that the log is not truncated.
 		var assigned topology.ExtentSet
