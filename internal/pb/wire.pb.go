@@ -140,7 +140,7 @@ func (x Update_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Kind.Descriptor instead.
 func (Update_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type SnapshotRequest_Kind int32
@@ -193,7 +193,7 @@ func (x SnapshotRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Kind.Descriptor instead.
 func (SnapshotRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Hello is the first frame in each direction. Its fields are frozen.
@@ -542,8 +542,10 @@ type State struct {
 	CommitClock *CommitClock `protobuf:"bytes,32,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
 	// Number of updates of KIND_ADVANCE_CLOCK applied.
 	ClockAdvanceCount uint64 `protobuf:"varint,33,opt,name=clock_advance_count,json=clockAdvanceCount,proto3" json:"clock_advance_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last forced recovery that can have lost commits.
+	Recovery      *Recovery `protobuf:"bytes,40,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -695,6 +697,76 @@ func (x *State) GetClockAdvanceCount() uint64 {
 	return 0
 }
 
+func (x *State) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery is the position at which a forced recovery ended one history and started another.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last batch that both histories have, and its version.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The version after the next batch. It is above every version of the old history.
+	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recovery) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Recovery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Recovery) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
 // CommitClock is a reading of the expiry clock, the clock of deadlines. See journal/expiry.md.
 type CommitClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +785,7 @@ type CommitClock struct {
 
 func (x *CommitClock) Reset() {
 	*x = CommitClock{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +797,7 @@ func (x *CommitClock) String() string {
 func (*CommitClock) ProtoMessage() {}
 
 func (x *CommitClock) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +810,7 @@ func (x *CommitClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitClock.ProtoReflect.Descriptor instead.
 func (*CommitClock) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitClock) GetTime() int64 {
@@ -797,7 +869,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +881,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +894,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Update) GetKind() Update_Kind {
@@ -901,7 +973,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +985,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +998,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *View) GetState() *State {
@@ -1013,7 +1085,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1097,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1110,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Span) GetPartition() uint32 {
@@ -1101,14 +1173,16 @@ type Batch struct {
 	// Present if a key may have a deadline after the batch, or if time is behind cluster time.
 	CommitClock *CommitClock `protobuf:"bytes,34,opt,name=commit_clock,json=commitClock,proto3" json:"commit_clock,omitempty"`
 	// Cluster time. It is set from cluster version 5, if it differs from time.
-	CommitTime    int64 `protobuf:"varint,35,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitTime int64 `protobuf:"varint,35,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Only in the first batch after a Recovery: the encoded seqkv.cluster.v1.Snapshot that the batch follows.
+	RecoverySnapshot []byte `protobuf:"bytes,40,opt,name=recovery_snapshot,json=recoverySnapshot,proto3" json:"recovery_snapshot,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1194,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1207,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1262,6 +1336,13 @@ func (x *Batch) GetCommitTime() int64 {
 	return 0
 }
 
+func (x *Batch) GetRecoverySnapshot() []byte {
+	if x != nil {
+		return x.RecoverySnapshot
+	}
+	return nil
+}
+
 // AddExpiry is the deadline of the result of an add.
 type AddExpiry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,7 +1356,7 @@ type AddExpiry struct {
 
 func (x *AddExpiry) Reset() {
 	*x = AddExpiry{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1368,7 @@ func (x *AddExpiry) String() string {
 func (*AddExpiry) ProtoMessage() {}
 
 func (x *AddExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1381,7 @@ func (x *AddExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddExpiry.ProtoReflect.Descriptor instead.
 func (*AddExpiry) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddExpiry) GetVersion() uint64 {
@@ -1336,7 +1417,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1429,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1442,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Guard) GetIndex() uint64 {
@@ -1392,7 +1473,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1485,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1498,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1477,7 +1558,7 @@ type Dump struct {
 
 func (x *Dump) Reset() {
 	*x = Dump{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1570,7 @@ func (x *Dump) String() string {
 func (*Dump) ProtoMessage() {}
 
 func (x *Dump) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1583,7 @@ func (x *Dump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dump.ProtoReflect.Descriptor instead.
 func (*Dump) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dump) GetRows() []*Row {
@@ -1600,7 +1681,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1693,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1706,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Deletion) GetKey() []byte {
@@ -1657,7 +1738,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1750,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1763,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PageRequest) GetHasOutcomes() bool {
@@ -1720,7 +1801,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1813,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1826,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotRequest) GetKind() SnapshotRequest_Kind {
@@ -1779,7 +1860,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1872,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1885,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotResult) GetId() uint64 {
@@ -1835,7 +1916,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1928,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1941,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -1915,7 +1996,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2008,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2021,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -2002,7 +2083,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2095,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2108,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -2068,7 +2149,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2161,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2174,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -2187,7 +2268,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2280,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2293,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -2261,7 +2342,7 @@ type ExpiryScan struct {
 
 func (x *ExpiryScan) Reset() {
 	*x = ExpiryScan{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2354,7 @@ func (x *ExpiryScan) String() string {
 func (*ExpiryScan) ProtoMessage() {}
 
 func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2367,7 @@ func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryScan.ProtoReflect.Descriptor instead.
 func (*ExpiryScan) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpiryScan) GetStart() []byte {
@@ -2347,7 +2428,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2440,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2453,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -2459,7 +2540,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2552,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2565,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Member) GetName() string {
@@ -2561,7 +2642,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2654,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2667,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -2660,7 +2741,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2753,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2766,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -2732,7 +2813,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2825,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2838,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -2803,7 +2884,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2896,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2909,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -2862,7 +2943,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2955,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2968,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -2908,7 +2989,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3001,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3014,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -2961,7 +3042,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3054,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3067,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -3020,7 +3101,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3113,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3126,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -3097,7 +3178,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\x93\x05\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xc8\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -3116,7 +3197,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fexpired_through\x18\x1e \x01(\x03R\x0eexpiredThrough\x12&\n" +
 	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\x12=\n" +
 	"\fcommit_clock\x18  \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12.\n" +
-	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\"\x89\x01\n" +
+	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\x123\n" +
+	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\"c\n" +
+	"\bRecovery\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x89\x01\n" +
 	"\vCommitClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03lag\x18\x02 \x01(\x03R\x03lag\x12\x17\n" +
@@ -3160,7 +3246,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xa3\x05\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xd0\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3181,7 +3267,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\fadd_expiries\x18! \x03(\v2\x18.seqkv.wire.v1.AddExpiryR\vaddExpiries\x12=\n" +
 	"\fcommit_clock\x18\" \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12\x1f\n" +
 	"\vcommit_time\x18# \x01(\x03R\n" +
-	"commitTime\"\\\n" +
+	"commitTime\x12+\n" +
+	"\x11recovery_snapshot\x18( \x01(\fR\x10recoverySnapshot\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3356,7 +3443,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
@@ -3366,80 +3453,82 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*Candidate)(nil),               // 5: seqkv.wire.v1.Candidate
 	(*Slot)(nil),                    // 6: seqkv.wire.v1.Slot
 	(*State)(nil),                   // 7: seqkv.wire.v1.State
-	(*CommitClock)(nil),             // 8: seqkv.wire.v1.CommitClock
-	(*Update)(nil),                  // 9: seqkv.wire.v1.Update
-	(*View)(nil),                    // 10: seqkv.wire.v1.View
-	(*Span)(nil),                    // 11: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 12: seqkv.wire.v1.Batch
-	(*AddExpiry)(nil),               // 13: seqkv.wire.v1.AddExpiry
-	(*Guard)(nil),                   // 14: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 15: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 16: seqkv.wire.v1.Dump
-	(*Deletion)(nil),                // 17: seqkv.wire.v1.Deletion
-	(*PageRequest)(nil),             // 18: seqkv.wire.v1.PageRequest
-	(*SnapshotRequest)(nil),         // 19: seqkv.wire.v1.SnapshotRequest
-	(*SnapshotResult)(nil),          // 20: seqkv.wire.v1.SnapshotResult
-	(*DrainRequest)(nil),            // 21: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 22: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 23: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 24: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 25: seqkv.wire.v1.ScanRange
-	(*ExpiryScan)(nil),              // 26: seqkv.wire.v1.ExpiryScan
-	(*ReadResult)(nil),              // 27: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 28: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 29: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 30: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 31: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 32: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 33: seqkv.wire.v1.RelayState
-	(*UpdateResult)(nil),            // 34: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 35: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 36: seqkv.wire.v1.SequencerStatus.HotKey
-	(*v1.Top_Stage)(nil),            // 37: seqkv.v1.Top.Stage
+	(*Recovery)(nil),                // 8: seqkv.wire.v1.Recovery
+	(*CommitClock)(nil),             // 9: seqkv.wire.v1.CommitClock
+	(*Update)(nil),                  // 10: seqkv.wire.v1.Update
+	(*View)(nil),                    // 11: seqkv.wire.v1.View
+	(*Span)(nil),                    // 12: seqkv.wire.v1.Span
+	(*Batch)(nil),                   // 13: seqkv.wire.v1.Batch
+	(*AddExpiry)(nil),               // 14: seqkv.wire.v1.AddExpiry
+	(*Guard)(nil),                   // 15: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 16: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 17: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                // 18: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),             // 19: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),         // 20: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),          // 21: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),            // 22: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 23: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 24: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 25: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 26: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),              // 27: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),              // 28: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 29: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 30: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 31: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 32: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 33: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 34: seqkv.wire.v1.RelayState
+	(*UpdateResult)(nil),            // 35: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 36: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 37: seqkv.wire.v1.SequencerStatus.HotKey
+	(*v1.Top_Stage)(nil),            // 38: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
 	5,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
 	6,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
 	6,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	14, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
-	8,  // 5: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	1,  // 6: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	5,  // 7: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	7,  // 8: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	14, // 9: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	11, // 10: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	16, // 11: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	14, // 12: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	13, // 13: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	8,  // 14: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	15, // 15: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	17, // 16: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 17: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	14, // 18: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	14, // 19: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	14, // 20: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	22, // 21: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	25, // 22: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	26, // 23: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	4,  // 24: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	15, // 25: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 26: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	28, // 27: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	30, // 28: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 29: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	36, // 30: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	37, // 31: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	30, // 32: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	35, // 33: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	36, // 34: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	7,  // 35: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 36: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	15, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	9,  // 5: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	8,  // 6: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
+	1,  // 7: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	5,  // 8: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	7,  // 9: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	15, // 10: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	12, // 11: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	17, // 12: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	15, // 13: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	14, // 14: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	9,  // 15: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	16, // 16: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	18, // 17: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 18: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	15, // 19: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 20: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 21: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	23, // 22: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	26, // 23: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	27, // 24: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	4,  // 25: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	16, // 26: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 27: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	29, // 28: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	31, // 29: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 30: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	37, // 31: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	38, // 32: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	31, // 33: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 34: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	37, // 35: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	7,  // 36: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 37: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3447,14 +3536,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[21].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,7 +130,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ExportRequest_Kind int32
@@ -184,7 +184,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -718,8 +718,10 @@ type Snapshot struct {
 	EntryCount uint64 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	Time       int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Partition 0 only.
-	State         *pb.State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Topology      *Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	State    *pb.State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Topology *Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The Raft term of the last record, or zero if that is unknown.
+	RecordTerm    uint64 `protobuf:"varint,5,opt,name=record_term,json=recordTerm,proto3" json:"record_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +782,13 @@ func (x *Snapshot) GetTopology() *Topology {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRecordTerm() uint64 {
+	if x != nil {
+		return x.RecordTerm
+	}
+	return 0
 }
 
 // Holdings is the storage metadata: the extents of which the engine has a complete copy.
@@ -1071,8 +1080,14 @@ type ReplicaReport struct {
 	// Set by a leader: the members that could not help it commit. A member that is demoted, behind or unheard does not
 	// know that, and may report itself as a current voter.
 	UnusableMembers []string `protobuf:"bytes,22,rep,name=unusable_members,json=unusableMembers,proto3" json:"unusable_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Number of entries that the replica has applied.
+	EntryCount uint64 `protobuf:"varint,40,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// An operator has forced the recovery of this queue partition, which may have lost entries. It must be replaced.
+	IsAbandoned bool `protobuf:"varint,41,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// Set by the leader of partition 0 while it prepares a new history: what it waits for. Storage stops meanwhile.
+	RecoveryObstacle string `protobuf:"bytes,42,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recovery_obstacle,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1189,6 +1204,27 @@ func (x *ReplicaReport) GetUnusableMembers() []string {
 	return nil
 }
 
+func (x *ReplicaReport) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetRecoveryObstacle() string {
+	if x != nil {
+		return x.RecoveryObstacle
+	}
+	return ""
+}
+
 // ImportReport is the progress of a shard copy.
 type ImportReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1240,6 +1276,84 @@ func (x *ImportReport) GetCopiedBytes() uint64 {
 		return x.CopiedBytes
 	}
 	return 0
+}
+
+// StoredPosition is the durable content of storage that waits for the commit log.
+type StoredPosition struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Sequence    uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Horizon     int64                  `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	RestoreTime int64                  `protobuf:"varint,4,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	// The complete copies.
+	Extents       []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPosition) Reset() {
+	*x = StoredPosition{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPosition) ProtoMessage() {}
+
+func (x *StoredPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPosition.ProtoReflect.Descriptor instead.
+func (*StoredPosition) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StoredPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StoredPosition) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *StoredPosition) GetRestoreTime() int64 {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return 0
+}
+
+func (x *StoredPosition) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
 }
 
 // Report is what each process sends to all others, several times a second.
@@ -1307,14 +1421,16 @@ type Report struct {
 	SendTime int64 `protobuf:"varint,100,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// The send_time of the receiver's last report, plus the time since its arrival, or zero. It is one round trip behind
 	// the receiver's clock.
-	EchoTime      int64 `protobuf:"varint,101,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EchoTime int64 `protobuf:"varint,101,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	// Present from the opening of storage until it may apply batches.
+	StoredPosition *StoredPosition `protobuf:"bytes,120,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1442,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1455,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetName() string {
@@ -1608,6 +1724,13 @@ func (x *Report) GetEchoTime() int64 {
 	return 0
 }
 
+func (x *Report) GetStoredPosition() *StoredPosition {
+	if x != nil {
+		return x.StoredPosition
+	}
+	return nil
+}
+
 // ReplayReport describes the rows that a process has in an extent after it has applied the retained log to them.
 type ReplayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1625,7 +1748,7 @@ type ReplayReport struct {
 
 func (x *ReplayReport) Reset() {
 	*x = ReplayReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1760,7 @@ func (x *ReplayReport) String() string {
 func (*ReplayReport) ProtoMessage() {}
 
 func (x *ReplayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1773,7 @@ func (x *ReplayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayReport.ProtoReflect.Descriptor instead.
 func (*ReplayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplayReport) GetExtent() *Extent {
@@ -1698,7 +1821,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1833,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1846,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UsageRequest) GetSplitBytes() uint64 {
@@ -1753,7 +1876,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1888,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1901,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardUsage) GetRange() *KeyRange {
@@ -1842,7 +1965,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1977,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1990,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetShards() []*ShardUsage {
@@ -1894,7 +2017,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2029,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2042,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProposeRequest) GetPartition() uint32 {
@@ -1947,7 +2070,7 @@ type ProposeResult struct {
 
 func (x *ProposeResult) Reset() {
 	*x = ProposeResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2082,7 @@ func (x *ProposeResult) String() string {
 func (*ProposeResult) ProtoMessage() {}
 
 func (x *ProposeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2095,7 @@ func (x *ProposeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResult.ProtoReflect.Descriptor instead.
 func (*ProposeResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProposeResult) GetError() *pb.Error {
@@ -2000,7 +2123,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2135,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2148,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Head) GetSequence() uint64 {
@@ -2057,7 +2180,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2192,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2205,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Vote) GetTerm() uint64 {
@@ -2127,7 +2250,7 @@ type BatchFilter struct {
 
 func (x *BatchFilter) Reset() {
 	*x = BatchFilter{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2262,7 @@ func (x *BatchFilter) String() string {
 func (*BatchFilter) ProtoMessage() {}
 
 func (x *BatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2275,7 @@ func (x *BatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFilter.ProtoReflect.Descriptor instead.
 func (*BatchFilter) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchFilter) GetSequence() uint64 {
@@ -2196,7 +2319,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2331,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2344,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -2249,7 +2372,7 @@ type SharedRanges struct {
 
 func (x *SharedRanges) Reset() {
 	*x = SharedRanges{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2384,7 @@ func (x *SharedRanges) String() string {
 func (*SharedRanges) ProtoMessage() {}
 
 func (x *SharedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2397,7 @@ func (x *SharedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRanges.ProtoReflect.Descriptor instead.
 func (*SharedRanges) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SharedRanges) GetSequence() uint64 {
@@ -2303,7 +2426,7 @@ type SharedRange struct {
 
 func (x *SharedRange) Reset() {
 	*x = SharedRange{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2438,7 @@ func (x *SharedRange) String() string {
 func (*SharedRange) ProtoMessage() {}
 
 func (x *SharedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2451,7 @@ func (x *SharedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRange.ProtoReflect.Descriptor instead.
 func (*SharedRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SharedRange) GetStart() []byte {
@@ -2364,7 +2487,7 @@ type CachePage struct {
 
 func (x *CachePage) Reset() {
 	*x = CachePage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2499,7 @@ func (x *CachePage) String() string {
 func (*CachePage) ProtoMessage() {}
 
 func (x *CachePage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2512,7 @@ func (x *CachePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachePage.ProtoReflect.Descriptor instead.
 func (*CachePage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CachePage) GetRanges() []byte {
@@ -2415,7 +2538,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2550,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2563,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2468,7 +2591,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2603,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2616,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2563,7 +2686,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2698,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2711,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -2664,7 +2787,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2799,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2812,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -2714,7 +2837,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2849,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2862,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -2794,7 +2917,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2929,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2942,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -2849,7 +2972,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2984,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2997,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -2946,7 +3069,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3081,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3094,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3038,13 +3161,15 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\"V\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
-	"\btopology\x18\x02 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xa3\x01\n" +
+	"\btopology\x18\x02 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xc4\x01\n" +
 	"\bSnapshot\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x126\n" +
-	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xef\x01\n" +
+	"\btopology\x18\x04 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x12\x1f\n" +
+	"\vrecord_term\x18\x05 \x01(\x04R\n" +
+	"recordTerm\"\xef\x01\n" +
 	"\bHoldings\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12A\n" +
 	"\x0fdamaged_extents\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\x0edamagedExtents\x12*\n" +
@@ -3064,7 +3189,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xa9\x03\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\x9a\x04\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3081,12 +3206,21 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0ereleased_count\x18\x1e \x01(\x04H\x00R\rreleasedCount\x88\x01\x01\x12!\n" +
 	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12)\n" +
-	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembersB\x11\n" +
+	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembers\x12\x1f\n" +
+	"\ventry_count\x18( \x01(\x04R\n" +
+	"entryCount\x12!\n" +
+	"\fis_abandoned\x18) \x01(\bR\visAbandoned\x12+\n" +
+	"\x11recovery_obstacle\x18* \x01(\tR\x10recoveryObstacleB\x11\n" +
 	"\x0f_released_count\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xf1\n" +
-	"\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb7\x01\n" +
+	"\x0eStoredPosition\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
+	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xbc\v\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3130,7 +3264,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
 	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\x12\x1b\n" +
 	"\tsend_time\x18d \x01(\x03R\bsendTime\x12\x1b\n" +
-	"\techo_time\x18e \x01(\x03R\bechoTimeJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
+	"\techo_time\x18e \x01(\x03R\bechoTime\x12I\n" +
+	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPositionJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3267,7 +3402,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3286,33 +3421,34 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*Loss)(nil),            // 14: seqkv.cluster.v1.Loss
 	(*ReplicaReport)(nil),   // 15: seqkv.cluster.v1.ReplicaReport
 	(*ImportReport)(nil),    // 16: seqkv.cluster.v1.ImportReport
-	(*Report)(nil),          // 17: seqkv.cluster.v1.Report
-	(*ReplayReport)(nil),    // 18: seqkv.cluster.v1.ReplayReport
-	(*UsageRequest)(nil),    // 19: seqkv.cluster.v1.UsageRequest
-	(*ShardUsage)(nil),      // 20: seqkv.cluster.v1.ShardUsage
-	(*Usage)(nil),           // 21: seqkv.cluster.v1.Usage
-	(*ProposeRequest)(nil),  // 22: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 23: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 24: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 25: seqkv.cluster.v1.Vote
-	(*BatchFilter)(nil),     // 26: seqkv.cluster.v1.BatchFilter
-	(*ShardReads)(nil),      // 27: seqkv.cluster.v1.ShardReads
-	(*SharedRanges)(nil),    // 28: seqkv.cluster.v1.SharedRanges
-	(*SharedRange)(nil),     // 29: seqkv.cluster.v1.SharedRange
-	(*CachePage)(nil),       // 30: seqkv.cluster.v1.CachePage
-	(*ShardResults)(nil),    // 31: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 32: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 33: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 34: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 35: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 36: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 37: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 38: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 39: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 40: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 41: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 42: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 43: seqkv.wire.v1.ReadResult
+	(*StoredPosition)(nil),  // 17: seqkv.cluster.v1.StoredPosition
+	(*Report)(nil),          // 18: seqkv.cluster.v1.Report
+	(*ReplayReport)(nil),    // 19: seqkv.cluster.v1.ReplayReport
+	(*UsageRequest)(nil),    // 20: seqkv.cluster.v1.UsageRequest
+	(*ShardUsage)(nil),      // 21: seqkv.cluster.v1.ShardUsage
+	(*Usage)(nil),           // 22: seqkv.cluster.v1.Usage
+	(*ProposeRequest)(nil),  // 23: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 24: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 25: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 26: seqkv.cluster.v1.Vote
+	(*BatchFilter)(nil),     // 27: seqkv.cluster.v1.BatchFilter
+	(*ShardReads)(nil),      // 28: seqkv.cluster.v1.ShardReads
+	(*SharedRanges)(nil),    // 29: seqkv.cluster.v1.SharedRanges
+	(*SharedRange)(nil),     // 30: seqkv.cluster.v1.SharedRange
+	(*CachePage)(nil),       // 31: seqkv.cluster.v1.CachePage
+	(*ShardResults)(nil),    // 32: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 33: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 34: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 35: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 36: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 37: seqkv.cluster.v1.InitResult
+	(*ChangeRequest)(nil),   // 38: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 39: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 40: seqkv.wire.v1.State
+	(*pb.Error)(nil),        // 41: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 42: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 43: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 44: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3322,7 +3458,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	39, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	40, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3334,38 +3470,40 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
 	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
-	8,  // 19: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	39, // 20: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	15, // 21: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	6,  // 22: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	16, // 23: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	0,  // 24: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
-	14, // 25: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	18, // 26: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
-	6,  // 27: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
-	13, // 28: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	20, // 29: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	40, // 30: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	39, // 31: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	24, // 32: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	26, // 33: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	41, // 34: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	29, // 35: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	42, // 36: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	43, // 37: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 38: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 39: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 40: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 41: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 42: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 43: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 44: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	17, // 45: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	6,  // 19: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 20: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	40, // 21: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	15, // 22: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	6,  // 23: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	16, // 24: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	0,  // 25: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
+	14, // 26: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	19, // 27: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
+	17, // 28: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
+	6,  // 29: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 30: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	21, // 31: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	41, // 32: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	40, // 33: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	25, // 34: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	27, // 35: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
+	42, // 36: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	30, // 37: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	43, // 38: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	44, // 39: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 40: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 41: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 42: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 43: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 44: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 45: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 46: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 47: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -3376,16 +3514,16 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -594,8 +594,10 @@ type Message struct {
 	Name        string        `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	Memberships []*Membership `protobuf:"bytes,21,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	// In a probe: an operator has forced the recovery.
-	IsForced  bool     `protobuf:"varint,22,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	Addresses []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	IsForced bool `protobuf:"varint,22,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	// In a probe reply: the sender started with an empty or damaged log, and has not recovered since.
+	IsIncomplete bool     `protobuf:"varint,50,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	Addresses    []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
 	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
 	// In a fetch: the size of the reply, or zero for the highest.
@@ -792,6 +794,13 @@ func (x *Message) GetIsForced() bool {
 	return false
 }
 
+func (x *Message) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 func (x *Message) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
@@ -866,7 +875,7 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
 	"\aSilence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xaf\a\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xd4\a\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -892,7 +901,8 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\tlast_term\x18\x13 \x01(\x04R\blastTerm\x12\x12\n" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12>\n" +
 	"\vmemberships\x18\x15 \x03(\v2\x1c.seqkv.raftlog.v1.MembershipR\vmemberships\x12\x1b\n" +
-	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12\x1c\n" +
+	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12#\n" +
+	"\ris_incomplete\x182 \x01(\bR\fisIncomplete\x12\x1c\n" +
 	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
 	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +

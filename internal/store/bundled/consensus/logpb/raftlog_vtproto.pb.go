@@ -200,6 +200,7 @@ func (m *Message) CloneVT() *Message {
 	r.LastTerm = m.LastTerm
 	r.Name = m.Name
 	r.IsForced = m.IsForced
+	r.IsIncomplete = m.IsIncomplete
 	r.FetchBytes = m.FetchBytes
 	r.MembershipEntry = m.MembershipEntry.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -607,6 +608,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		}
 	}
 	if !this.MembershipEntry.EqualVT(that.MembershipEntry) {
+		return false
+	}
+	if this.IsIncomplete != that.IsIncomplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1044,6 +1048,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MembershipEntry != nil {
 		size, err := m.MembershipEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -1526,6 +1542,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.MembershipEntry != nil {
 		l = m.MembershipEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsIncomplete {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3098,6 +3117,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4698,6 +4737,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
