@@ -40,15 +40,16 @@ func (d *Directory) QuarantineStorage() error {
 
 // QuarantineStorageCopy copies the files of the closed storage engine to a directory with an unused name.
 // Table files never change, so they are linked and take no space until the engine deletes them.
-func (d *Directory) QuarantineStorageCopy() error {
+// It returns the path of that directory.
+func (d *Directory) QuarantineStorageCopy() (string, error) {
 	target, err := d.findQuarantinePath()
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := d.copyStorage(target); err != nil {
-		return errors.Join(err, d.FS.RemoveAll(target))
+		return "", errors.Join(err, d.FS.RemoveAll(target))
 	}
-	return nil
+	return target, nil
 }
 
 func (d *Directory) copyStorage(target string) error {

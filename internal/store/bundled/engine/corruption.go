@@ -36,10 +36,10 @@ type damagedTableError struct {
 
 func (e *damagedTableError) Error() string { return fmt.Sprintf("%s: %v", e.path, e.cause) }
 
-// Is matches only errUnreadable. If cause were unwrapped, Pebble would report each table as damaged whose
+// Is matches only ErrUnreadable. If cause were unwrapped, Pebble would report each table as damaged whose
 // read is refused with this error.
 func (e *damagedTableError) Is(target error) bool {
-	return errors.Is(target, errUnreadable) && errors.Is(e.cause, errUnreadable)
+	return errors.Is(target, ErrUnreadable) && errors.Is(e.cause, ErrUnreadable)
 }
 
 // newDamageError returns an ErrCorrupt for the table file at path.
@@ -59,9 +59,12 @@ func findDamagedPath(err error) string {
 }
 
 func (f *pacedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, tableFileSuffix) {
-		return file, err
+	if !strings.HasSuffix(name, tableFileSuffix) {
+		return f.FS.Open(name, options...)
+	}
+	file, err := openTable(f.FS, name, options...)
+	if err != nil {
+		return nil, err
 	}
 	isRandom := slices.Contains(options, vfs.RandomReadsOption)
 	return &tableFile{File: file, path: name, engine: f.engine, isRandom: isRandom}, nil
@@ -94,8 +97,11 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 		return length, nil
 	}
 	f.engine.abortExcise(err)
+	if pebble.IsCorruptionError(err) {
+		return length, err
+	}
 	if failures.recordFailure(address, err, time.Now()) {
-		return length, fmt.Errorf("%w: %w at offset %d: %w", errPebbleCorruption, errUnreadable, offset, err)
+		return length, fmt.Errorf("%w: %w at offset %d: %w", errPebbleCorruption, ErrUnreadable, offset, err)
 	} else if failures.isRepairing && errors.Is(err, syscall.EIO) {
 		// This ends after minFailedReads.
 		return f.ReadAt(data, offset)
@@ -105,14 +111,11 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 		return length, fmt.Errorf("%w: file has %d bytes, expected at least %d", errPebbleCorruption, info.Size(), end)
 	}
 	readErrorCounter.Inc()
-	// The cause is not wrapped, because Pebble takes io.EOF for the end of a file.
-	return length, txn.ErrUnavailable.Withf(
-		"cannot read %d bytes at offset %d of %s: %v",
-		len(data),
-		offset,
-		f.path,
-		err,
-	)
+	if !errors.Is(err, syscall.EIO) {
+		// The cause is not wrapped, because Pebble takes io.EOF for the end of a file.
+		err = errors.New(err.Error())
+	}
+	return length, txn.ErrUnavailable.Withf("cannot read %d bytes at offset %d of %s: %w", len(data), offset, f.path, err)
 }
 
 // limitedFile is a file whose reads wait for a limiter.

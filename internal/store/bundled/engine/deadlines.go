@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
@@ -44,7 +42,8 @@ func (e *Engine) writeDeadlines(files *runWriter, s *snapshot) error {
 	return e.writeTable(files, e.deadlines, start, s.stamp)
 }
 
-// rebuildDeadlines writes the entries of the expiry index that lie in lost. That takes a scan of all rows.
+// rebuildDeadlines writes the entries of the expiry index that lie in lost. That takes a scan of all rows. Those that
+// are unreadable become part of the loss, whose import adds their entries.
 func (r *spanRewrite) rebuildDeadlines(lost keySpan) error {
 	var index keySpan
 	index.start, index.end = deadlineKeyspace.getBounds()
@@ -52,23 +51,23 @@ func (r *spanRewrite) rebuildDeadlines(lost keySpan) error {
 	if !rowcache.IsBelow(lost.start, lost.end) {
 		return nil
 	}
-	lower, upper := rowKeyspace.getBounds()
-	rows, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
 	var keys [][]byte
-	for isValid := rows.First(); isValid && err == nil; isValid = rows.Next() {
-		version, value, decodeErr := decodeStoredValue(rows.Value())
+	collectEntry := func(rowKey, stored []byte) error {
+		version, value, err := decodeStoredValue(stored)
 		if _, _, expireTime := store.UnpackValue(version, value); expireTime != 0 {
-			key := store.AppendExpiryEntry(deadlineKeyspace.appendKey(nil, nil), expireTime, rows.Key()[1:])
+			key := store.AppendExpiryEntry(deadlineKeyspace.appendKey(nil, nil), expireTime, rowKey[1:])
 			if !rowcache.IsBelow(key, lost.start) && rowcache.IsBelow(key, lost.end) {
 				keys = append(keys, key)
 			}
 		}
-		err = cmp.Or(decodeErr, r.engine.lifetime.Err())
+		return err
 	}
-	err = cmp.Or(err, rows.Close())
+	// The span of scan contains every table, so damage does not extend it.
+	scan := &spanRewrite{engine: r.engine, tables: r.tables, span: keySpan{end: rowcache.MaxKey}, visitKey: collectEntry}
+	lower, upper := rowKeyspace.getBounds()
+	err := scan.copyAroundDamage(keySpan{start: lower, end: upper})
+	r.unindexedRows = append(r.unindexedRows, scan.getLostRanges(rowKeyspace)...)
+	r.damagedPaths = append(r.damagedPaths, scan.damagedPaths...)
 	slices.SortFunc(keys, bytes.Compare)
 	value := appendStoredValue(nil, rowcache.DeadlineVersion, nil)
 	for index := 0; index < len(keys) && err == nil; index++ {

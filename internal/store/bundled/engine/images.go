@@ -89,7 +89,7 @@ func (e *Engine) loadImage(c catalog, index int, base *baseSnapshot) error {
 	for offset, table := range slices.Backward(c.tables[index:]) {
 		if offset == 0 || (!table.isImage && table.span.overlaps(c.tables[index].span)) {
 			// e.fs would report damage as that of the engine.
-			file, err := e.options.FS.Open(e.getSavedPath(c.directory, table.name))
+			file, err := openTable(e.options.FS, e.getSavedPath(c.directory, table.name))
 			if err != nil {
 				return err
 			}

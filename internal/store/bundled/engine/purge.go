@@ -118,7 +118,7 @@ func getRowSpan(keyRange txn.Range) keySpan {
 // hasErasedRow reports whether the table file at path has a row in ranges that precedes version.
 func (e *Engine) hasErasedRow(ctx context.Context, path string, ranges []txn.Range, version uint64) (hasRow bool, _ error) {
 	// e.fs would report a file that has been deleted meanwhile as damage.
-	file, err := e.options.FS.Open(path)
+	file, err := openTable(e.options.FS, path)
 	if err != nil {
 		return false, err
 	}

@@ -31,6 +31,9 @@ import (
 // errSpanExtended means that damage was found in a table that reaches beyond the span.
 var errSpanExtended = errors.New("the span of the repair was extended")
 
+// ErrDamageNotFound means that a repair has verified every table file and changed nothing.
+var ErrDamageNotFound = errors.New("the damage is not in a table file")
+
 // Loss is what a repair could not read. An empty End is unbounded.
 type Loss struct {
 	Rows []txn.Range
@@ -48,7 +51,7 @@ type LossRecorder func(metadata []byte, loss Loss) ([]byte, error)
 func Repair(ctx context.Context, options Options, cause error, recordLoss LossRecorder) error {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
 	e := &Engine{options: options, cache: rowcache.New(true, nil)}
-	e.readFailures.isRepairing = errors.Is(cause, errUnreadable)
+	e.readFailures.isRepairing = errors.Is(cause, ErrUnreadable)
 	e.lifetime, e.endLifetime = context.WithCancel(ctx)
 	defer e.endLifetime()
 	defer e.cache.Close()
@@ -66,25 +69,28 @@ func Repair(ctx context.Context, options Options, cause error, recordLoss LossRe
 }
 
 func (e *Engine) repairTables(cause error, recordLoss LossRecorder) error {
+	var damagedPaths []string
+	if path := findDamagedPath(cause); path != "" {
+		damagedPaths = append(damagedPaths, path)
+	}
 	for isRepaired := false; ; isRepaired = true {
 		tables, err := e.listTables()
 		if err != nil {
 			return err
 		}
-		span, err := e.findDamagedSpan(tables, findDamagedPath(cause))
-		switch {
-		case err != nil:
+		span, err := e.findDamagedSpan(tables, damagedPaths)
+		if err == nil && span.end == nil && !isRepaired && len(damagedPaths) == 0 {
+			span, err = e.searchDamagedSpan(tables, cause)
+		}
+		if err != nil || span.end == nil {
 			return err
-		case span.end == nil && (isRepaired || findDamagedPath(cause) != ""):
-			return nil
-		case span.end == nil:
-			return ErrCorrupt.Withf("the damage is not in a table file: %w", cause)
 		}
 		// Each attempt extends the span by another table.
 		for err = errSpanExtended; errors.Is(err, errSpanExtended); {
 			rewrite := &spanRewrite{engine: e, tables: tables, span: span, files: runWriter{engine: e}}
+			rewrite.visitKey = rewrite.copyKey
 			err = rewrite.run(recordLoss)
-			span = rewrite.span
+			span, damagedPaths = rewrite.span, append(damagedPaths, rewrite.damagedPaths...)
 		}
 		if err != nil {
 			return err
@@ -134,18 +140,37 @@ func (e *Engine) createMissingTables() error {
 	return errors.Join(err, e.db.Close())
 }
 
-// findDamagedSpan returns the span of the table at damagedPath or of an incomplete one, if there is any.
-func (e *Engine) findDamagedSpan(tables map[string]storedTable, damagedPath string) (keySpan, error) {
+// findDamagedSpan returns the span of a table in damagedPaths or of an incomplete one, if there is any.
+func (e *Engine) findDamagedSpan(tables map[string]storedTable, damagedPaths []string) (keySpan, error) {
 	for path, stored := range tables {
 		info, err := e.fs.Stat(path)
 		if err != nil {
 			return keySpan{}, err
 		}
-		if path == damagedPath || info.Size() < max(stored.size, 1) || (stored.size != 0 && info.Size() > stored.size) {
+		if slices.Contains(damagedPaths, path) || info.Size() < max(stored.size, 1) ||
+			(stored.size != 0 && info.Size() > stored.size) {
 			return stored.span, nil
 		}
 	}
 	return keySpan{}, nil
+}
+
+// searchDamagedSpan returns the span of a damaged table for a cause that names none. Such a cause usually comes from a
+// size estimate, which reads only index blocks, so those of all tables are verified before any data block.
+func (e *Engine) searchDamagedSpan(tables map[string]storedTable, cause error) (keySpan, error) {
+	for _, verify := range []func(*sstable.Reader) error{
+		func(reader *sstable.Reader) error { _, err := reader.Layout(); return err },
+		(*sstable.Reader).ValidateBlockChecksums,
+	} {
+		for path, stored := range tables {
+			if err := e.readTable(e.lifetime, path, rate.NewLimiter(rate.Inf, 0), verify); pebble.IsCorruptionError(err) {
+				return stored.span, nil
+			} else if err != nil {
+				return keySpan{}, err
+			}
+		}
+	}
+	return keySpan{}, ErrCorrupt.Withf("%w: %v", ErrDamageNotFound, cause)
 }
 
 // spanRewrite is one attempt to replace a span.
@@ -156,6 +181,12 @@ type spanRewrite struct {
 	files  runWriter
 	// lost is in key order.
 	lost []keySpan
+	// visitKey gets each readable Pebble key and its value.
+	visitKey func(key, value []byte) error
+	// unindexedRows were unreadable when the expiry index was rebuilt.
+	unindexedRows []txn.Range
+	// damagedPaths are the tables in which damage was found, which may lie outside span.
+	damagedPaths []string
 }
 
 func (r *spanRewrite) run(recordLoss LossRecorder) error {
@@ -178,6 +209,7 @@ func (r *spanRewrite) run(recordLoss LossRecorder) error {
 		}
 	}
 	loss := Loss{Rows: r.getLostRanges(rowKeyspace), Outcomes: r.getLostRanges(outcomeKeyspace)}
+	loss.Rows = append(loss.Rows, r.unindexedRows...)
 	if position.Metadata, err = recordLoss(position.Metadata, loss); err != nil {
 		return err
 	}
@@ -280,6 +312,9 @@ func (r *spanRewrite) copyAroundDamage(span keySpan) error {
 		} else {
 			r.lost = append(r.lost, lost)
 		}
+		if !slices.Contains(r.damagedPaths, path) {
+			r.damagedPaths = append(r.damagedPaths, path)
+		}
 		if err := r.rebuildDeadlines(lost); err != nil {
 			return err
 		}
@@ -298,12 +333,16 @@ func (r *spanRewrite) copyUntilError(span keySpan) (next []byte, err error) {
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		key := iterator.Key()
 		next = append(append(next[:0], key...), 0)
-		err = cmp.Or(r.files.set(keyspace(key[0]), key[1:], iterator.Value()), r.engine.lifetime.Err())
-		if err == nil {
-			err = r.files.finishFullFile()
-		}
+		err = cmp.Or(r.visitKey(key, iterator.Value()), r.engine.lifetime.Err())
 	}
 	return next, cmp.Or(err, iterator.Close())
+}
+
+func (r *spanRewrite) copyKey(key, value []byte) error {
+	if err := r.files.set(keyspace(key[0]), key[1:], value); err != nil {
+		return err
+	}
+	return r.files.finishFullFile()
 }
 
 // findBlockEnd returns the first key after blockCount data blocks of the table at path, counted from

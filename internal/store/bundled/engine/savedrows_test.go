@@ -85,6 +85,8 @@ func TestDamagedSavedRowsCostNoRows(t *testing.T) {
 		for name, damage := range map[string]func([]byte) []byte{
 			"removed": func([]byte) []byte { return nil }, "flipped": flipByte(1), "flipped in the footer": flipByte(100),
 			"truncated": func(content []byte) []byte { return content[:len(content)/2] },
+
+			"flipped in the format version": flipFormatVersion,
 		} {
 			t.Run(fmt.Sprintf("%s, image: %t", name, table.isImage), func(t *testing.T) {
 				fs := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})

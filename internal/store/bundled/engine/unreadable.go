@@ -20,7 +20,8 @@ const (
 	maxFailedBlocks = 1024
 )
 
-var errUnreadable = errors.New("the block stays unreadable")
+// ErrUnreadable marks an ErrCorrupt whose evidence is failed reads, and not the content of a file.
+var ErrUnreadable = errors.New("the block stays unreadable")
 
 type blockAddress struct {
 	path   string

@@ -44,7 +44,8 @@ type Config struct {
 	MinCheckpointInterval time.Duration
 	// ScrubInterval separates the starts of two scrubs.
 	ScrubInterval time.Duration
-	// SourceTimeout is how long an import without a source may delay the imports of other shards.
+	// SourceTimeout is how long an import without a source may delay the imports of other shards, and how long I/O
+	// errors may delay the opening or the repair of the engine before they count as damage.
 	SourceTimeout time.Duration
 	// CopyRate is the bytes per second at which shards are imported while reads are not slow.
 	CopyRate int64
@@ -150,7 +151,10 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	defer d.cancel(waitlist.ErrClosed)
 	options := m.getEngineOptions()
 	options.OnCorruption = d.cancel
-	if d.engine, err = engine.Open(options); err != nil {
+	if err := retryFileErrors(ctx, m.config.SourceTimeout, func() (err error) {
+		d.engine, err = engine.Open(options)
+		return err
+	}); err != nil {
 		return err
 	}
 	defer func() {

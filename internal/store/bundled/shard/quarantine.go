@@ -50,7 +50,14 @@ func (m *Manager) isReplaced() bool {
 
 // arePeersIntact reports whether a majority of the copies of every shard of this process is on other
 // processes, current and without loss.
-func (m *Manager) arePeersIntact() bool {
+func (m *Manager) arePeersIntact() bool { return m.hasIntactCopies(topology.GetQuorum) }
+
+// canImportAll reports whether every shard of this process has a current copy without loss on another process.
+func (m *Manager) canImportAll() bool {
+	return m.hasIntactCopies(func(*clusterpb.Topology) int { return 1 })
+}
+
+func (m *Manager) hasIntactCopies(getMinCount func(*clusterpb.Topology) int) bool {
 	view := m.config.Cluster.GetView()
 	if view.Topology == nil {
 		return false
@@ -59,6 +66,6 @@ func (m *Manager) arePeersIntact() bool {
 		intact := slices.DeleteFunc(m.config.findSources(shard.Extent), func(source importSource) bool {
 			return source.loss != nil
 		})
-		return topology.IsHolder(shard.Placement, m.config.Name) && len(intact) < topology.GetQuorum(view.Topology)
+		return topology.IsHolder(shard.Placement, m.config.Name) && len(intact) < getMinCount(view.Topology)
 	})
 }

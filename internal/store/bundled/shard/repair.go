@@ -3,8 +3,10 @@ package shard
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -40,22 +42,62 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 		served, loss, _, err := decodeMetadata(metadata)
 		return encodeMetadata(served, addLoss(loss, added), nil), err
 	}
-	for isSetAside := false; ; {
-		var err error
-		if !isSetAside {
-			err = m.setAside(m.config.Directory.QuarantineStorageCopy)
-			isSetAside = err == nil
+	var copyPath string
+	attemptRepair := func() error {
+		if copyPath == "" {
+			if err := m.setAside(func() (err error) {
+				copyPath, err = m.config.Directory.QuarantineStorageCopy()
+				return err
+			}); err != nil {
+				return err
+			}
 		}
-		if isSetAside {
-			err = engine.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
+		return engine.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
+	}
+	for {
+		timeout, wasUnreadable := m.config.SourceTimeout, errors.Is(cause, engine.ErrUnreadable)
+		if wasUnreadable {
+			timeout = 0
 		}
-		switch {
+		err := retryFileErrors(ctx, timeout, attemptRepair)
+		// Storage in which no file has wrong content may be the last intact copy, so its rebuild requires canImportAll.
+		switch isUnreadable := errors.Is(err, engine.ErrUnreadable); {
 		case err == nil:
 			storageRepairs.Inc()
 			return nil
+		case errors.Is(err, engine.ErrDamageNotFound) && !m.canImportAll():
+			slog.Warn("reopening storage, because its tables are intact and no peer can replace it", "cause", cause)
+			wakeup.Sleep(ctx, timing.PersistentRetryDelay)
+			return m.config.Directory.FS.RemoveAll(copyPath)
+		case isUnreadable && !wasUnreadable:
+			// The next attempt drops the blocks that it cannot read.
+			cause = errors.Join(cause, err)
+		case isUnreadable && m.canImportAll():
+			return err
 		case isDiskFull(err) && m.arePeersIntact():
 			return engine.ErrCorrupt.Withf("there is no space for a repair: %v", err)
-		case !isDiskFull(err) || !wakeup.Sleep(ctx, timing.PersistentRetryDelay):
+		case (!isDiskFull(err) && !isUnreadable) || !wakeup.Sleep(ctx, timing.PersistentRetryDelay):
+			return err
+		}
+	}
+}
+
+// retryFileErrors repeats operation while it fails with EIO or because a file has vanished. If that lasts for timeout,
+// it returns an engine.ErrCorrupt with engine.ErrUnreadable.
+func retryFileErrors(ctx context.Context, timeout time.Duration, operation func() error) error {
+	var firstFailureTime time.Time
+	for {
+		err := operation()
+		if !errors.Is(err, syscall.EIO) && (!errors.Is(err, fs.ErrNotExist) || errors.Is(err, engine.ErrCorrupt)) {
+			return err
+		}
+		slog.Warn("storage cannot access a file", "error", err)
+		if firstFailureTime.IsZero() {
+			firstFailureTime = time.Now()
+		} else if time.Since(firstFailureTime) >= timeout {
+			return engine.ErrCorrupt.Withf("%w: %v", engine.ErrUnreadable, err)
+		}
+		if !wakeup.Sleep(ctx, timing.PersistentRetryDelay) {
 			return err
 		}
 	}

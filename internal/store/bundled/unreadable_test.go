@@ -1,0 +1,130 @@
+package bundled
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
+)
+
+func useShortRebuildDelay(config *Config) {
+	useShortLog(config)
+	config.RebuildDelay = time.Second
+}
+
+// readFault fails reads with EIO until isCleared is set.
+type readFault struct {
+	isCleared    atomic.Bool
+	failureCount atomic.Int64
+}
+
+// failReads affects the files of a stopped process that exist now in directoryName and have namePart in their names.
+func failReads(t *testing.T, config *Config, directoryName, namePart string) *readFault {
+	fault, isAffected := &readFault{}, map[string]bool{}
+	for _, name := range listFiles(t, config, directoryName) {
+		isAffected[config.FS.PathJoin(config.Dir, directoryName, name)] = strings.Contains(name, namePart)
+	}
+	directoryPath := config.FS.PathJoin(config.Dir, directoryName)
+	config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && operation.Path == directoryPath {
+			// New files can get the same paths.
+			fault.isCleared.Store(true)
+		}
+		isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+		if !isRead || !isAffected[operation.Path] || fault.isCleared.Load() {
+			return nil
+		}
+		fault.failureCount.Add(1)
+		return syscall.EIO
+	}))
+	return fault
+}
+
+func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
+	t.Parallel()
+	for namePart, directoryName := range map[string]string{
+		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName,
+	} {
+		t.Run(namePart, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, withConfig(defaultLayout, useShortRebuildDelay))
+			w, faulty := c.startWorkload(), c.processes[2]
+			w.writeMarkedRows()
+			c.stop(faulty)
+			fault := failReads(t, &faulty.config, directoryName, namePart)
+			c.start(faulty)
+			c.waitUntil(func() error {
+				require.NoError(t, faulty.Context().Err())
+				return faulty.CheckReady()
+			})
+			require.Positive(t, fault.failureCount.Load())
+			w.checkAll()
+		})
+	}
+}
+
+func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
+	t.Parallel()
+	// Each attempt fails one read. Storage that a peer can replace is set aside after six.
+	const attemptCount = 7
+	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useShortRebuildDelay})
+	w, process := c.startWorkload(), c.processes[0]
+	w.writeMarkedRows()
+	c.stop(process)
+	fault := failReads(t, &process.config, datadir.StorageDirectoryName, "MANIFEST")
+	c.start(process)
+	c.waitUntil(func() error {
+		require.NoError(t, process.Context().Err())
+		if count := fault.failureCount.Load(); count < attemptCount {
+			return fmt.Errorf("%d reads have failed, expected %d", count, attemptCount)
+		}
+		return nil
+	})
+	fault.isCleared.Store(true)
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+func TestTableThatVanishesDuringARepairIsRepairedToo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.writeMarkedRows()
+	c.stop(damaged)
+	paths := findTables(t, damaged, getMarkedValue(0)[500:508])
+	require.Positive(t, damageRow(t, damaged, 0))
+	disk := &vanishingFS{FS: damaged.config.FS, paths: paths}
+	damaged.config.FS = disk
+	c.start(damaged)
+	c.waitUntil(func() error {
+		if !disk.hasRemoved.Load() {
+			return errors.New("no repair has begun")
+		}
+		return nil
+	})
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+// vanishingFS removes each file in paths just before it is linked.
+type vanishingFS struct {
+	vfs.FS
+	paths      map[string]int
+	hasRemoved atomic.Bool
+}
+
+func (f *vanishingFS) Link(source, target string) error {
+	if _, isListed := f.paths[source]; isListed && f.Remove(source) == nil {
+		f.hasRemoved.Store(true)
+	}
+	return f.FS.Link(source, target)
+}
