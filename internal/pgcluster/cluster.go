@@ -234,7 +234,7 @@ func (c *Cluster) Promote(ctx context.Context) error {
 	if err := c.PromoteUnchecked(ctx, promoted); err != nil {
 		return err
 	}
-	return remaining.setPrimary(ctx, remaining.formatConnectionInfo())
+	return remaining.FollowPrimary(ctx)
 }
 
 // PromoteUnchecked makes a running standby the primary, even if it lacks confirmed commits. The

@@ -188,6 +188,11 @@ func (s *Server) formatConnectionInfo() string {
 		s.cluster.primary.port.Number, roleName, s.Name)
 }
 
+// FollowPrimary makes a running standby replicate from the cluster's primary.
+func (s *Server) FollowPrimary(ctx context.Context) error {
+	return s.setPrimary(ctx, s.formatConnectionInfo())
+}
+
 // setPrimary makes a standby replicate from connectionInfo, or from nowhere if that is empty.
 func (s *Server) setPrimary(ctx context.Context, connectionInfo string) error {
 	if connectionInfo != "" {

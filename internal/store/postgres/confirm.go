@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -24,25 +25,40 @@ const (
 // IgnorableSettings are the settings whose check Config.IgnoredSettings can turn off.
 var IgnorableSettings = []string{"full_page_writes", standbySetting}
 
+var errUnknownReceiver = errors.New("the role cannot read whether a replication client is a standby")
+
 // standbyCountPattern matches the forms of synchronous_standby_names that have a count.
 var standbyCountPattern = regexp.MustCompile(`^\s*(?i:(?:any|first)\s+)?(\d+)\s*\(`)
 
 // durabilityQuery returns the settings, once per physical WAL sender and at least once. A sender
 // with a database serves a logical subscriber, which cannot be promoted. The functions are those of
 // pg_stat_replication, which lacks the database.
+//
+// A flush position counts only within the WAL that the sender has streamed. A standby with more WAL of an
+// earlier timeline cannot follow this one, but stays connected and reports its position in that timeline.
+//
+// Every role sees which senders run a base backup or use its temporary slot. The two connections of a base
+// backup have the same application_name.
 const durabilityQuery = `SELECT current_setting('fsync'), current_setting('full_page_writes'),
 		current_setting('synchronous_standby_names'), sender.*
 	FROM (SELECT) AS settings LEFT JOIN (
 		SELECT w.state IS NULL, coalesce(w.sync_state, ''), coalesce(w.sync_priority, 0),
-			coalesce(w.flush_lsn - '0/0', 0)::bigint,
-			CASE WHEN w.state IS NULL THEN a.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
-			     ELSE w.replay_lsn IS NOT NULL END
+			CASE WHEN w.state IN ('streaming', 'stopping') AND w.flush_lsn <= w.sent_lsn
+			     THEN (w.flush_lsn - '0/0')::bigint ELSE 0 END,
+			CASE WHEN w.state IS NOT NULL THEN w.replay_lsn IS NOT NULL
+			     ELSE a.application_name NOT IN ('pg_basebackup', 'pg_receivewal') AND NOT EXISTS (
+				SELECT FROM pg_stat_get_activity(NULL) AS backup
+				WHERE backup.application_name = a.application_name AND backup.pid = ANY(ARRAY(
+					SELECT pid FROM pg_stat_progress_basebackup UNION ALL
+					SELECT active_pid FROM pg_get_replication_slots()
+					WHERE temporary AND starts_with(slot_name, 'pg_basebackup_')))) END
 		FROM pg_stat_get_wal_senders() AS w, pg_stat_get_activity(w.pid) AS a WHERE a.datid IS NULL
 	) AS sender ON true`
 
 // walReceiver is a client of physical replication.
 type walReceiver struct {
-	// isHidden says that the role lacks pg_read_all_stats, without which only isStandby is known.
+	// isHidden says that the role lacks pg_read_all_stats, without which only isStandby is set, and
+	// means that the client may be a standby.
 	isHidden  bool
 	syncState string
 	priority  int
@@ -123,7 +139,7 @@ func (d *database) checkDurability(state *durability) error {
 	}
 	hasStandby := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isStandby })
 	isHidden := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isHidden })
-	if state.standbyNames != "" || hasStandby {
+	if state.standbyNames != "" || (hasStandby && !isHidden) {
 		d.requiresStandby.Store(true)
 	}
 	switch {
@@ -134,6 +150,9 @@ func (d *database) checkDurability(state *durability) error {
 	case state.standbyNames != "" && isHidden:
 		return fmt.Errorf("%w: the role cannot read what the standbys have flushed; run GRANT pg_read_all_stats TO %s",
 			errIncompatible, pgx.Identifier{d.hosts[0].User}.Sanitize())
+	case hasStandby && isHidden:
+		return fmt.Errorf("%w: %s is empty, and %w; run GRANT pg_read_all_stats TO %s",
+			errIncompatible, standbySetting, errUnknownReceiver, pgx.Identifier{d.hosts[0].User}.Sanitize())
 	}
 	return nil
 }
@@ -161,10 +180,14 @@ func (s *session) sendConfirmed(ctx context.Context, batch *pgx.Batch) error {
 			return err
 		}
 		err := s.database.checkDurability(&state)
-		if err != nil || state.standbyNames == "" || s.database.isIgnored(standbySetting) {
+		// A base backup is unknown for a moment at its start and its end.
+		if err != nil && !errors.Is(err, errUnknownReceiver) {
 			return err
 		}
-		if err = state.checkFlushed(lsn); err == nil || delay > maxFlushPollDelay || !wakeup.Sleep(ctx, delay) {
+		if err == nil && state.standbyNames != "" && !s.database.isIgnored(standbySetting) {
+			err = state.checkFlushed(lsn)
+		}
+		if err == nil || delay > maxFlushPollDelay || !wakeup.Sleep(ctx, delay) {
 			return err
 		}
 		batch = &pgx.Batch{}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pgcluster"
@@ -88,6 +89,12 @@ func TestAsynchronousStandbyAttachedLaterIsRefused(t *testing.T) {
 			require.ErrorContains(t, enqueueQuery(d.Backends[0]), standbySetting)
 			waitForNotReady(t, d.Backends[0], standbySetting)
 
+			if !isPrivileged {
+				// Only the privilege tells the standby from a backup tool.
+				_, err := Open(t.Context(), config)
+				require.ErrorContains(t, err, standbySetting)
+				execute(t, primary, "GRANT pg_read_all_stats TO game")
+			}
 			// The standby can be promoted while it is disconnected, so a restart must not forget it.
 			waitForCondition(t, primary, fmt.Sprintf("SELECT requires_standby FROM %s.control", config.Schema))
 			standby.Kill()
@@ -166,4 +173,70 @@ func TestWALArchiverConfirmsNothing(t *testing.T) {
 	setStandbyNames(t, primary, "ANY 2 (*)")
 	waitForNotReady(t, d.Backends[0], "1 physical standbys have flushed")
 	require.ErrorIs(t, enqueueQuery(d.Backends[0]), txn.ErrUnavailable)
+}
+
+// A standby with more WAL of the old timeline cannot follow the new one, but reports its old position.
+func TestStandbyOnOldTimelineConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	// The standby stays connected between its attempts, which PostgreSQL makes at this interval.
+	servers := pgtest.StartCluster(t, "wal_retrieve_retry_interval=1s")
+	primary, promoted, diverged := servers.GetPrimary(), servers.GetStandbys()[0], servers.GetStandbys()[1]
+	writeWAL := func(byteCount int, standby *pgcluster.Server) {
+		var lsn string
+		require.NoError(t, primary.Query(t.Context(),
+			fmt.Sprintf("SELECT pg_logical_emit_message(true, 'test', repeat('x', %d))::text", byteCount), &lsn))
+		waitForCondition(t, standby, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", lsn))
+	}
+	// Both timelines must end in the same WAL segment.
+	execute(t, primary, "SELECT pg_switch_wal()")
+	writeWAL(1, promoted)
+	promoted.Kill()
+	writeWAL(8<<20, diverged)
+	primary.Kill()
+	require.NoError(t, promoted.Start(t.Context()))
+	require.NoError(t, servers.PromoteUnchecked(t.Context(), promoted))
+	require.NoError(t, diverged.FollowPrimary(t.Context()))
+	waitForCondition(t, promoted, "SELECT flush_lsn > pg_current_wal_lsn() FROM pg_stat_replication")
+
+	hosts, err := parseURL(promoted.GetURL(), "test")
+	require.NoError(t, err)
+	s := (&database{hosts: hosts, schema: DefaultSchema}).newSession()
+	defer s.close()
+	require.NoError(t, s.connect(t.Context(), 0, storetest.Timeout))
+	// The result must not depend on whether that standby ends PostgreSQL's own wait.
+	_, err = s.connection.Exec(t.Context(), "SET synchronous_commit = local")
+	require.NoError(t, err)
+	confirmCommit := func() error { return s.commitConfirmed(t.Context(), func(*pgx.Batch) {}) }
+	require.ErrorContains(t, confirmCommit(), "0 physical standbys have flushed")
+
+	require.NoError(t, diverged.Rebuild(t.Context()))
+	require.Eventually(t, func() bool { return confirmCommit() == nil }, storetest.Timeout, retryDelay)
+}
+
+// Without pg_read_all_stats, a gateway cannot read the state of a WAL sender.
+func TestBackupToolWithOwnNameIsNoStandby(t *testing.T) {
+	t.Parallel()
+	servers := startWithoutStandbys(t)
+	primary := servers.GetPrimary()
+	config := createRole(t, primary, newConfig(servers))
+	d := storetest.NewDriver(t, openGateways(t, config, 1))
+	startProgram := func(name string, arguments ...string) {
+		program := newProgram(t, primary, name, arguments...)
+		program.Env = append(program.Environ(), "PGAPPNAME=backup_tool")
+		require.NoError(t, program.Start())
+		t.Cleanup(func() { _ = program.Wait() })
+		waitForCondition(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'")
+	}
+
+	startProgram("pg_basebackup", "--pgdata", t.TempDir(), "--checkpoint=fast", "--max-rate=32k")
+	require.NoError(t, enqueueQuery(d.Backends[0]))
+	execute(t, primary, "SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
+	waitForCondition(t, primary, "SELECT NOT EXISTS (SELECT FROM pg_stat_replication)")
+
+	// This one cannot be told from a standby until the role has the privilege.
+	startProgram("pg_receivewal", "--directory", t.TempDir())
+	waitForNotReady(t, d.Backends[0], `GRANT pg_read_all_stats TO "game"`)
+	execute(t, primary, "GRANT pg_read_all_stats TO game")
+	waitForReady(t, d.Backends[0])
+	waitForReady(t, openGateway(t, config, "restarted"))
 }
