@@ -124,7 +124,7 @@ type Gateway struct {
 	replica    atomic.Pointer[replica]
 	membership atomic.Pointer[membership]
 	// newestConfirmed is head, or a later record that Update has confirmed.
-	newestConfirmed atomic.Pointer[logRecord]
+	newestConfirmed atomic.Pointer[confirmedRecord]
 	// Each of these has the result of the last attempt.
 	roundError, appendError, heartbeatError, flushError lastError
 	isShuttingDown                                      atomic.Bool
@@ -235,13 +235,14 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 		queueCheckpointQuery(batch, &flushed)
 		queueHeadQuery(batch, &head)
+		batch.Queue(registerRunStatement)
 	}); hasErrorClass(err, lostCommitsCode) {
 		// Only a confirmation shows that this server is the primary, and not a deposed one.
 		return g.describeLoss(s.runConfirmed(ctx, roundTimeout, func(*pgx.Batch) {}))
 	} else if err != nil {
 		return err
 	}
-	g.noteConfirmed(head)
+	g.noteConfirmed(s, head)
 	g.head.Store(head)
 	g.replica.Store(newReplica(flushed.state))
 	g.clock.Observe(head.time)

@@ -36,10 +36,10 @@ func (r *logRecord) isBehind(known *logRecord) bool {
 		r.state.Sequence < known.state.Sequence || r.state.Version < known.state.Version
 }
 
-// noteConfirmed makes checkLog require record, which is confirmed, of every server.
-func (g *Gateway) noteConfirmed(record *logRecord) {
+// noteConfirmed makes checkLog require record, which s has confirmed, of every server.
+func (g *Gateway) noteConfirmed(s *session, record *logRecord) {
 	for known := g.newestConfirmed.Load(); known == nil || known.position < record.position; {
-		if g.newestConfirmed.CompareAndSwap(known, record) {
+		if g.newestConfirmed.CompareAndSwap(known, &confirmedRecord{record, s.server.startTime}) {
 			return
 		}
 		known = g.newestConfirmed.Load()
@@ -63,9 +63,14 @@ func (g *Gateway) checkLog(ctx context.Context, s *session) error {
 		}
 		return err
 	})
+	// The list is read after the records, so it has every run that wrote one of them.
+	var runs []serverRun
+	batch.Queue(serverRunsQuery).QueryRow(scanInto(&runs))
+	batch.Queue(registerRunStatement)
 	// Unlike send, this keeps the connection after an error.
 	err := s.connection.SendBatch(ctx, batch).Close()
-	if err == nil && first != nil && !first.isBehind(known) && !head.isBehind(known) {
+	if err == nil && first != nil && !first.isBehind(known.logRecord) && !head.isBehind(known.logRecord) &&
+		(first.position == known.position || known.isContinuedBy(runs)) {
 		return nil
 	}
 	if err != nil && !hasErrorClass(err, lostCommitsCode) {

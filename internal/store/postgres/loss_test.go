@@ -128,3 +128,56 @@ func TestGatewayResumesOnServerWithAllCommits(t *testing.T) {
 	require.NoError(t, f.servers.GetStandbys()[1].Start(t.Context()))
 	f.resendAndCheck()
 }
+
+// openDisconnectedGateway returns a closed gateway that has confirmed the log up to its current end.
+func (f *faultFixture) openDisconnectedGateway(name string) *Gateway {
+	gateway := openGateway(f.t, f.config, name)
+	require.NoError(f.t, gateway.Close())
+	return gateway
+}
+
+func TestLostCommitsAreNoticedAfterLogCleanup(t *testing.T) {
+	f := newFaultFixture(t)
+	primary, promoted, current := f.servers.GetPrimary(), f.servers.GetStandbys()[0], f.servers.GetStandbys()[1]
+	uninformed := f.openDisconnectedGateway("uninformed")
+	var lsn string
+	require.NoError(t, primary.Query(t.Context(), "SELECT pg_current_wal_lsn()::text", &lsn))
+	waitForCondition(t, promoted, fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", lsn))
+	promoted.Kill()
+	require.NoError(t, f.Commit(f.Backends[0], f.batch))
+	witness := f.openDisconnectedGateway("witness")
+	for _, backend := range f.Backends {
+		require.NoError(t, backend.Close())
+	}
+	primary.Kill()
+	current.Kill()
+	require.NoError(t, promoted.Start(t.Context()))
+	require.NoError(t, f.servers.PromoteUnchecked(t.Context(), promoted))
+	require.NoError(t, current.Rebuild(t.Context()))
+
+	// The new history passes every counter of the lost one, and the record that witness knows leaves the log.
+	f.config.timing = fastTiming
+	f.Backends = openGateways(t, f.config, 1)
+	waitForReady(t, f.Backends[0])
+	require.NoError(t, f.Commit(f.Backends[0], f.batch))
+	f.Apply(f.NewWinner(storetest.Add("counter", 1)))
+	tables := f.Backends[0].(*Gateway).newLogCursor()
+	defer tables.close()
+	require.Eventually(t, func() bool {
+		records, _ := tables.readRecords(t.Context(), 0, 0)
+		return len(records) > 0 && records[0].position > witness.newestConfirmed.Load().position &&
+			records[0].state.Sequence > f.batch.Sequence
+	}, storetest.Timeout, retryDelay)
+
+	reconnectGateway := func(gateway *Gateway) error {
+		s := gateway.database.newSession()
+		defer s.close()
+		if err := s.findPrimary(t.Context(), 0); err != nil {
+			return err
+		}
+		return gateway.checkLog(t.Context(), s)
+	}
+	require.NoError(t, reconnectGateway(uninformed), "the server has all that this gateway confirmed")
+	require.ErrorIs(t, reconnectGateway(witness), errLostCommits)
+	waitForNotReady(t, f.Backends[0], errLostCommits.Error())
+}

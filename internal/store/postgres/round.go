@@ -146,7 +146,7 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	if err := s.sendConfirmed(ctx, batch); err != nil {
 		return err
 	}
-	if head.isBehind(known) {
+	if head.isBehind(known.logRecord) {
 		// The next round reconnects, and then marks the server.
 		return fmt.Errorf("log ends at position %d, before the record confirmed at position %d",
 			head.position, known.position)
@@ -180,7 +180,7 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
 	g.database.setPrimary(s.server)
 	g.clock.Observe(head.time)
-	g.noteConfirmed(head)
+	g.noteConfirmed(s, head)
 	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount ||
 		previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()

@@ -48,7 +48,7 @@ func (g *Gateway) Update(ctx context.Context, update *pb.Update) (*pb.State, err
 		if err := s.sendConfirmed(ctx, batch); err != nil {
 			return nil, wrapUnavailable(err)
 		}
-		g.noteConfirmed(head)
+		g.noteConfirmed(s, head)
 		if applied != nil {
 			return applied, nil
 		}
