@@ -56,7 +56,7 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 		topology.UpdateZones(next, view.Reports)
 		topology.AssignReadGroups(next)
 	}
-	topology.PlanProgress(next, view.Reports, l.versions[0].version)
+	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
 	isLost := func(name string) bool { return now.Sub(l.lastSeen[name]) > l.config.RebuildDelay }
 	topology.AssignMembers(next, view.IsLive, isLost, l.planner.GetSizes())
 	if state := l.config.Cluster.GetState(); state != nil {

@@ -237,11 +237,12 @@ func (d *Store) forceCheckpoints() error {
 	var lastTime time.Time
 	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		durableSequence, appliedSequence := d.engine.GetDurable().Sequence, d.applied.GetValue()
+		view := d.config.Cluster.GetView()
 		isAwaited := slices.ContainsFunc(d.copies.Load().served, func(extent *clusterpb.Extent) bool {
 			return durableSequence < extent.FromSequence && extent.FromSequence <= appliedSequence
-		})
+		}) || topology.IsCheckpointAwaited(view.Topology, view.LastReports, d.config.Name, durableSequence, appliedSequence)
 		isLogLarge := false
-		for _, report := range d.config.Cluster.GetView().Reports {
+		for _, report := range view.Reports {
 			isLogLarge = isLogLarge ||
 				(report.NeedsCheckpoint && time.Since(lastTime) >= d.config.MinCheckpointInterval)
 		}

@@ -134,7 +134,7 @@ func (m *model) runRound(accesses ...access) {
 	reports, usages := m.measure()
 	previous := m.layout.CloneVT()
 	topology.AssignReadGroups(m.layout)
-	topology.PlanProgress(m.layout, reports, 0)
+	topology.PlanProgress(m.layout, reports, reports, 0)
 	isLost := func(name string) bool { return m.lost[name] }
 	topology.AssignMembers(m.layout, func(name string) bool { return !isLost(name) }, isLost, m.planner.GetSizes())
 	m.planner.PlanRound(m.layout, reports, usages)

@@ -192,8 +192,11 @@ func splitShard(topology *clusterpb.Topology, key []byte) *clusterpb.Shard {
 
 // PlanProgress modifies topology for what reports, which are of the live processes, show to be
 // complete: new partitions, moves and removals. Former members of a shard stay until a member can be read
-// at oldestVersion, which is that of the oldest snapshot that a transaction may use.
-func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Report, oldestVersion uint64) {
+// at oldestVersion, which is that of the oldest snapshot that a transaction may use, and until the members are as
+// durable without them. lastReports also has the processes that were live before.
+func PlanProgress(
+	topology *clusterpb.Topology, reports, lastReports map[string]*clusterpb.Report, oldestVersion uint64,
+) {
 	for index, partition := range topology.Partitions {
 		for _, name := range partition.Placement.Members {
 			if report := reports[name]; report.GetTopologyVersion() == topology.Version &&
@@ -204,14 +207,14 @@ func PlanProgress(topology *clusterpb.Topology, reports map[string]*clusterpb.Re
 	}
 	for _, shard := range topology.Shards {
 		isIncomplete := func(name string) bool {
-			return reports[name].GetTopologyVersion() != topology.Version ||
-				FindExtent(reports[name].Extents, shard.Extent) == nil || reports[name].Loss != nil
+			return reports[name].GetTopologyVersion() != topology.Version || !HasIntactCopy(reports[name], shard)
 		}
 		hasOldestSnapshot := func(name string) bool {
 			return FindExtent(reports[name].Extents, shard.Extent).FromVersion <= oldestVersion
 		}
 		if members := shard.Placement.Members; len(shard.Placement.Leaving) > 0 &&
-			!slices.ContainsFunc(members, isIncomplete) && slices.ContainsFunc(members, hasOldestSnapshot) {
+			!slices.ContainsFunc(members, isIncomplete) && slices.ContainsFunc(members, hasOldestSnapshot) &&
+			computeAwaitedSequence(topology, shard, lastReports) == 0 {
 			shard.Placement.Leaving = nil
 		}
 	}

@@ -71,15 +71,19 @@ func TestChangesKeepEveryCopyUntilMovesComplete(t *testing.T) {
 	})
 }
 
+func planProgress(layout *clusterpb.Topology, reports map[string]*clusterpb.Report) {
+	topology.PlanProgress(layout, reports, reports, 0)
+}
+
 func TestMoveCompletesOnlyWhenAllMembersHaveCopies(t *testing.T) {
 	layout := topologytest.NewMovingTopology(t)
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 0), 0)
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9), 0)
+	planProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 0))
+	planProgress(layout, topologytest.NewReports(layout, 9, 9, 9))
 	staleReports := topologytest.NewReports(layout, 9, 9, 9, 9)
 	staleReports["s3"].TopologyVersion--
-	topology.PlanProgress(layout, staleReports, 0)
+	planProgress(layout, staleReports)
 	require.Equal(t, []string{"s0"}, layout.Shards[0].Placement.Leaving)
-	topology.PlanProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 9), 0)
+	planProgress(layout, topologytest.NewReports(layout, 9, 9, 9, 9))
 	require.Empty(t, layout.Shards[0].Placement.Leaving)
 	require.NotNil(t, topology.FindProcess(layout, "s0"), "partition 0 has not moved yet")
 }
@@ -91,10 +95,10 @@ func TestDurableSequences(t *testing.T) {
 		expectedAll, expectedMajority uint64
 	}{
 		{[]uint64{90, 10, 20, 30}, 10, 20},
-		{[]uint64{90, 10, 20, 0}, 0, 10},
+		{[]uint64{90, 10, 20, 0}, 0, 20},
 		{[]uint64{90, 0, 20, 0}, 0, 20},
 		{[]uint64{90, 0, 0, 0}, 0, 0},
-		{[]uint64{90, 10, 20}, 0, 10},
+		{[]uint64{90, 10, 20}, 0, 20},
 	} {
 		all, majority := topology.ComputeDurableSequences(layout,
 			topologytest.NewReports(layout, test.durableSequences...))

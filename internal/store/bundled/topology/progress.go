@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -88,34 +87,4 @@ func (p Progress) Intersect(earlier Progress) Progress {
 		}
 	}
 	return common
-}
-
-// ComputeDurableSequences returns the last batch that every process with a shard has made durable,
-// and the last that a majority of the copies of every shard has. reports may be old: a sequence
-// that was durable stays so, unless the disk is lost.
-func ComputeDurableSequences(
-	topology *clusterpb.Topology,
-	reports map[string]*clusterpb.Report,
-) (all, majority uint64) {
-	all, majority = math.MaxUint64, math.MaxUint64
-	quorum := GetQuorum(topology)
-	for _, shard := range topology.Shards {
-		var sequences []uint64
-		for index, name := range GetHolders(shard.Placement) {
-			report := reports[name]
-			all = min(all, report.GetDurableSequence())
-			// A leaving copy can be deleted at any time after the members have theirs.
-			isNeeded := index < len(shard.Placement.Members) || len(sequences) < quorum
-			if isNeeded && FindExtent(report.GetExtents(), shard.Extent) != nil {
-				sequences = append(sequences, report.DurableSequence)
-			}
-		}
-		if len(sequences) < quorum {
-			majority = 0
-			continue
-		}
-		slices.Sort(sequences)
-		majority = min(majority, sequences[len(sequences)-quorum])
-	}
-	return min(all, majority), majority
 }
