@@ -94,7 +94,8 @@ func (b *Backend) createParts() {
 	wakeMonitor := func() { wakeup.Notify(b.monitorSignal) }
 	b.cluster = membership.NewTracker(membership.Config{
 		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers, Clock: b.clock,
-		OnChange: wakeMonitor, OnTopologyOffered: func() { wakeup.Notify(b.placementSignal) },
+		LossDelay: config.RebuildDelay,
+		OnChange:  wakeMonitor, OnTopologyOffered: func() { wakeup.Notify(b.placementSignal) },
 	})
 	b.replicas = partition.NewSet(partition.Config{
 		Endpoint: config.Endpoint, Address: config.Address, Seeds: config.Peers,

@@ -24,6 +24,8 @@ type Config struct {
 	// Seeds are dialed while no process of the topology is live.
 	Seeds []string
 	Clock *clustertime.Clock
+	// LossDelay is the absence after which no answer waits for a process any longer.
+	LossDelay time.Duration
 	// OnChange requests a new view and report before the next tick.
 	OnChange func()
 	// OnTopologyOffered reports that the offered topology is newer than the adopted one.
@@ -54,6 +56,7 @@ type Tracker struct {
 	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
 	lastQueueLeaderTime time.Time
 	penalty             health.Penalty
+	absences            absenceMeter
 }
 
 // NewTracker returns a tracker without a topology or peers.

@@ -35,6 +35,8 @@ type View struct {
 	// include this process.
 	Reports, LastReports map[string]*clusterpb.Report
 	Peers                map[string]*Peer
+	// Lost names the processes that have not been live for Config.LossDelay.
+	Lost []string
 
 	Leaders []Leader
 	// IsQuorumUnreachable reports that neither the leader nor a quorum of partition 0 is live.
@@ -75,6 +77,7 @@ func (t *Tracker) BuildView(
 			}
 		}
 	}
+	v.Lost = t.absences.listLost(v, time.Now(), t.config.LossDelay)
 	v.IsSharded = shardProcessCount > int(layout.ReplicaCount)
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
@@ -157,15 +160,15 @@ func (v *View) selectQueueLeader() Leader {
 // FindSources returns the live peers with a current replica of partition, starting with the one
 // in the read group of this process, so that readers are spread over them, and ending with the slow
 // ones. While there is none, it returns those with any replica, which may still have what a committed
-// batch refers to.
-func (v *View) FindSources(partition uint32) []*Peer {
+// batch refers to. It ignores the processes in excludedNames.
+func (v *View) FindSources(partition uint32, excludedNames ...string) []*Peer {
 	if int(partition) >= len(v.Leaders) {
 		return nil
 	}
 	var sources, others []*Peer
 	for _, name := range topology.GetHolders(v.Topology.Partitions[partition].Placement) {
 		switch p, replica := v.Peers[name], topology.FindReplicaReport(v.Reports[name], partition); {
-		case p.GetLink(LinkControl) == nil || replica == nil:
+		case p.GetLink(LinkControl) == nil || replica == nil || slices.Contains(excludedNames, name):
 		case replica.IsCurrent:
 			sources = append(sources, p)
 		default:

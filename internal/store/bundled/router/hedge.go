@@ -62,6 +62,9 @@ type readPart struct {
 	pendingCount int
 	// damagedCount is the number of copies that answered engine.ErrCorrupt.
 	damagedCount int
+	// answeredCopies is the subset of triedCopies that have returned a result, and expiredCopies the subset whose
+	// result was txn.ErrSnapshotExpired.
+	answeredCopies, expiredCopies uint64
 }
 
 // partCall is the parts that were sent to one process together.
@@ -123,10 +126,13 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 		}
 	}
 	for _, part := range parts {
-		if part.result == nil {
+		switch {
+		case part.result == nil:
 			part.result = store.NewFailedResult(errNoCopyAnswered)
-		} else if isDamaged(part.result) {
+		case isDamaged(part.result):
 			part.checkAllCopiesDamaged(table)
+		case isExpired(part.result):
+			part.checkExpiryConfirmed(table)
 		}
 	}
 }
@@ -143,6 +149,16 @@ func (part *readPart) checkAllCopiesDamaged(table *routingTable) {
 		message += fmt.Sprintf("; unreachable stores: %q", unreachable)
 	}
 	part.result = store.NewFailedResult(txn.ErrUnavailable.Withf("%s", message))
+}
+
+// recordFailure records that the copy at copyIndex has answered result, which is not definite.
+func (part *readPart) recordFailure(copyIndex int, result *pb.ReadResult) {
+	part.answeredCopies |= 1 << copyIndex
+	if isDamaged(result) {
+		part.damagedCount++
+	} else if isExpired(result) {
+		part.expiredCopies |= 1 << copyIndex
+	}
 }
 
 func isDamaged(result *pb.ReadResult) bool {
@@ -243,8 +259,8 @@ func (e *partExecution) completeCall(call *partCall) {
 		result := call.results[index]
 		if isDefinite(result) {
 			e.finishPart(part)
-		} else if isDamaged(result) {
-			part.damagedCount++
+		} else {
+			part.recordFailure(slices.Index(e.table.copies[part.shard], call.target), result)
 		}
 		if part.isDone || part.result == nil || result.Error.Code != uint32(txn.CodeUnavailable) {
 			part.result = result
