@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -20,11 +21,15 @@ const (
 // maxChangeBatchBytes is the size of events after which a batch continues in another message.
 const maxChangeBatchBytes = 4 << 20
 
+// ErrHistoryStalled is the cause of the txn.ErrUnavailable with which a History gives up a read of the log. The
+// consumer should continue on another store process.
+var ErrHistoryStalled = errors.New("this store cannot read the log")
+
 // History is the retained part of the committed log. Its consumers pull, so none can delay a commit.
 type History interface {
 	// FollowChanges emits the changes of each batch after afterSequence, in order, as the batches
 	// commit, until ctx ends or emit fails. They are valid until emit returns. It returns
-	// txn.ErrTruncated if the next batch or its entries are gone.
+	// txn.ErrTruncated if the next batch or its entries are gone from every replica.
 	FollowChanges(ctx context.Context, afterSequence uint64, emit func(*Changes) error) error
 
 	// FindSequence returns a batch at or shortly before the last one that ends at or below version.

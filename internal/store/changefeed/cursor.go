@@ -59,7 +59,8 @@ func (c *cursor) run() {
 		switch {
 		case errors.Is(err, txn.ErrTruncated):
 			c.fail(txn.ErrHistoryTruncated.Withf("the changes after version %d are no longer retained", c.version))
-		case errors.Is(err, txn.ErrHistoryTruncated), errors.Is(err, txn.ErrMalformed):
+		case errors.Is(err, txn.ErrHistoryTruncated), errors.Is(err, txn.ErrMalformed),
+			errors.Is(err, store.ErrHistoryStalled):
 			c.fail(err)
 		default:
 			wakeup.Sleep(c.ctx, retryDelay)

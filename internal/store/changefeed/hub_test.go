@@ -34,18 +34,21 @@ type generatedLog struct {
 	readerCount         atomic.Int32
 	// onBatch, if set, is called before each batch is emitted.
 	onBatch func() error
+	// peerAddresses are the other store processes, and readyErr is the result of CheckReady.
+	peerAddresses []string
+	readyErr      error
 }
 
 func formatKey(version uint64) []byte { return fmt.Append(nil, "key/", version%10) }
 
 func (l *generatedLog) Now() int64 { return time.Now().UnixMicro() }
 
-func (l *generatedLog) CheckReady() error { return nil }
+func (l *generatedLog) CheckReady() error { return l.readyErr }
 
 func (l *generatedLog) MeasureQueues() flow.Delays { return flow.Delays{} }
 
 func (l *generatedLog) Watch(_ context.Context, emit func(*pb.View)) {
-	emit(&pb.View{State: &pb.State{ClusterVersion: wire.MaxVersion}})
+	emit(&pb.View{State: &pb.State{ClusterVersion: wire.MaxVersion}, StoreAddresses: l.peerAddresses})
 }
 
 func (l *generatedLog) Read(_ context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
@@ -95,12 +98,12 @@ func (l *generatedLog) FollowChanges(ctx context.Context, sequence uint64, emit 
 	return ctx.Err()
 }
 
-// connect serves log, which has headSequence batches, and returns a client of it.
-func connect(t *testing.T, log *generatedLog, headSequence uint64) (context.Context, *client.Client) {
+// serveLog serves log, which has headSequence batches, and returns its address.
+func serveLog(t *testing.T, log *generatedLog, headSequence uint64) string {
 	log.head.Store(headSequence)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithCancel(t.Context())
 	endpoint := &wire.Endpoint{Name: "store"}
 	endpoint.SetClusterID("cluster")
 	storeServer := server.New(endpoint, log)
@@ -111,8 +114,15 @@ func connect(t *testing.T, log *generatedLog, headSequence uint64) (context.Cont
 		cancel()
 		tasks.Wait()
 	})
+	return listener.Addr().String()
+}
+
+// connect is serveLog, but returns a client.
+func connect(t *testing.T, log *generatedLog, headSequence uint64) (context.Context, *client.Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
 	c, err := client.Open(ctx, client.Config{
-		Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{listener.Addr().String()},
+		Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{serveLog(t, log, headSequence)},
 	})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -272,4 +282,20 @@ func TestEachOfManyWatchesGetsTheLastMark(t *testing.T) {
 			version = event.Version
 		}
 	}
+}
+
+func TestWatchLeavesStoreThatCannotReadTheLog(t *testing.T) {
+	const batchCount = 10
+	var stalledBatchCount atomic.Int32
+	stalled := &generatedLog{batchSize: 1, onBatch: func() error {
+		if stalledBatchCount.Add(1) > batchCount/2 {
+			return txn.ErrUnavailable.Withf("%w", store.ErrHistoryStalled)
+		}
+		return nil
+	}}
+	// The client learns of the second store only from the first, so it starts there.
+	stalled.peerAddresses = []string{serveLog(t, &generatedLog{batchSize: 1, readyErr: txn.ErrUnavailable}, batchCount)}
+	ctx, c := connect(t, stalled, batchCount)
+	require.NoError(t, checkWatch(ctx, c, "key/", 0, batchCount))
+	require.Greater(t, stalledBatchCount.Load(), int32(batchCount/2))
 }

@@ -40,7 +40,11 @@ func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas
 
 // NewBatchReader returns a reader of the committed batches after afterSequence. The caller closes it.
 func (f *Feed) NewBatchReader(afterSequence uint64) *Reader {
-	return f.newReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_BATCHES, Start: afterSequence})
+	return f.newBatchReader(afterSequence, policyStorage)
+}
+
+func (f *Feed) newBatchReader(afterSequence uint64, policy failurePolicy) *Reader {
+	return f.newReader(&clusterpb.StreamRequest{Kind: clusterpb.StreamRequest_KIND_BATCHES, Start: afterSequence}, policy)
 }
 
 // Drain implements store.Log.
@@ -58,6 +62,7 @@ func (f *Feed) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*p
 			Partition: request.Partition,
 			Start:     request.Start,
 		},
+		policySequencer,
 	)
 	defer reader.Close()
 	if request.IsEarly && request.Partition == 0 {
@@ -76,7 +81,7 @@ func (f *Feed) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*p
 
 // Follow implements store.Log.
 func (f *Feed) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
-	reader := f.NewBatchReader(request.AfterSequence)
+	reader := f.newBatchReader(request.AfterSequence, policySequencer)
 	defer reader.Close()
 	for {
 		batches, err := reader.ReadBatches(ctx)

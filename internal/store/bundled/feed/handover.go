@@ -20,18 +20,18 @@ func (j *Joiner) NewHandover(ctx context.Context, extents topology.ExtentSet) *H
 	h := &Handover{extents: extents, cursors: make(map[uint32]*entryCursor)}
 	for partition, cursor := range j.cursors {
 		if len(extents) > 0 {
-			h.cursors[partition] = j.feed.newExtentCursor(ctx, partition, cursor.position, extents)
+			h.cursors[partition] = j.newExtentCursor(ctx, partition, cursor.position, extents)
 		}
 	}
 	return h
 }
 
-func (f *Feed) newExtentCursor(
+func (j *Joiner) newExtentCursor(
 	ctx context.Context, partition uint32, start uint64, extents topology.ExtentSet,
 ) *entryCursor {
-	return newEntryCursor(ctx, f.newReader(&clusterpb.StreamRequest{
+	return newEntryCursor(ctx, j.feed.newReader(&clusterpb.StreamRequest{
 		Kind: clusterpb.StreamRequest_KIND_ENTRIES, Partition: partition, Start: start, Extents: extents,
-	}))
+	}, j.policy))
 }
 
 // Connect dials the peers, while the Joiner may be in use. A stream that it cannot open is opened when it is needed.
@@ -65,7 +65,7 @@ func (j *Joiner) seekCursor(ctx context.Context, partition uint32, start uint64)
 		}
 	}
 	if cursor == nil {
-		cursor = j.feed.newExtentCursor(ctx, partition, start, j.extents)
+		cursor = j.newExtentCursor(ctx, partition, start, j.extents)
 		j.cursors[partition] = cursor
 	}
 	return cursor

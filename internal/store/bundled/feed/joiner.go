@@ -39,7 +39,8 @@ var spareBatches = sync.Pool{New: func() any { return new(joinedBatch) }}
 
 // Joiner joins consecutive committed batches with their queue entries. It is not safe for concurrent use.
 type Joiner struct {
-	feed *Feed
+	feed   *Feed
+	policy failurePolicy
 	// cursors, by partition, are filtered for extents.
 	cursors       map[uint32]*entryCursor
 	extents       topology.ExtentSet
@@ -67,7 +68,7 @@ func (j *Joiner) AddDelivery(delivery Delivery) { j.delivery = delivery }
 
 // JoinBatches returns the changes within extents of a group of one or more leading elements of batches. They are
 // valid until the next call, whose first batch must follow them and whose ctx must be the same. It returns
-// txn.ErrTruncated if no reachable replica has the entries.
+// txn.ErrTruncated if the entries are gone.
 func (j *Joiner) JoinBatches(
 	ctx context.Context, batches []pb.Batch, extents topology.ExtentSet,
 ) ([]*store.Changes, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
@@ -30,6 +31,22 @@ const (
 	maxTimeoutDoublings = 4
 	// reselectionInterval is the least time between two moves to a better replica.
 	reselectionInterval = 2 * time.Second
+	// historyTimeout is the time without an answer after which a watch or an archiver is sent to another process.
+	historyTimeout = timing.LinkTimeout
+)
+
+// failurePolicy says what a Reader does while no reachable replica has its next position.
+type failurePolicy uint8
+
+const (
+	// policyStorage retries until a replica has the position, or every holder lacks it.
+	policyStorage failurePolicy = iota
+	// policyHistory is policyStorage, but fails with store.ErrHistoryStalled after historyTimeout.
+	policyHistory
+	// policyProbe is policyHistory, but fails at once with errUnconfirmedTruncation.
+	policyProbe
+	// policySequencer ignores unreachable holders, because a sequencer can start again from the committed state.
+	policySequencer
 )
 
 // Reader reads the entries or the batches of one partition from the local replica if that is
@@ -39,6 +56,7 @@ type Reader struct {
 	// request.Start is the next position.
 	request   *clusterpb.StreamRequest
 	transform transformFunc
+	policy    failurePolicy
 	// early is nil unless the reader may return entries before they are durable.
 	early *partition.EarlyDrain
 	// demand is nil unless this is a StorageReader.
@@ -51,28 +69,29 @@ type Reader struct {
 	selectionTime time.Time
 	// failureCount counts the failed attempts since the last chunk.
 	failureCount int
-	// truncatedAt names the replicas that no longer have the next position.
-	truncatedAt []string
+	// missingAt names the replicas that lack the next position. The first has truncated it.
+	missingAt []string
 }
 
-func (f *Feed) newReader(request *clusterpb.StreamRequest) *Reader {
+func (f *Feed) newReader(request *clusterpb.StreamRequest, policy failurePolicy) *Reader {
 	// Routing only saves network bytes, so local entries are passed whole.
-	return &Reader{feed: f, request: request, transform: newTransform(request)}
+	return &Reader{feed: f, request: request, transform: newTransform(request), policy: policy}
 }
 
-// readChunk returns at least one element. It retries until ctx ends, and returns txn.ErrTruncated
-// if no reachable replica has the next position.
+// readChunk returns at least one element. It retries as r.policy says, and returns txn.ErrTruncated
+// if the next position is gone.
 func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
-	for ctx.Err() == nil && r.feed.ctx.Err() == nil {
+	for answerTime := time.Now(); ctx.Err() == nil && r.feed.ctx.Err() == nil; {
 		if group := topology.FindPartition(r.feed.cluster.GetTopology(), r.request.Partition); topology.IsRemoved(group) {
 			return nil, r.awaitRemovedEntry(ctx, group.GetEndPosition())
 		}
 		var chunk *pb.Chunk
 		var err error
-		sourceName := r.feed.endpoint.Name
+		sourceName, isReplaying := r.feed.endpoint.Name, false
 		switch local := r.selectSource(); {
 		case local != nil:
 			r.Close()
+			isReplaying = local.IsReplaying()
 			switch {
 			case r.early != nil:
 				chunk, err = r.early.AwaitChunk(ctx, local, r.request.Start)
@@ -87,28 +106,34 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		case r.source != nil:
 			sourceName = r.source.GetName()
 			chunk, err = r.receiveChunk(ctx)
-		case len(r.truncatedAt) > 0:
-			return nil, txn.ErrTruncated.Withf(
-				"position %d of partition %d was truncated by %q",
-				r.request.Start,
-				r.request.Partition,
-				r.truncatedAt,
-			)
 		default:
-			wakeup.Sleep(ctx, timing.MinRetryDelay)
+			if err := r.awaitSource(ctx, answerTime); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		switch {
 		case err == nil && len(chunk.GetEntries()) > 0:
 			r.request.Start += uint64(len(chunk.Entries))
-			r.truncatedAt, r.failureCount = nil, 0
+			r.missingAt, r.failureCount = nil, 0
 			return chunk, nil
 		case errors.Is(err, txn.ErrMalformed):
 			return nil, err
-		case errors.Is(err, txn.ErrTruncated):
-			r.truncatedAt = append(r.truncatedAt, sourceName)
+		case errors.Is(err, txn.ErrTruncated), err == nil && len(r.missingAt) > 0 && !isReplaying:
+			r.missingAt = append(r.missingAt, sourceName)
 			r.Close()
-		case err != nil:
+		case err == nil && r.request.Kind != clusterpb.StreamRequest_KIND_ENTRIES:
+			answerTime = time.Now()
+		case err == nil:
+			// The entry is known to exist, so a heartbeat is no answer.
+			if r.hasTimedOut(answerTime) {
+				return nil, r.newStalledError(errors.New("the reachable replicas are behind"))
+			}
+		default:
 			r.Close()
+			if r.hasTimedOut(answerTime) {
+				return nil, r.newStalledError(err)
+			}
 			r.failureCount++
 			if r.failureCount > 1 {
 				wakeup.Sleep(ctx, timing.MinRetryDelay)
@@ -119,6 +144,35 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		return nil, txn.AsError(ctx.Err())
 	}
 	return nil, waitlist.ErrClosed
+}
+
+// awaitSource is called while there is no replica to ask. It returns nil after a delay if the reader should try again.
+// answerTime is the start of the read, or the last heartbeat of a source.
+func (r *Reader) awaitSource(ctx context.Context, answerTime time.Time) error {
+	if len(r.missingAt) == 0 {
+		if r.hasTimedOut(answerTime) {
+			return r.newStalledError(errors.New("no replica is reachable"))
+		}
+		wakeup.Sleep(ctx, timing.MinRetryDelay)
+		return nil
+	}
+	if err := r.checkTruncation(); errors.Is(err, txn.ErrTruncated) || r.policy == policyProbe ||
+		r.hasTimedOut(answerTime) {
+		return err
+	}
+	// A replica that was behind may get the position meanwhile.
+	r.missingAt = nil
+	wakeup.Sleep(ctx, timing.MaxRetryDelay)
+	return nil
+}
+
+func (r *Reader) hasTimedOut(answerTime time.Time) bool {
+	return (r.policy == policyHistory || r.policy == policyProbe) && time.Since(answerTime) >= historyTimeout
+}
+
+func (r *Reader) newStalledError(cause error) error {
+	return txn.ErrUnavailable.Withf("%w at position %d of partition %d: %v",
+		store.ErrHistoryStalled, r.request.Start, r.request.Partition, cause)
 }
 
 // awaitRemovedEntry returns the error of a read from a partition that was removed at endPosition. No entry follows
@@ -141,7 +195,7 @@ func (r *Reader) awaitRemovedEntry(ctx context.Context, endPosition uint64) erro
 func (r *Reader) selectSource() *partition.Replica {
 	f, request := r.feed, r.request
 	local := f.replicas.GetReplica(request.Partition)
-	if slices.Contains(r.truncatedAt, f.endpoint.Name) {
+	if slices.Contains(r.missingAt, f.endpoint.Name) {
 		local = nil
 	}
 	isCurrent := local != nil && local.IsCurrent()
@@ -177,9 +231,7 @@ func (r *Reader) selectSource() *partition.Replica {
 // deliver it first. It omits suspects while there are others.
 func (r *Reader) listCandidates() []*membership.Peer {
 	view, now := r.feed.cluster.GetView(), time.Now()
-	candidates := slices.DeleteFunc(view.FindSources(r.request.Partition), func(candidate *membership.Peer) bool {
-		return slices.Contains(r.truncatedAt, candidate.GetName())
-	})
+	candidates := view.FindSources(r.request.Partition, r.missingAt...)
 	trusted := slices.DeleteFunc(slices.Clone(candidates), func(p *membership.Peer) bool { return p.IsSuspect(now) })
 	if len(trusted) > 0 {
 		candidates = trusted
@@ -259,7 +311,7 @@ func (r *Reader) Close() {
 }
 
 // ReadBatches returns at least one batch. It retries until ctx ends, and returns txn.ErrTruncated if
-// no reachable replica has the next one.
+// the next one is gone.
 func (r *Reader) ReadBatches(ctx context.Context) ([]pb.Batch, error) {
 	chunk, err := r.readChunk(ctx)
 	if err != nil {

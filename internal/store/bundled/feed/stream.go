@@ -105,6 +105,10 @@ func (f *Feed) sendChunks(
 		case local.WasCurrentWithin(maxSourceStaleness):
 			chunk = &pb.Chunk{Partition: request.Partition, Start: position}
 		default:
+			if !local.IsReplaying() {
+				// A reader takes a truncation as final only once every holder has said that it lacks position.
+				conn.Send(wire.Frame{Type: wire.TypeReply}, &pb.Chunk{Partition: request.Partition, Start: position})
+			}
 			return waitlist.ErrTimeout
 		}
 		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES || chunk.Joined != nil {
