@@ -1080,6 +1080,8 @@ type ReplicaReport struct {
 	// Set by a leader: the members that could not help it commit. A member that is demoted, behind or unheard does not
 	// know that, and may report itself as a current voter.
 	UnusableMembers []string `protobuf:"bytes,22,rep,name=unusable_members,json=unusableMembers,proto3" json:"unusable_members,omitempty"`
+	// The last log index that streams can read. Earlier releases leave it zero.
+	AppliedIndex uint64 `protobuf:"varint,60,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Number of entries that the replica has applied.
 	EntryCount uint64 `protobuf:"varint,40,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// An operator has forced the recovery of this queue partition, which may have lost entries. It must be replaced.
@@ -1202,6 +1204,13 @@ func (x *ReplicaReport) GetUnusableMembers() []string {
 		return x.UnusableMembers
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 func (x *ReplicaReport) GetEntryCount() uint64 {
@@ -1422,6 +1431,14 @@ type Report struct {
 	// The send_time of the receiver's last report, plus the time since its arrival, or zero. It is one round trip behind
 	// the receiver's clock.
 	EchoTime int64 `protobuf:"varint,101,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	// The peers whose reports arrive, but whose link for forwarded entries answers nothing.
+	StalledPeers []string `protobuf:"bytes,140,rep,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
+	// The shards of which the sender reaches no copy. Earlier releases leave it absent.
+	UnreachableShardCount *uint32 `protobuf:"varint,141,opt,name=unreachable_shard_count,json=unreachableShardCount,proto3,oneof" json:"unreachable_shard_count,omitempty"`
+	// The lasting duration of the sender's reads of table files in microseconds, or zero if there were none.
+	TableReadLatency int64 `protobuf:"varint,142,opt,name=table_read_latency,json=tableReadLatency,proto3" json:"table_read_latency,omitempty"`
+	// Reads should prefer other copies, because table_read_latency has recently been far above that of the peers.
+	HasSlowTables bool `protobuf:"varint,143,opt,name=has_slow_tables,json=hasSlowTables,proto3" json:"has_slow_tables,omitempty"`
 	// Present from the opening of storage until it may apply batches.
 	StoredPosition *StoredPosition `protobuf:"bytes,120,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1722,6 +1739,34 @@ func (x *Report) GetEchoTime() int64 {
 		return x.EchoTime
 	}
 	return 0
+}
+
+func (x *Report) GetStalledPeers() []string {
+	if x != nil {
+		return x.StalledPeers
+	}
+	return nil
+}
+
+func (x *Report) GetUnreachableShardCount() uint32 {
+	if x != nil && x.UnreachableShardCount != nil {
+		return *x.UnreachableShardCount
+	}
+	return 0
+}
+
+func (x *Report) GetTableReadLatency() int64 {
+	if x != nil {
+		return x.TableReadLatency
+	}
+	return 0
+}
+
+func (x *Report) GetHasSlowTables() bool {
+	if x != nil {
+		return x.HasSlowTables
+	}
+	return false
 }
 
 func (x *Report) GetStoredPosition() *StoredPosition {
@@ -3189,7 +3234,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\x9a\x04\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xbf\x04\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3206,7 +3251,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0ereleased_count\x18\x1e \x01(\x04H\x00R\rreleasedCount\x88\x01\x01\x12!\n" +
 	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12)\n" +
-	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembers\x12\x1f\n" +
+	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembers\x12#\n" +
+	"\rapplied_index\x18< \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\ventry_count\x18( \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\fis_abandoned\x18) \x01(\bR\visAbandoned\x12+\n" +
@@ -3220,7 +3266,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xbc\v\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x94\r\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3264,8 +3310,13 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"miss_delay\x18G \x01(\x03R\tmissDelay\x128\n" +
 	"\areplays\x18- \x03(\v2\x1e.seqkv.cluster.v1.ReplayReportR\areplays\x12\x1b\n" +
 	"\tsend_time\x18d \x01(\x03R\bsendTime\x12\x1b\n" +
-	"\techo_time\x18e \x01(\x03R\bechoTime\x12I\n" +
-	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPositionJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
+	"\techo_time\x18e \x01(\x03R\bechoTime\x12$\n" +
+	"\rstalled_peers\x18\x8c\x01 \x03(\tR\fstalledPeers\x12<\n" +
+	"\x17unreachable_shard_count\x18\x8d\x01 \x01(\rH\x00R\x15unreachableShardCount\x88\x01\x01\x12-\n" +
+	"\x12table_read_latency\x18\x8e\x01 \x01(\x03R\x10tableReadLatency\x12'\n" +
+	"\x0fhas_slow_tables\x18\x8f\x01 \x01(\bR\rhasSlowTables\x12I\n" +
+	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPositionB\x1a\n" +
+	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3514,6 +3565,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}

@@ -357,6 +357,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LogBytes = m.LogBytes
 	r.LacksQuorum = m.LacksQuorum
 	r.HasEmptyQuorum = m.HasEmptyQuorum
+	r.AppliedIndex = m.AppliedIndex
 	r.EntryCount = m.EntryCount
 	r.IsAbandoned = m.IsAbandoned
 	r.RecoveryObstacle = m.RecoveryObstacle
@@ -464,6 +465,8 @@ func (m *Report) CloneVT() *Report {
 	r.MissDelay = m.MissDelay
 	r.SendTime = m.SendTime
 	r.EchoTime = m.EchoTime
+	r.TableReadLatency = m.TableReadLatency
+	r.HasSlowTables = m.HasSlowTables
 	r.StoredPosition = m.StoredPosition.CloneVT()
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
@@ -492,6 +495,15 @@ func (m *Report) CloneVT() *Report {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Replays = tmpContainer
+	}
+	if rhs := m.StalledPeers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StalledPeers = tmpContainer
+	}
+	if rhs := m.UnreachableShardCount; rhs != nil {
+		tmpVal := *rhs
+		r.UnreachableShardCount = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1590,6 +1602,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	if this.RecoveryObstacle != that.RecoveryObstacle {
 		return false
 	}
+	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1834,6 +1849,24 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !this.StoredPosition.EqualVT(that.StoredPosition) {
+		return false
+	}
+	if len(this.StalledPeers) != len(that.StalledPeers) {
+		return false
+	}
+	for i, vx := range this.StalledPeers {
+		vy := that.StalledPeers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if p, q := this.UnreachableShardCount, that.UnreachableShardCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.TableReadLatency != that.TableReadLatency {
+		return false
+	}
+	if this.HasSlowTables != that.HasSlowTables {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3447,6 +3480,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.RecoveryObstacle) > 0 {
 		i -= len(m.RecoveryObstacle)
 		copy(dAtA[i:], m.RecoveryObstacle)
@@ -3714,6 +3754,43 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSlowTables {
+		i--
+		if m.HasSlowTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.TableReadLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableReadLatency))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.UnreachableShardCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnreachableShardCount))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.StalledPeers) > 0 {
+		for iNdEx := len(m.StalledPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StalledPeers[iNdEx])
+			copy(dAtA[i:], m.StalledPeers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StalledPeers[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.StoredPosition != nil {
 		size, err := m.StoredPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -5761,6 +5838,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AppliedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5957,6 +6037,21 @@ func (m *Report) SizeVT() (n int) {
 	if m.StoredPosition != nil {
 		l = m.StoredPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.StalledPeers) > 0 {
+		for _, s := range m.StalledPeers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnreachableShardCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnreachableShardCount))
+	}
+	if m.TableReadLatency != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableReadLatency))
+	}
+	if m.HasSlowTables {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8864,6 +8959,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryObstacle = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10133,6 +10247,97 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StalledPeers = append(m.StalledPeers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableShardCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreachableShardCount = &v
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableReadLatency", wireType)
+			}
+			m.TableReadLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSlowTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSlowTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15545,6 +15750,25 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecoveryObstacle = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16834,6 +17058,101 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StalledPeers = append(m.StalledPeers, stringValue)
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableShardCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreachableShardCount = &v
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableReadLatency", wireType)
+			}
+			m.TableReadLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableReadLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSlowTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSlowTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
