@@ -208,7 +208,9 @@ type Hello struct {
 	// Process name of the sender.
 	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	// Release version of the sender's binary.
-	Build         string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	// Advertised address of a store process. Earlier releases leave it empty.
+	Address       string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Hello) GetName() string {
 func (x *Hello) GetBuild() string {
 	if x != nil {
 		return x.Build
+	}
+	return ""
+}
+
+func (x *Hello) GetAddress() string {
+	if x != nil {
+		return x.Address
 	}
 	return ""
 }
@@ -2533,9 +2542,11 @@ type Member struct {
 	// Highest protocol version. Zero if the process did not answer.
 	MaxVersion uint32 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// The gateway serves a watch or an archiver, for which the log is kept.
-	HasFeed       bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasFeed bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
+	// Median duration of the gateway's last heartbeats, in microseconds. Zero if unknown.
+	HeartbeatLatency int64 `protobuf:"varint,81,opt,name=heartbeat_latency,json=heartbeatLatency,proto3" json:"heartbeat_latency,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -2622,6 +2633,13 @@ func (x *Member) GetHasFeed() bool {
 		return x.HasFeed
 	}
 	return false
+}
+
+func (x *Member) GetHeartbeatLatency() int64 {
+	if x != nil {
+		return x.HeartbeatLatency
+	}
+	return 0
 }
 
 type StoreStatus struct {
@@ -3147,7 +3165,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xac\x01\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xc6\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3157,7 +3175,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"maxVersion\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x14\n" +
-	"\x05build\x18\x06 \x01(\tR\x05build\"|\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x12\x18\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\"|\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3375,7 +3394,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
-	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xd0\x01\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xfd\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3385,7 +3404,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\a \x01(\rR\n" +
 	"maxVersion\x12\x19\n" +
-	"\bhas_feed\x18P \x01(\bR\ahasFeed\"\xb6\x02\n" +
+	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12+\n" +
+	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\"\xb6\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +
