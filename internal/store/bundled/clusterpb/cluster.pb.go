@@ -1409,6 +1409,11 @@ type Report struct {
 	IsLogIndexFull bool `protobuf:"varint,42,opt,name=is_log_index_full,json=isLogIndexFull,proto3" json:"is_log_index_full,omitempty"`
 	// The sender will stop once the cluster stays available without it.
 	IsStopRequested bool `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
+	// The processes of the topology from which the sender has no recent report. Earlier releases list none.
+	UnreachableNames []string `protobuf:"bytes,51,rep,name=unreachable_names,json=unreachableNames,proto3" json:"unreachable_names,omitempty"`
+	// Cluster time of the oldest of the last reports of the other processes, or zero if it is unknown. The links from all
+	// but unreachable_names have worked since.
+	PeerReportTime int64 `protobuf:"varint,52,opt,name=peer_report_time,json=peerReportTime,proto3" json:"peer_report_time,omitempty"`
 	// The sender serves a watch or an archiver, for which every process keeps its log.
 	HasFeed bool   `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	Zone    string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -1662,6 +1667,20 @@ func (x *Report) GetIsStopRequested() bool {
 		return x.IsStopRequested
 	}
 	return false
+}
+
+func (x *Report) GetUnreachableNames() []string {
+	if x != nil {
+		return x.UnreachableNames
+	}
+	return nil
+}
+
+func (x *Report) GetPeerReportTime() int64 {
+	if x != nil {
+		return x.PeerReportTime
+	}
+	return 0
 }
 
 func (x *Report) GetHasFeed() bool {
@@ -3266,7 +3285,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x94\r\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xeb\r\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3298,7 +3317,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
-	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12\x19\n" +
+	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12+\n" +
+	"\x11unreachable_names\x183 \x03(\tR\x10unreachableNames\x12(\n" +
+	"\x10peer_report_time\x184 \x01(\x03R\x0epeerReportTime\x12\x19\n" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\x12\n" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +

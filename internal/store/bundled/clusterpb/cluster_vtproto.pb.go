@@ -455,6 +455,7 @@ func (m *Report) CloneVT() *Report {
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
 	r.IsStopRequested = m.IsStopRequested
+	r.PeerReportTime = m.PeerReportTime
 	r.HasFeed = m.HasFeed
 	r.Zone = m.Zone
 	r.StoredBytes = m.StoredBytes
@@ -488,6 +489,11 @@ func (m *Report) CloneVT() *Report {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
+	}
+	if rhs := m.UnreachableNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableNames = tmpContainer
 	}
 	if rhs := m.Replays; rhs != nil {
 		tmpContainer := make([]*ReplayReport, len(rhs))
@@ -1813,6 +1819,18 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.IsStopRequested != that.IsStopRequested {
+		return false
+	}
+	if len(this.UnreachableNames) != len(that.UnreachableNames) {
+		return false
+	}
+	for i, vx := range this.UnreachableNames {
+		vy := that.UnreachableNames[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.PeerReportTime != that.PeerReportTime {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -3887,6 +3905,24 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.PeerReportTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerReportTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.UnreachableNames) > 0 {
+		for iNdEx := len(m.UnreachableNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableNames[iNdEx])
+			copy(dAtA[i:], m.UnreachableNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableNames[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.IsStopRequested {
 		i--
@@ -5999,6 +6035,15 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.IsStopRequested {
 		n += 3
+	}
+	if len(m.UnreachableNames) > 0 {
+		for _, s := range m.UnreachableNames {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PeerReportTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerReportTime))
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -9988,6 +10033,57 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopRequested = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableNames = append(m.UnreachableNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReportTime", wireType)
+			}
+			m.PeerReportTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReportTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -16795,6 +16891,61 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStopRequested = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnreachableNames = append(m.UnreachableNames, stringValue)
+			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReportTime", wireType)
+			}
+			m.PeerReportTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReportTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
