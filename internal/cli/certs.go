@@ -1,9 +1,9 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -80,9 +80,13 @@ sequencer, but cannot change membership, finalize an upgrade, back up or restore
 			)
 		}
 		request.AuthorityDirectory, request.Hosts, request.Validity = app.tlsDirectory, *hosts, *validity
+		_, authorityErr := os.Stat(filepath.Join(app.tlsDirectory, security.AuthorityFile))
 		certificate, err := security.Issue(request)
 		if err != nil {
 			return err
+		}
+		if authorityErr != nil {
+			fmt.Fprintf(command.OutOrStdout(), "Created a new authority in %s.\n", app.tlsDirectory)
 		}
 		if certificate.NotAfter.Before(requestedExpiry) {
 			fmt.Fprintln(command.ErrOrStderr(), "The certificate ends before --validity, when its authority expires. "+
@@ -144,14 +148,9 @@ To revoke a token, delete its line.`,
 		if err := checkAppendable(*path); err != nil {
 			return err
 		}
-		file, err := os.OpenFile(*path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-		if err != nil {
-			return err
-		}
 		token, line := security.GenerateToken(role, prefixes...)
 		// The leading newline ends a last line that an editor saved without one.
-		_, err = fmt.Fprintf(file, "\n%s # %q\n", line, *comment)
-		if err = errors.Join(err, file.Close()); err != nil {
+		if err := appendOrRollBack(*path, fmt.Sprintf("\n%s # %q\n", line, *comment)); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), token)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -89,6 +91,10 @@ func (app *application) runNode(
 	if budgetBytes < frontend.MinBudgetBytes {
 		return newUsageError("--api-memory is %s, minimum is %s", (*byteSize)(&budgetBytes),
 			new(byteSize(frontend.MinBudgetBytes)))
+	}
+	if app.ownsProcess && os.Getenv("GOMEMLIMIT") == "" {
+		// The process may take three times the budget. The rest of that is for memory that the runtime does not count.
+		debug.SetMemoryLimit(budgetBytes / 4 * 11)
 	}
 	listener, policy, err := app.openHTTPListener("--listen", listenAddress, adminFlags)
 	if err != nil {

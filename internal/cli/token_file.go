@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"os"
 	"strings"
 
@@ -40,4 +42,22 @@ func checkAppendable(path string) error {
 		return newUsageError("--tokens: %s is not UTF-8; save it as UTF-8 to add a token", path)
 	}
 	return nil
+}
+
+// appendOrRollBack appends all of text to the file at path, or nothing. A part of a line would make a token file
+// invalid, or lack the token's prefixes.
+func appendOrRollBack(path, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	writtenBytes, err := file.WriteString(text)
+	if err != nil && writtenBytes > 0 {
+		size, rollbackErr := file.Seek(-int64(writtenBytes), io.SeekCurrent)
+		if rollbackErr == nil {
+			rollbackErr = os.Truncate(path, size)
+		}
+		err = errors.Join(err, rollbackErr)
+	}
+	return errors.Join(err, file.Close())
 }

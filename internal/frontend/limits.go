@@ -21,3 +21,16 @@ const (
 var ErrRequestTooLarge = txn.ErrInvalidArgument.Withf(
 	"request exceeds the limit of %d bytes; a transaction is limited to %d bytes of keys and values",
 	MaxRequestBytes, txn.MaxTransactionBytes)
+
+const (
+	// DecodedKeyBytes is the memory of an element of a list of keys, besides the key.
+	DecodedKeyBytes = 32
+	// decodedOperationBytes is that of any other operation, as a protobuf message and in a txn.Transaction.
+	decodedOperationBytes = 256
+)
+
+// GetDecodedBytes returns the memory that transaction takes besides the bytes of its request.
+func GetDecodedBytes(transaction *txn.Transaction) int {
+	return DecodedKeyBytes*len(transaction.ReadKeys) +
+		decodedOperationBytes*(len(transaction.ReadRanges)+len(transaction.Conditions)+len(transaction.Mutations))
+}

@@ -36,6 +36,9 @@ func (s *Session) GetPrincipal() (*security.Principal, *txn.Error) {
 	return s.credential.GetPrincipal()
 }
 
+// GetCredential returns the token of s.
+func (s *Session) GetCredential() security.Credential { return s.credential }
+
 // Authorize returns the principal if it may call method. A codec can call it before it reads a request.
 func (s *Session) Authorize(method Method) (*security.Principal, *txn.Error) {
 	principal, err := s.GetPrincipal()

@@ -5,11 +5,15 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/internal/metrics"
 )
+
+// revocationCheckInterval limits how often a flood of connections causes a lookup of every connection's token.
+const revocationCheckInterval = 10 * time.Millisecond
 
 var droppedConnections = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "seqkv_http_dropped_connections_total",
@@ -18,7 +22,7 @@ var droppedConnections = metrics.Factory.NewCounter(prometheus.CounterOpts{
 
 // connectionLimiter bounds the connections of an http.Server. At the limit it closes the oldest
 // connection that has sent no authenticated request, so clients without a token displace only each other.
-// If there is none, that is the new connection.
+// If there is none, that is the new connection. Before that, it closes the connections whose token is revoked.
 type connectionLimiter struct {
 	limit int
 	mutex sync.Mutex
@@ -26,10 +30,16 @@ type connectionLimiter struct {
 	connections     map[net.Conn]*list.Element
 	unauthenticated list.List
 	hijacked        map[net.Conn]bool
+	// credentials has the last accepted token of each connection, and checkTime is when they were looked up again.
+	credentials map[net.Conn]Credential
+	checkTime   time.Time
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
-	return &connectionLimiter{limit: limit, connections: map[net.Conn]*list.Element{}, hijacked: map[net.Conn]bool{}}
+	return &connectionLimiter{
+		limit: limit, connections: map[net.Conn]*list.Element{}, hijacked: map[net.Conn]bool{},
+		credentials: map[net.Conn]Credential{},
+	}
 }
 
 // trackState is an http.Server.ConnState hook.
@@ -39,12 +49,11 @@ func (l *connectionLimiter) trackState(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		l.connections[conn] = l.unauthenticated.PushBack(conn)
+		if len(l.connections) > l.limit && time.Since(l.checkTime) >= revocationCheckInterval {
+			l.dropRevoked()
+		}
 		if len(l.connections) > l.limit {
-			oldest := l.unauthenticated.Front().Value.(net.Conn)
-			l.removeConnection(oldest)
-			droppedConnections.Inc()
-			// Closing a TLS connection writes an alert, which can block.
-			go oldest.Close()
+			l.dropConnection(l.unauthenticated.Front().Value.(net.Conn))
 		}
 	case http.StateHijacked:
 		l.hijacked[conn] = true
@@ -53,11 +62,31 @@ func (l *connectionLimiter) trackState(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// markAuthenticated keeps conn from being displaced.
-func (l *connectionLimiter) markAuthenticated(conn net.Conn) {
+func (l *connectionLimiter) dropRevoked() {
+	l.checkTime = time.Now()
+	for conn, credential := range l.credentials {
+		if _, err := credential.GetPrincipal(); err != nil {
+			l.dropConnection(conn)
+		}
+	}
+}
+
+func (l *connectionLimiter) dropConnection(conn net.Conn) {
+	l.removeConnection(conn)
+	droppedConnections.Inc()
+	// Closing a TLS connection writes an alert, which can block.
+	go conn.Close()
+}
+
+// markAuthenticated keeps conn from being displaced while credential is valid.
+func (l *connectionLimiter) markAuthenticated(conn net.Conn, credential Credential) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if element := l.connections[conn]; element != nil {
+	element, isOpen := l.connections[conn]
+	if isOpen {
+		l.credentials[conn] = credential
+	}
+	if element != nil {
 		l.unauthenticated.Remove(element)
 		l.connections[conn] = nil
 	}
@@ -68,6 +97,7 @@ func (l *connectionLimiter) removeConnection(conn net.Conn) {
 		l.unauthenticated.Remove(element)
 	}
 	delete(l.connections, conn)
+	delete(l.credentials, conn)
 }
 
 // releaseIfHijacked stops counting conn if net/http will not report that it has closed.

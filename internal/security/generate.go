@@ -174,7 +174,7 @@ func copyAuthority(authorityPath, directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(directory, AuthorityFile), content, 0o644)
+	return replaceFiles(fileContent{filepath.Join(directory, AuthorityFile), content, 0o644})
 }
 
 // GetHosts returns the DNS names and IP addresses for which certificate is valid.
@@ -250,25 +250,35 @@ func issueCertificate(
 	if err != nil {
 		return nil, err
 	}
-	if err := writePEM(keyPath, "PRIVATE KEY", keyDER, 0o600); err != nil {
-		return nil, err
-	}
-	if err := writePEM(certificatePath, "CERTIFICATE", certificateDER, 0o644); err != nil {
+	if err := replaceFiles(
+		fileContent{keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600},
+		fileContent{certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644},
+	); err != nil {
 		return nil, err
 	}
 	leaf, err := x509.ParseCertificate(certificateDER)
 	return &tls.Certificate{Leaf: leaf, PrivateKey: key}, err
 }
 
-func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
-	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode)
+type fileContent struct {
+	path string
+	data []byte
+	mode fs.FileMode
 }
 
-// replaceFile is atomic, because running processes may be reading the file.
-func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, content, mode); err != nil {
-		return err
+// replaceFiles replaces each file atomically, because running processes may be reading it. It writes all before it
+// replaces any, so that a full disk cannot separate a key from its certificate.
+func replaceFiles(files ...fileContent) error {
+	for _, file := range files {
+		defer os.Remove(file.path + ".tmp")
+		if err := os.WriteFile(file.path+".tmp", file.data, file.mode); err != nil {
+			return err
+		}
 	}
-	return os.Rename(temporaryPath, path)
+	for _, file := range files {
+		if err := os.Rename(file.path+".tmp", file.path); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -69,3 +69,13 @@ func TestCertificatesFollowTheKeyTypeOfTheAuthority(t *testing.T) {
 	_, err = Issue(request)
 	require.ErrorContains(t, err, "has an RSA key")
 }
+
+func TestFailedRenewalKeepsThePair(t *testing.T) {
+	_, directory := newIdentity(t)
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, CertificateFile+".tmp", "obstacle"), 0o700))
+	_, err := GenerateCertificates(directory, nil, time.Hour)
+	require.Error(t, err)
+	_, err = LoadIdentity(directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, KeyFile+".tmp"))
+}

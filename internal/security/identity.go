@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 )
 
 // File names in a TLS directory.
@@ -85,6 +86,23 @@ func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage
 	return err
 }
 
+// verifyOwn returns the error with which a peer that trusts a would refuse certificate.
+func (a *Authority) verifyOwn(certificate *tls.Certificate) error {
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	return a.verifyPeer(chain, x509.ExtKeyUsageClientAuth)
+}
+
+// checkRenewal returns an error if renewed is not valid for internal links and previous still is.
+func (a *Authority) checkRenewal(previous, renewed *tls.Certificate) error {
+	if err := a.verifyOwn(renewed); err != nil && a.verifyOwn(previous) == nil {
+		return fmt.Errorf("%s rejects the new %s: %w", AuthorityFile, CertificateFile, err)
+	}
+	return nil
+}
+
 // Identity is the certificate, key and authorities of a TLS directory, reloaded when they change.
 type Identity struct {
 	authority   *Authority
@@ -108,6 +126,7 @@ func LoadIdentity(directory string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	certificate.checkReplacement = authority.checkRenewal
 	identity := &Identity{authority: authority, certificate: certificate}
 	lastIdentity.Store(identity)
 	return identity, nil

@@ -34,8 +34,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-// MarkUsed records that conn has sent an authenticated request.
-func (l *Listener) MarkUsed(conn net.Conn) { l.limiter.markAuthenticated(conn) }
+// MarkUsed records that conn has sent a request with the accepted credential.
+func (l *Listener) MarkUsed(conn net.Conn, credential Credential) {
+	l.limiter.markAuthenticated(conn, credential)
+}
 
 // Release stops counting conn, which has closed.
 func (l *Listener) Release(conn net.Conn) { l.limiter.trackState(conn, http.StateClosed) }

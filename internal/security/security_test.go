@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -247,5 +248,86 @@ func TestConnectionsWithoutATokenDoNotDisplaceClients(t *testing.T) {
 			sendRequest(earlier, token)
 			sendRequest(later, token)
 		})
+	}
+}
+
+func TestUnusableCertificateDoesNotReplaceAUsableOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		identity, directory := newIdentity(t)
+		requireServed := func(expected *x509.Certificate) {
+			t.Helper()
+			time.Sleep(2 * reloadInterval)
+			served, err := runHandshake(identity.NewPeerClientConfig(), identity.NewPeerServerConfig())
+			require.NoError(t, err)
+			require.Equal(t, expected.SerialNumber, served.SerialNumber)
+		}
+		initial := identity.certificate.getValue().Leaf
+		_, err := GenerateCertificates(directory, nil, reloadInterval)
+		require.NoError(t, err)
+		requireServed(initial)
+
+		foreign, foreignDirectory := newIdentity(t)
+		foreignLeaf := foreign.certificate.getValue().Leaf
+		installFile := func(name string) {
+			require.NoError(t, os.Rename(filepath.Join(foreignDirectory, name), filepath.Join(directory, name)))
+		}
+		installFile(KeyFile)
+		installFile(CertificateFile)
+		requireServed(initial)
+		installFile(AuthorityFile)
+		requireServed(foreignLeaf)
+	})
+}
+
+func TestConnectionsOfARevokedTokenDoNotExcludeClients(t *testing.T) {
+	const limit = 4
+	revokedToken, revokedLine := GenerateToken(RoleReadOnly)
+	token, line := GenerateToken(RoleReadOnly)
+	file := newReloadedTokens(t, revokedLine, line)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer Policy{Tokens: file.tokens}.startServer(listener, http.NotFoundHandler(), limit).Close()
+	for range limit - 1 {
+		sendRequests(t, dialListener(t, listener), revokedToken, 1)
+	}
+	rotated := dialListener(t, listener)
+	sendRequests(t, rotated, revokedToken, 1)
+	sendRequests(t, rotated, token, 1)
+	file.writeLines(line)
+	for range limit - 1 {
+		// A connection that is dropped may still get its first response.
+		sendRequests(t, dialListener(t, listener), token, 1000)
+	}
+	sendRequests(t, rotated, token, 1)
+}
+
+func TestHTTP1RequestsWithoutATokenArePaced(t *testing.T) {
+	tokens, err := loadTokenText(t, "")
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer Policy{Tokens: tokens}.StartServer(listener, http.NotFoundHandler()).Close()
+	startTime := time.Now()
+	// The first request and a burst of one second are exempt.
+	sendRequests(t, dialListener(t, listener), "unknown", 2+3*unauthenticatedStreamRate)
+	require.Greater(t, time.Since(startTime), 2*time.Second)
+}
+
+func dialListener(t *testing.T, listener net.Listener) net.Conn {
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+// sendRequests makes requestCount HTTP/1.1 requests with token, one after another.
+func sendRequests(t *testing.T, conn net.Conn, token string, requestCount int) {
+	reader := bufio.NewReader(conn)
+	for range requestCount {
+		_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "+token+"\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 	}
 }

@@ -2,6 +2,7 @@ package security
 
 import (
 	"context"
+	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/h2"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -40,12 +43,13 @@ const http2Preface = "PRI * HTTP/2.0\r\n\r\n"
 
 // Server is a running HTTP listener.
 type Server struct {
-	policy  Policy
-	handler http.Handler
-	limiter *connectionLimiter
-	server  *http.Server
-	http2   h2.Server
-	done    chan struct{}
+	policy     Policy
+	handler    http.Handler
+	limiter    *connectionLimiter
+	server     *http.Server
+	http1Pacer *rate.Limiter
+	http2      h2.Server
+	done       chan struct{}
 }
 
 // RefusalWriter is a handler that has its own encoding of errors.
@@ -55,9 +59,12 @@ type RefusalWriter interface {
 
 // connHandler serves the requests of one connection of a Server.
 type connHandler struct {
-	server          *Server
-	conn            net.Conn
-	isAuthenticated atomic.Bool
+	server *Server
+	conn   net.Conn
+	// hasHTTP1Request is set once the first request of HTTP/1 has arrived.
+	hasHTTP1Request bool
+	// token is the last one that was accepted, or nil.
+	token atomic.Pointer[string]
 }
 
 // connKey is the context key of the connHandler of an HTTP/1 request.
@@ -71,10 +78,11 @@ func (p Policy) StartServer(listener net.Listener, handler http.Handler) *Server
 
 func (p Policy) startServer(listener net.Listener, handler http.Handler, connectionLimit int) *Server {
 	started := &Server{
-		policy:  p,
-		handler: handler,
-		limiter: newConnectionLimiter(connectionLimit),
-		done:    make(chan struct{}),
+		policy:     p,
+		handler:    handler,
+		limiter:    newConnectionLimiter(connectionLimit),
+		http1Pacer: rate.NewLimiter(unauthenticatedStreamRate, unauthenticatedStreamRate),
+		done:       make(chan struct{}),
 	}
 	started.http2.Limits = h2.Limits{
 		MaxStreams: maxConcurrentStreams, MaxHeaderBytes: maxHeaderBytes, ReceiveWindowBytes: maxReceiveBufferBytes,
@@ -124,6 +132,7 @@ func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	handler := request.Context().Value(connKey{}).(*connHandler)
 	defer s.limiter.releaseIfHijacked(handler.conn)
 	if request.Method != "PRI" || request.ProtoMajor != 2 {
+		handler.paceHTTP1Request(request)
 		handler.ServeHTTP(writer, request)
 		return
 	}
@@ -134,6 +143,18 @@ func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	buffered, _ := buffers.Peek(buffers.Reader.Buffered())
 	input := io.MultiReader(strings.NewReader(http2Preface+string(buffered)), conn)
 	s.http2.ServeConn(conn, input, handler)
+}
+
+// paceHTTP1Request applies unauthenticatedStreamRate to all but the first request of the connection.
+func (h *connHandler) paceHTTP1Request(request *http.Request) {
+	if h.hasHTTP1Request && !h.server.policy.hasValidToken(request.Header) {
+		ctx, cancel := context.WithTimeout(request.Context(), headerTimeout)
+		defer cancel()
+		if h.server.http1Pacer.Wait(ctx) != nil {
+			panic(http.ErrAbortHandler)
+		}
+	}
+	h.hasHTTP1Request = true
 }
 
 func (h *connHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -151,9 +172,14 @@ func (h *connHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // observeToken keeps the connection from being displaced once header has a valid token, or needs none.
 func (h *connHandler) observeToken(header http.Header) {
-	if !h.isAuthenticated.Load() && h.server.policy.hasValidToken(header) {
-		h.isAuthenticated.Store(true)
-		h.server.limiter.markAuthenticated(h.conn)
+	token := ParseBearerToken(header.Get("Authorization"))
+	if accepted := h.token.Load(); accepted != nil && subtle.ConstantTimeCompare([]byte(*accepted), []byte(token)) == 1 {
+		return
+	}
+	credential := h.server.policy.NewCredential(token)
+	if _, err := credential.GetPrincipal(); err == nil {
+		h.token.Store(new(token))
+		h.server.limiter.markAuthenticated(h.conn, credential)
 	}
 }
 

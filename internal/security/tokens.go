@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"weak"
 
 	"github.com/seqkv/seqkv/internal/textfile"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -74,6 +75,7 @@ func LoadTokens(path string) (*Tokens, error) {
 		return nil, err
 	}
 	principals.restrict = selectUnchangedTokens
+	pollFiles(weak.Make(principals))
 	return &Tokens{principals: principals}, nil
 }
 

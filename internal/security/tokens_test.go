@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
@@ -119,4 +121,34 @@ func TestUnreadableTokenFileRevokesEveryToken(t *testing.T) {
 		file.writeLines(line)
 		require.True(t, file.isAccepted(token))
 	})
+}
+
+func TestRevocationAppliesToCallsDuringTheReload(t *testing.T) {
+	token, line := GenerateToken(RoleReadWrite)
+	var otherLines []string
+	// The calls overlap the parsing of these.
+	for range 20000 {
+		_, otherLine := GenerateToken(RoleReadOnly)
+		otherLines = append(otherLines, otherLine)
+	}
+	file := newReloadedTokens(t, line)
+	file.writeLines(otherLines...)
+	var calls sync.WaitGroup
+	for range 64 {
+		calls.Go(func() { assert.False(t, file.isAccepted(token)) })
+	}
+	calls.Wait()
+}
+
+func TestIdleProcessMeasuresHowLongTheTokenFileIsMissing(t *testing.T) {
+	for missingDuration, expected := range map[time.Duration]bool{0: true, 8 * time.Second: true, unreadableTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			token, line := GenerateToken(RoleReadWrite)
+			file := newReloadedTokens(t, line)
+			time.Sleep(time.Minute)
+			require.NoError(t, os.Remove(file.path))
+			time.Sleep(missingDuration)
+			require.Equal(t, expected, file.isAccepted(token), missingDuration)
+		})
+	}
 }

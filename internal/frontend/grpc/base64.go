@@ -33,7 +33,7 @@ func checkBase64Fields(data []byte, root protoreflect.MessageDescriptor) error {
 				return err
 			}
 			offset += length - 1
-			if bytes.HasPrefix(bytes.TrimSpace(data[offset+1:]), []byte(":")) {
+			if bytes.HasPrefix(bytes.TrimLeft(data[offset+1:], " \t\r\n"), []byte(":")) {
 				message := root
 				if len(parents) > 1 {
 					message = getMessageType(parents[len(parents)-1])

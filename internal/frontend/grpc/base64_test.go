@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -82,4 +83,11 @@ func TestAcceptedBase64EncodesBackToItself(t *testing.T) {
 			require.Equal(t, normalizer.Replace(text), base64.RawStdEncoding.EncodeToString(key))
 		}
 	})
+}
+
+func TestTrailingWhitespaceTakesLinearTime(t *testing.T) {
+	data := `{"keys": ["YQ=="` + strings.Repeat(`,"YQ=="`, 9999) + "]}" + strings.Repeat(" ", 4<<20)
+	startTime := time.Now()
+	require.NoError(t, checkBase64Fields([]byte(data), new(seqkvv1.ReadRequest).ProtoReflect().Descriptor()))
+	require.Less(t, time.Since(startTime), 5*time.Second)
 }

@@ -36,7 +36,12 @@ func serveUnary(ctx context.Context, method frontend.Method, request *envelope) 
 	if request.err != nil {
 		return nil, convert.EncodeError(request.err)
 	}
-	response, err := ctx.Value(callKey{}).(*httpCall).Serve(ctx, request.message)
+	call := ctx.Value(callKey{}).(*httpCall)
+	// The message is a copy of the body, which connect keeps in a pool.
+	if err := call.Charge.Add(request.message.SizeVT()); err != nil {
+		return nil, convert.EncodeError(method.CountError(err))
+	}
+	response, err := call.Serve(ctx, request.message)
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}

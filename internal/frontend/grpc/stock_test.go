@@ -219,3 +219,14 @@ func TestConcurrentCallsOfAllSizesShareOneChannel(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 }
+
+func TestHealthCheckIsDecompressedOnlyUpToItsLimit(t *testing.T) {
+	server := startServer(t, security.Policy{}, &frontendtest.Database{})
+	for _, name := range []string{gzip.Name, "deflate"} {
+		channel := openChannel(t, server, grpcgo.WithDefaultCallOptions(grpcgo.UseCompressor(name)))
+		request := &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat(" ", 1<<20)}
+		_, err := grpc_health_v1.NewHealthClient(channel).Check(t.Context(), request)
+		require.Equal(t, codes.ResourceExhausted, status.Code(err), name)
+		require.ErrorContains(t, err, "unable to determine message size", name)
+	}
+}

@@ -51,8 +51,15 @@ func chargeResponse[Response wire.Message](call *Call, response Response) (Respo
 	return response, nil
 }
 
+func (c *Call) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if err := c.Charge.Add(frontend.DecodedKeyBytes * len(request.Keys)); err != nil {
+		return nil, c.method.CountError(err)
+	}
+	return c.session.Read(ctx, request)
+}
+
 func (c *Call) serveSimpleRead(ctx context.Context, request *txn.ReadRequest) (wire.Message, error) {
-	response, err := c.session.Read(ctx, *request)
+	response, err := c.readKeys(ctx, *request)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +70,7 @@ func (c *Call) serveSimpleRead(ctx context.Context, request *txn.ReadRequest) (w
 }
 
 func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (convert.Message, error) {
-	response, err := call.session.Read(ctx, convert.DecodeReadRequest(request))
+	response, err := call.readKeys(ctx, convert.DecodeReadRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +94,9 @@ func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest
 }
 
 func (c *Call) commit(ctx context.Context, transaction *txn.Transaction) (convert.Message, error) {
+	if err := c.Charge.Add(frontend.GetDecodedBytes(transaction)); err != nil {
+		return nil, c.method.CountError(err).WithID(transaction.ID)
+	}
 	outcome, err := c.session.Commit(ctx, transaction)
 	return &seqkvv1.CommitResponse{Outcome: c.encodeOutcome(outcome)}, err
 }

@@ -12,7 +12,7 @@ const (
 	// Upper bounds of the encoded bytes of a ScanResponse without its entries, and of an Entry without
 	// its key and value.
 	pageOverheadBytes  = 3*txn.MaxKeyBytes + 128
-	entryOverheadBytes = 24
+	entryOverheadBytes = 40
 )
 
 // truncatePage returns the longest prefix of page whose message has at most maxPageMessageBytes.

@@ -39,3 +39,14 @@ func TestFullPageFitsDefaultReceiveLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestFullPageWithDeadlinesFitsDefaultReceiveLimit(t *testing.T) {
+	page := &txn.ScanResponse{}
+	for index := range txn.MaxScanRows {
+		page.Entries = append(page.Entries, txn.Item{
+			Key: fmt.Appendf(nil, "%0200d", index), Value: make([]byte, 219), Version: math.MaxUint64, Exists: true,
+			ExpireTime: math.MaxInt64,
+		})
+	}
+	require.LessOrEqual(t, convert.EncodeScanResponse(truncatePage(page, false)).SizeVT(), maxPageMessageBytes)
+}

@@ -29,6 +29,7 @@ var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 func (c *connection) startAsync(parsed *command) {
 	c.asyncSlots <- struct{}{}
 	c.asyncCommands.Add(1)
+	parsed.copyArguments()
 	task := &asyncCommand{command: *parsed, connection: c, session: c.session, isRESP3: c.replies.isRESP3}
 	parsed.charge = c.reader.budget.NewCharge()
 	if c.multi.isOpen {

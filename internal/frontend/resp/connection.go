@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -22,6 +23,8 @@ const (
 	maxAsyncCommands = 4096
 	// maxUnauthenticatedBytes limits a command, and the unread replies, before AUTH.
 	maxUnauthenticatedBytes = 16 << 10
+	// unauthenticatedByteRate limits the input per second of all connections without a valid token.
+	unauthenticatedByteRate = 1 << 20
 )
 
 // connection serves one client. Only output, asyncCommands and asyncSlots are shared between goroutines.
@@ -31,8 +34,10 @@ type connection struct {
 	id      int64
 	name    []byte
 	session *frontend.Session
-	// markUsed keeps the connection from being displaced by newer ones. It is nil once it was called.
-	markUsed        func()
+	// markedSession is the last session with which the connection was kept from being displaced by newer ones.
+	markedSession *frontend.Session
+	// unpacedBytes is the input that paceInput has yet to count.
+	unpacedBytes    int
 	isAuthenticated bool
 	isQuitting      bool
 
@@ -54,10 +59,10 @@ type connection struct {
 	asyncSlots    chan struct{}
 }
 
-func newConnection(server *Server, conn net.Conn, markUsed func()) *connection {
+func newConnection(server *Server, conn net.Conn) *connection {
 	gateway := server.gateway
 	c := &connection{
-		server: server, conn: conn, id: server.connectionCount.Add(1), markUsed: markUsed,
+		server: server, conn: conn, id: server.connectionCount.Add(1),
 		output: newOutput(conn, gateway.UnauthenticatedBudget), asyncSlots: make(chan struct{}, maxAsyncCommands),
 		replies:  encoder{charge: gateway.Budget.NewCharge()},
 		pipeline: pipeline{charge: gateway.Budget.NewCharge()},
@@ -96,9 +101,9 @@ func (c *connection) serve() {
 		c.isCommandTimed = false
 		c.dispatch(&parsed)
 		parsed.charge.Release()
-		if c.markUsed != nil && c.isAuthenticated {
-			c.markUsed()
-			c.markUsed = nil
+		if c.markedSession != c.session && c.isAuthenticated {
+			c.server.listener.MarkUsed(c.conn, c.session.GetCredential())
+			c.markedSession = c.session
 		}
 		c.flushLargeReplies()
 	}
@@ -119,6 +124,9 @@ func (c *connection) serve() {
 func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
 	c.executePipeline()
 	c.flushReplies()
+	if err := c.paceInput(); err != nil {
+		return 0, err
+	}
 	if isPartial && !c.isCommandTimed {
 		_ = c.conn.SetReadDeadline(time.Now().Add(commandTimeout))
 	} else if !isPartial && c.hasReadDeadline {
@@ -133,7 +141,23 @@ func (c *connection) readInput(buffer []byte, isPartial bool) (int, error) {
 	c.upload.Wait(c.output.backlog.Abort, &c.reader.current.charge, &c.multi.charge, &c.watches.charge)
 	count, err := c.output.raw.Read(buffer)
 	c.upload.ReceivedBytes += int64(count)
+	c.unpacedBytes += count
 	return count, err
+}
+
+// paceInput applies unauthenticatedByteRate to the input so far, unless the connection now has a valid token.
+func (c *connection) paceInput() error {
+	if c.unpacedBytes < maxUnauthenticatedBytes {
+		return nil
+	}
+	byteCount := c.unpacedBytes
+	c.unpacedBytes = 0
+	if _, err := c.session.GetPrincipal(); err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.server.ctx, commandTimeout)
+	defer cancel()
+	return c.server.inputPacer.WaitN(ctx, byteCount)
 }
 
 func (c *connection) flushLargeReplies() {

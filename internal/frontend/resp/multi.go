@@ -18,6 +18,9 @@ type multiState struct {
 	charge     budget.Charge
 }
 
+// queuedOperationBytes is the memory of an element of multiState.operations, with the slice's spare capacity.
+const queuedOperationBytes = 192
+
 const errWatchInsideMulti redisError = "ERR WATCH inside MULTI is not allowed"
 
 func (m *multiState) reset() {
@@ -30,8 +33,9 @@ func (c *connection) failTransaction(refused *command) {
 	if c.multi.isOpen {
 		c.multi.reset()
 		c.multi.isOpen, c.multi.isFailed = true, true
-	} else if len(refused.arguments) > 1 && bytes.EqualFold(refused.arguments[0], []byte("WATCH")) {
-		c.watches.isInvalid = true
+	} else if len(refused.arguments) > 0 && bytes.EqualFold(refused.arguments[0], []byte("WATCH")) {
+		// After refused.err, the keys may have been discarded.
+		c.watches.isInvalid = c.watches.isInvalid || len(refused.arguments) > 1 || refused.err != nil
 	}
 }
 
@@ -43,10 +47,10 @@ func (c *connection) queueOperation(o operation, byteCount int) error {
 	case m.isFailed:
 	case len(m.operations) == txn.MaxOperations:
 		return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d commands", txn.MaxOperations)
-	case m.charge.Bytes+int64(byteCount) > frontend.MaxRequestBytes:
+	case m.charge.Bytes+int64(byteCount-len(m.operations)*queuedOperationBytes) > frontend.MaxRequestBytes:
 		return frontend.ErrRequestTooLarge
 	default:
-		if err := m.charge.Add(byteCount); err != nil {
+		if err := m.charge.Add(byteCount + queuedOperationBytes); err != nil {
 			return err
 		}
 		m.operations = append(m.operations, o)

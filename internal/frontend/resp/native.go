@@ -215,6 +215,9 @@ func serveCommit(ctx context.Context, session *frontend.Session, arguments [][]b
 	if parser.snapshotID != "" {
 		return txn.ErrInvalidArgument.Withf("SNAPSHOT is not valid in a commit, because a long snapshot is read-only")
 	}
+	if err := reply.charge.Add(frontend.GetDecodedBytes(transaction)); err != nil {
+		return err
+	}
 	outcome, err := session.Commit(ctx, transaction)
 	if err != nil && !isRefusal(err) && !errors.Is(err, txn.ErrIDExpired) {
 		return newUnknownOutcomeError(id, err)

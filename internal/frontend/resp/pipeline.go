@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"errors"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -9,6 +9,12 @@ import (
 
 // maxPipelineKeys limits the keys, and the commands, that are merged into one transaction.
 const maxPipelineKeys = 2048
+
+// commandSpecificReasons are the errors without an effect that one command can cause for its whole transaction.
+var commandSpecificReasons = []string{
+	errConflict.Reason, txn.ErrInvalidArgument.Reason, txn.ErrPermissionDenied.Reason, txn.ErrDiskFull.Reason,
+	txn.ErrIncompatible.Reason, "STORAGE_CORRUPT",
+}
 
 // pipeline has consecutive commands that arrived together. They run as one transaction, which keeps
 // their order and costs one commit instead of one each.
@@ -21,6 +27,9 @@ type pipeline struct {
 
 // addOperation adds a command to the open transaction or to the pipeline.
 func (c *connection) addOperation(spec *commandSpec, parsed *command) error {
+	if c.multi.isOpen {
+		parsed.copyArguments()
+	}
 	o, err := spec.parse(parsed.arguments[1:])
 	if err != nil {
 		return err
@@ -66,8 +75,7 @@ func (c *connection) executeMerged(operations []operation) {
 	case err == nil:
 		c.watches.applyOperations(&e.script)
 		e.script.writeReplies(&c.replies, e.addResults)
-	case len(operations) > 1 && (errors.Is(err, errConflict) || errors.Is(err, txn.ErrInvalidArgument) ||
-		errors.Is(err, txn.ErrPermissionDenied)):
+	case len(operations) > 1 && slices.Contains(commandSpecificReasons, txn.AsError(err).Reason):
 		c.executeMerged(operations[:len(operations)/2])
 		c.executeMerged(operations[len(operations)/2:])
 	default:

@@ -39,6 +39,14 @@ type command struct {
 	err error
 }
 
+// copyArguments is for a command that outlives later input. Its charge does not cover the chunks that it aliases.
+func (c *command) copyArguments() {
+	data := bytes.Join(c.arguments, nil)
+	for index, argument := range c.arguments {
+		c.arguments[index], data = data[:len(argument):len(argument)], data[len(argument):]
+	}
+}
+
 // commandReader parses commands. It never overwrites a chunk of input, so arguments stay valid.
 type commandReader struct {
 	budget *budget.Budget
@@ -177,6 +185,7 @@ func (r *commandReader) readCommand() (command, error) {
 		if len(parsed.arguments) > 0 {
 			return parsed, nil
 		}
+		parsed.charge.Release()
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/workerpool"
@@ -35,6 +37,7 @@ type Server struct {
 	cancel         context.CancelFunc
 	resolveTimeout time.Duration
 
+	inputPacer      *rate.Limiter
 	workers         workerpool.Pool
 	cursors         cursorTable
 	connectionCount atomic.Int64
@@ -53,7 +56,7 @@ func StartServer(listener net.Listener, gateway *frontend.Gateway) *Server {
 func startServer(listener net.Listener, gateway *frontend.Gateway, resolveTimeout time.Duration) *Server {
 	s := &Server{
 		gateway: gateway, listener: gateway.Policy.Listen(listener), resolveTimeout: resolveTimeout,
-		done: make(chan struct{}),
+		done: make(chan struct{}), inputPacer: rate.NewLimiter(unauthenticatedByteRate, unauthenticatedByteRate),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go s.acceptConnections()
@@ -96,7 +99,7 @@ func (s *Server) serveConn(conn net.Conn) {
 			return
 		}
 	}
-	newConnection(s, conn, func() { s.listener.MarkUsed(conn) }).serve()
+	newConnection(s, conn).serve()
 }
 
 // Drain stops reading commands, waits until the received ones are answered or ctx ends, and closes s.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
@@ -200,4 +201,45 @@ func FuzzCommands(f *testing.F) {
 		require.NoError(t, err)
 		require.Zero(t, server.gateway.Budget.GetUsedBytes())
 	})
+}
+
+func TestExecFailsAfterWatchOfOversizedKey(t *testing.T) {
+	database := &frontendtest.Database{}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	replies := client.callPipeline("WATCH "+strings.Repeat("k", txn.MaxValueBytes+1)+" a", "MULTI", "SET a 1", "EXEC")
+	require.Contains(t, replies[0], "-ERR argument 1 has")
+	require.Equal(t, "*-1", replies[3])
+	require.Empty(t, database.GetTransactions())
+}
+
+func TestErrorOfOnePipelinedCommandDoesNotFailTheOthers(t *testing.T) {
+	database := &frontendtest.Database{Value: []byte("v")}
+	database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+		if slices.ContainsFunc(transaction.Mutations, func(m txn.Mutation) bool { return m.Kind == txn.MutationPut }) {
+			return nil, txn.ErrDiskFull
+		}
+		return &txn.Outcome{Status: txn.StatusCommitted}, nil
+	}
+	client := connect(t, startServer(t, security.Policy{}, damagedDatabase{database}).address)
+	require.Regexp(t, `^\$v,:1,-DISK_FULL `, strings.Join(client.callPipeline("GET a", "DEL b", "SET c 1"), ","))
+	require.Regexp(t, `^\$v,:1,-STORAGE_CORRUPT `, strings.Join(client.callPipeline("GET a", "DEL b", "GET lost"), ","))
+}
+
+// damagedDatabase fails every read of the key "lost".
+type damagedDatabase struct{ *frontendtest.Database }
+
+func (d damagedDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if slices.ContainsFunc(request.Keys, func(key []byte) bool { return string(key) == "lost" }) {
+		return nil, engine.ErrCorrupt
+	}
+	return d.Database.Read(ctx, request)
+}
+
+func TestInputBeforeAuthIsPaced(t *testing.T) {
+	policy, _ := frontendtest.NewPolicy(t, "read-write "+writerToken)
+	client, startTime := connect(t, startServer(t, policy, &frontendtest.Database{}).address), time.Now()
+	// The first of these 3 MiB is a burst.
+	client.write(strings.Repeat(strings.Repeat(" ", 1023)+"\n", 3<<10))
+	require.Equal(t, "+OK", client.call("AUTH "+writerToken))
+	require.Greater(t, time.Since(startTime), time.Second)
 }

@@ -13,6 +13,9 @@ type watchedKey struct {
 	version, readVersion uint64
 }
 
+// watchedKeyBytes is the memory of an entry of watchSet.keys besides its key, with the map's spare capacity.
+const watchedKeyBytes = 80
+
 // watchSet has the watched keys of a connection.
 type watchSet struct {
 	keys   map[string]watchedKey
@@ -52,7 +55,7 @@ func (w *watchSet) addKey(key []byte, state watchedKey) {
 		return
 	}
 	// With more than txn.MaxOperations keys, EXEC is refused for its size.
-	w.keys[string(key)], w.isInvalid = state, w.charge.Add(len(key)+argumentOverheadBytes) != nil
+	w.keys[string(key)], w.isInvalid = state, w.charge.Add(len(key)+watchedKeyBytes) != nil
 }
 
 // addChecks makes transaction fail if a watched key has been written.
