@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/seqkvtest"
 )
 
 // Each size takes another lane, or is split in the log.
@@ -42,4 +45,29 @@ func TestEverySizeClassIsWrittenAndReadWhole(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeOutcomeIsLookedUpInTheLargeLane(t *testing.T) {
+	getLargeReadCount := func() (count uint64) {
+		families, err := metrics.Registry.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			for _, metric := range family.Metric {
+				if len(metric.Label) == 1 && metric.Label[0].GetValue() == "large_read" {
+					count += metric.Histogram.GetSampleCount()
+				}
+			}
+		}
+		return count
+	}
+	db := seqkvtest.StartCluster(t).DB
+	condition := seqkv.Condition{Kind: seqkv.ConditionExists, Key: make([]byte, 100)}
+	expected, err := db.Commit(t.Context(),
+		&seqkv.Transaction{ID: db.NewID(), Conditions: slices.Repeat([]seqkv.Condition{condition}, 1000)})
+	require.NoError(t, err)
+	initialCount := getLargeReadCount()
+	actual, err := db.LookupOutcome(t.Context(), expected.ID)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.Eventually(t, func() bool { return getLargeReadCount() > initialCount }, 10*time.Second, time.Millisecond)
 }

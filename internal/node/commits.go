@@ -75,7 +75,12 @@ func (n *Node) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, erro
 	if err := id.Validate(); err != nil {
 		return nil, err
 	}
-	results, err := n.lookUpResults(ctx, []txn.ID{id})
+	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
+	defer cancel()
+	results, err := n.lookUpResults(ctx, []txn.ID{id}, lane.MaxSmallBytes)
+	if errors.Is(err, store.ErrLargeResult) {
+		results, err = n.lookUpResults(ctx, []txn.ID{id}, txn.MaxReadBytes)
+	}
 	if err != nil {
 		return nil, txn.AsError(err).WithID(id)
 	}
@@ -85,9 +90,10 @@ func (n *Node) LookupOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, erro
 	return checkResult(results[0], txn.Hash{})
 }
 
-// lookUpResults returns the results of the decided and the expired IDs among ids.
-func (n *Node) lookUpResults(ctx context.Context, ids []txn.ID) ([]verdict.Result, error) {
-	request := &pb.ReadRequest{OutcomeIds: make([][]byte, len(ids))}
+// lookUpResults returns the results of the decided and the expired IDs among ids. maxBytes selects the lane,
+// and is zero on the commit path.
+func (n *Node) lookUpResults(ctx context.Context, ids []txn.ID, maxBytes uint32) ([]verdict.Result, error) {
+	request := &pb.ReadRequest{OutcomeIds: make([][]byte, len(ids)), MaxBytes: maxBytes}
 	for index := range ids {
 		request.OutcomeIds[index] = ids[index][:]
 	}

@@ -64,7 +64,7 @@ func (n *Node) runLookups() {
 	for n.waitForSignal(n.lookups.added) {
 		wasPushed := n.lookups.takeAll()
 		for ids := range slices.Chunk(slices.Collect(maps.Keys(wasPushed)), maxLookupIDs) {
-			results, err := n.lookUpResults(n.ctx, ids)
+			results, err := n.lookUpResults(n.ctx, ids, 0)
 			if err != nil {
 				time.Sleep(timing.MinResponseTimeout)
 				n.lookups.add(n.waiters.listIDs())

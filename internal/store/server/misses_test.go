@@ -15,7 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// slowDiskBackend has the key "cold" on a disk that answers once diskReady is closed.
+// slowDiskBackend has the key "cold" and all outcomes on a disk that answers once diskReady is closed.
 type slowDiskBackend struct {
 	store.Backend
 	diskReady chan struct{}
@@ -33,7 +33,7 @@ func (b slowDiskBackend) Read(ctx context.Context, requests []*pb.ReadRequest) (
 		result := &pb.ReadResult{}
 		if isCold := len(request.Keys) > 0 && string(request.Keys[0]) == "cold"; isCold && request.IsMemoryOnly {
 			result = store.NewFailedResult(store.ErrCacheMiss)
-		} else if isCold {
+		} else if isCold || len(request.OutcomeIds) > 0 {
 			select {
 			case <-b.diskReady:
 			case <-ctx.Done():
@@ -44,7 +44,7 @@ func (b slowDiskBackend) Read(ctx context.Context, requests []*pb.ReadRequest) (
 	return results
 }
 
-func TestHitsAreAnsweredBeforeTheMissOfTheirGroup(t *testing.T) {
+func dialSlowDiskServer(t *testing.T) (*wire.Conn, slowDiskBackend) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	endpoint, backend := &wire.Endpoint{}, slowDiskBackend{diskReady: make(chan struct{})}
@@ -54,7 +54,27 @@ func TestHitsAreAnsweredBeforeTheMissOfTheirGroup(t *testing.T) {
 	go endpoint.Serve(t.Context(), listener)
 	conn, err := new(wire.Endpoint).Dial(t.Context(), listener.Addr().String(), store.Service)
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(conn.Close)
+	return conn, backend
+}
+
+func TestLookupsOfClientsDoNotDelayReads(t *testing.T) {
+	conn, _ := dialSlowDiskServer(t)
+	const lookupCount = 1000
+	for index := range uint64(lookupCount) {
+		conn.Write(wire.Frame{Type: store.TypeRead, RequestID: index + 2},
+			&pb.ReadRequest{OutcomeIds: [][]byte{make([]byte, 16)}, MaxBytes: lane.MaxSmallBytes})
+	}
+	conn.Write(wire.Frame{Type: store.TypeRead, RequestID: 1},
+		&pb.ReadRequest{Keys: [][]byte{[]byte("warm")}, MaxBytes: lane.MaxSmallBytes})
+	conn.Flush()
+	frame, err := conn.ReceiveWithin(20 * time.Second)
+	require.NoError(t, err)
+	require.Equal(t, uint64(1), frame.RequestID)
+}
+
+func TestHitsAreAnsweredBeforeTheMissOfTheirGroup(t *testing.T) {
+	conn, backend := dialSlowDiskServer(t)
 	for index, key := range []string{"cold", "warm", "warm"} {
 		conn.Write(wire.Frame{Type: store.TypeRead, RequestID: uint64(index + 1)},
 			&pb.ReadRequest{Keys: [][]byte{[]byte(key)}, MaxBytes: lane.MaxSmallBytes})

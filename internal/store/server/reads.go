@@ -66,6 +66,9 @@ func (s *session) handleRead(frame wire.Frame) error {
 		s.tasks.Go(func() { s.serveLargeRead(reply, request) })
 		return nil
 	}
+	if request.MaxBytes > 0 && len(request.OutcomeIds) > 0 {
+		return s.lookups.add(frame.RequestID, request)
+	}
 	if s.loop != nil && s.loop.add(s, frame.RequestID, request) {
 		return nil
 	}

@@ -26,13 +26,14 @@ const maxSessionTasks = 256
 
 // session is one client connection.
 type session struct {
-	server    *Server
-	conn      *wire.Conn
-	reads     readQueue
-	readGate  *lane.Gate
-	tasks     sync.WaitGroup
-	taskSlots chan struct{}
-	candidate *pb.Candidate // Guarded by server.mutex.
+	server *Server
+	conn   *wire.Conn
+	// lookups has the outcome reads of clients. Each can take megabytes from the backend, and none passes admission.
+	reads, lookups readQueue
+	readGate       *lane.Gate
+	tasks          sync.WaitGroup
+	taskSlots      chan struct{}
+	candidate      *pb.Candidate // Guarded by server.mutex.
 	// origin is zero until the connection has subscribed to the relay.
 	origin uint64
 	// queueReport is the last one that the node was sent.
@@ -65,6 +66,7 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 	}
 	conn.SetGate(s.requestGate)
 	session.reads.initialize(session)
+	session.lookups.initialize(session)
 	s.addSession(session)
 	for {
 		frame, err := conn.Receive()
@@ -86,6 +88,7 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 		session.watches.Close()
 	}
 	session.reads.close()
+	session.lookups.close()
 	session.tasks.Wait()
 	// A closed connection is the fastest sign of a crashed sequencer. The update has no effect if
 	// the node has renewed through another connection since.
@@ -105,6 +108,7 @@ func (s *session) receiveFrame(frame wire.Frame) {
 	}
 	if !s.conn.HasBufferedInput() || s.loop != nil {
 		s.reads.dispatch()
+		s.lookups.dispatch()
 	}
 }
 
@@ -112,6 +116,7 @@ func (s *session) receiveFrame(frame wire.Frame) {
 // that is not possible.
 func (s *session) joinLoop() bool {
 	s.reads.dispatch()
+	s.lookups.dispatch()
 	loops := s.server.loops
 	if len(loops) == 0 {
 		return false

@@ -122,7 +122,7 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 		}
 	}
 	if len(request.OutcomeIds) > 0 {
-		r.maxValueBytes = store.MaxOutcomeBytes
+		r.maxValueBytes = store.GetByteLimit(request, store.MaxOutcomeBytes)
 		if result.Outcomes, err = r.readOutcomes(request.OutcomeIds); err != nil {
 			return err
 		}
