@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -120,4 +121,19 @@ func TestSecuredCluster(t *testing.T) {
 		require.NotContains(t, string(log), readToken)
 		require.NotContains(t, string(log), writeToken)
 	}
+}
+
+func TestNodeLimitsItsHeapByTheBudget(t *testing.T) {
+	address := reserveAddress(t)
+	node := newRunner(t).newProcess(os.Args[0], "node", "--stores", reserveAddress(t), "--listen", "127.0.0.1:0",
+		"--admin-listen", address, "--api-memory", "256MiB")
+	require.NoError(t, node.Start())
+	defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+	var status int
+	var body string
+	require.Eventually(t, func() bool {
+		status, body = fetchURL("http://" + address + "/metrics")
+		return status == http.StatusOK
+	}, 30*time.Second, 10*time.Millisecond)
+	require.Contains(t, body, fmt.Sprintln("go_gc_gomemlimit_bytes", float64(704<<20)))
 }
