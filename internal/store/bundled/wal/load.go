@@ -132,11 +132,25 @@ func scanChain(candidates []*scannedSegment) ([]*scannedSegment, error) {
 		return nil, err
 	}
 	count := 1
-	for count < len(chain) && uint64(chain[count].length) == chain[count-1].previousLength {
+	for count < len(chain) && chain[count].truncateBatches(chain[count-1].previousLength) {
 		count++
 	}
 	slices.Reverse(chain[:count])
 	return chain[:count], nil
+}
+
+// truncateBatches reports whether a batch of s ends at length, and then drops the later ones. The next segment
+// repeats such a batch, whose sync had failed.
+func (s *scannedSegment) truncateBatches(length uint64) bool {
+	count, end := len(s.records), s.length
+	for ; count > 0 && uint64(end) > length; count-- {
+		end -= int64(s.records[count-1].length)
+	}
+	if uint64(end) != length || count > 0 && s.records[count-1].kind != recordState {
+		return false
+	}
+	s.records, s.length = s.records[:count], end
+	return true
 }
 
 func (s *scannedSegment) scanFile(buffer *[]byte) error {

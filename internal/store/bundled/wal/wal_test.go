@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
@@ -180,4 +181,28 @@ func newGoldenSnapshot() *logpb.Snapshot {
 	return &logpb.Snapshot{GroupId: 7, Index: 1, Term: 1, Data: []byte("state"), Membership: &logpb.Membership{
 		Index: 1, LastId: 1, Members: []*logpb.Member{{Id: 1, Name: "store-0", Address: "127.0.0.1:7500"}},
 	}}
+}
+
+func TestRepeatedBatchKeepsTheChainIntact(t *testing.T) {
+	// The third release repeated a batch in a spare file if one had become ready.
+	for _, repeatsInNewSegment := range []bool{false, true} {
+		random, memory, faults := rand.New(rand.NewPCG(1, 0)), vfs.NewMem(), &faultyDisk{}
+		f := openDiskFixture(t, errorfs.Wrap(memory, faults), random)
+		f.writeSyncedBatch()
+		faults.isSyncFailing.Store(true)
+		require.Error(t, f.disk.WriteBatch(nil, f.State, stateBytes))
+		faults.isSyncFailing.Store(false)
+		require.NoError(t, f.disk.MaintainSpares(t.Context(), false))
+		f.disk.isAppendable = !repeatsInNewSegment
+		require.NoError(t, f.disk.WriteBatch(nil, f.State, stateBytes))
+		assert.Equal(t, repeatsInNewSegment, len(f.disk.segments) == 2)
+
+		f.State.Term++
+		require.NoError(t, f.disk.WriteBatch(nil, f.State, stateBytes))
+		expected := f.describeLog()
+		require.NoError(t, f.disk.Close())
+		reopened := openDiskFixture(t, memory, random)
+		assert.Equal(t, expected, reopened.describeLog())
+		assert.False(t, reopened.disk.HasQuarantinedFiles())
+	}
 }
