@@ -2,9 +2,21 @@ package bundled
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 func TestLogIsTruncatedWhileAStoreIsDownDuringAReplacement(t *testing.T) {
@@ -28,4 +40,159 @@ func TestLogIsTruncatedWhileAStoreIsDownDuringAReplacement(t *testing.T) {
 	sequence := w.State.Sequence
 	w.applyUntil(func() error { return checkTruncated(c.processes[0], sequence) })
 	require.Empty(t, spare.shards.GetStore().GetExtents())
+}
+
+// fillableDisk has no free space, and refuses all writes, while isFull is set.
+type fillableDisk struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+func useFillableDisk(config *Config) {
+	disk := &fillableDisk{}
+	disk.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if disk.isFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	config.FS = disk
+}
+
+func (d *fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
+// fillDisks requires useFillableDisk. It returns once every running process knows that the disks are full.
+func (c *testCluster) fillDisks(processes ...*testProcess) {
+	for _, full := range processes {
+		full.config.FS.(*fillableDisk).isFull.Store(true)
+		c.waitForEach(func(process *testProcess) error {
+			if !process.cluster.GetView().Reports[full.name].GetIsDiskFull() {
+				return fmt.Errorf("%s does not know that the disk of %s is full", process.name, full.name)
+			}
+			return nil
+		})
+	}
+}
+
+// waitForHolders waits until exactly the processes with expectedNames have the commit log and every shard.
+func (c *testCluster) waitForHolders(expectedNames ...string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		description, err := c.operator.Describe(c.newContext())
+		if err != nil {
+			return err
+		}
+		for _, placement := range topology.GetPlacements(description.Topology) {
+			if !slices.Equal(slices.Sorted(slices.Values(topology.GetHolders(placement))), expectedNames) {
+				return fmt.Errorf("a placement is %v", placement)
+			}
+		}
+		return nil
+	})
+}
+
+func TestFewerReplicasLeaveTheFullDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 5, replicaCount: 5, configure: useFillableDisk})
+	w := c.startWorkload()
+	w.applyBatches(5)
+	c.fillDisks(c.processes[1:3]...)
+	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{ReplicaCount: 3})
+	require.NoError(t, err)
+	c.waitForHolders("store-1", "store-4", "store-5")
+	c.stop(c.processes[1])
+	c.stop(c.processes[2])
+	w.applyBatches(2)
+	w.checkAll()
+}
+
+func TestOperatorFollowsTheReplacementOfItsFirstStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, useFillableDisk))
+	c.startWorkload().applyBatches(2)
+	c.fillDisks(c.processes[0])
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		RemoveNames: []string{"store-1"}, AddAddresses: []string{c.startSpare().config.Address},
+	})
+	require.NoError(t, err)
+	require.NoError(t, c.operator.WaitUntilSettled(c.newContext(), version, func(topology.Progress) {}))
+	c.waitForHolders("store-2", "store-3", "store-4")
+}
+
+func TestChangesThatCannotCompleteAreRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 1, configure: useFillableDisk})
+	c.fillDisks(c.processes[3])
+	c.stop(c.processes[2])
+	renamed := c.startAtAddress(c.processes[2].config.Address)
+	version := c.getTopology().Version
+	for expected, request := range map[string]*clusterpb.ChangeRequest{
+		"replica count is 1, expected 3 or 5":     {ReplicaCount: 1},
+		`copy of store "store-2" has a full disk`: {RemoveNames: []string{"store-2"}},
+		"so it can take no copies":                {AddAddresses: []string{c.processes[3].config.Address}},
+		`has the address of store "store-3"`:      {AddAddresses: []string{renamed.config.Address}},
+	} {
+		_, err := c.operator.Change(c.newContext(), request)
+		require.ErrorIs(t, err, txn.ErrInvalidArgument, expected)
+		require.ErrorContains(t, err, expected)
+	}
+	require.Equal(t, version, c.getTopology().Version)
+}
+
+func TestRemovalOfTheOnlyReplicaIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 2, replicaCount: 1, partitionCount: 1})
+	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-1"}})
+	require.ErrorContains(t, err, "has the only replica")
+}
+
+// startAtAddress starts an empty process with a new name at address.
+func (c *testCluster) startAtAddress(address string) *testProcess {
+	process := c.addProcess()
+	process.config.Address = address
+	c.start(process)
+	return process
+}
+
+func TestLostStoreIsReplacedAtItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultLayout)
+	w, lost := c.startWorkload(), c.processes[2]
+	w.applyBatches(5)
+	c.stop(lost)
+	w.applyBatches(1)
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		RemoveNames: []string{lost.name}, AddAddresses: []string{c.startAtAddress(lost.config.Address).config.Address},
+	})
+	require.NoError(t, err)
+	c.waitUntilSettled(version)
+	c.stop(c.processes[0])
+	w.applyBatches(2)
+	w.checkAll()
+}
+
+func TestAllFiveReplicasAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 5, replicaCount: 5, partitionCount: 1})
+	w := c.startWorkload()
+	w.applyBatches(5)
+	request := &clusterpb.ChangeRequest{}
+	for _, process := range c.processes[:5] {
+		request.RemoveNames = append(request.RemoveNames, process.name)
+		request.AddAddresses = append(request.AddAddresses, c.startSpare().config.Address)
+	}
+	version, err := c.operator.Change(c.newContext(), request)
+	require.NoError(t, err)
+	c.operator = admin.NewOperator(&wire.Endpoint{Name: "operator"}, request.AddAddresses)
+	c.waitUntilSettled(version)
+	for _, process := range c.processes[:5] {
+		c.stop(process)
+	}
+	w.applyBatches(2)
+	w.checkAll()
 }

@@ -177,6 +177,31 @@ func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterp
 	}
 }
 
+// checkDiskSpace returns an error if the disk of the process at address is full.
+func (c *Controller) checkDiskSpace(ctx context.Context, address string) error {
+	description, err := NewOperator(c.config.Endpoint, []string{address}).Describe(ctx)
+	if err == nil && description.Reports[0].IsDiskFull {
+		return txn.ErrInvalidArgument.Withf("the store at %s has a full disk, so it can take no copies", address)
+	}
+	return err
+}
+
+// planChange modifies next as request asks, or returns the reason why that change could not complete.
+func planChange(
+	next *clusterpb.Topology, added []*clusterpb.Process, request *clusterpb.ChangeRequest,
+	availability membership.Availability,
+) error {
+	isAvailable := func(name string) bool { return topology.AcceptsCopies(availability.Reports[name]) }
+	if len(request.RemoveNames) > 0 || (request.ReplicaCount != 0 && request.ReplicaCount < next.ReplicaCount) {
+		// The processes that stay replace others. A stalled one merely delays any other change.
+		isAvailable = availability.CanTakeOver
+	}
+	if err := topology.PlanChange(next, added, request, isAvailable); err != nil {
+		return err
+	}
+	return topology.CheckRemoval(next, request.RemoveNames, availability.Reports)
+}
+
 // ServeChange answers Operator.Change. It blocks for up to changeTimeout.
 func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.ChangeRequest
@@ -197,6 +222,9 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		if err != nil {
 			return err
 		}
+		if err := c.checkDiskSpace(ctx, address); err != nil {
+			return err
+		}
 		if !c.isVersion4() {
 			process.Zone = ""
 		}
@@ -212,7 +240,7 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 			return txn.ErrInvalidArgument.Withf("the number of queue partitions cannot be lowered before cluster " +
 				"version 5; run 'seqkv upgrade finalize'")
 		}
-		if err := topology.PlanChange(next, added, &request, c.config.Cluster.GetView().IsLive); err != nil {
+		if err := planChange(next, added, &request, c.config.Cluster.GetView().GetAvailability()); err != nil {
 			return err
 		}
 		err := c.commitTopology(ctx, next)

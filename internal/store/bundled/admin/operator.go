@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -81,8 +83,45 @@ func (o *Operator) Change(ctx context.Context, request *clusterpb.ChangeRequest)
 	return layout.Version, err
 }
 
-// Describe returns one process's view of the cluster.
+// Describe returns one process's view of the cluster: that of the first to answer, or if that is outdated, the
+// latest that any has.
 func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error) {
+	latest, err := o.describeFirst(ctx)
+	if err != nil || len(o.addresses) == 1 || !isOutdated(latest) {
+		return latest, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
+	defer cancel()
+	descriptions := make(chan *clusterpb.Description, len(o.addresses))
+	for _, address := range o.addresses {
+		go func() {
+			// A process that fails has no later view to offer.
+			description, _ := NewOperator(o.endpoint, []string{address}).describeFirst(ctx)
+			descriptions <- description
+		}()
+	}
+	for range o.addresses {
+		if other := <-descriptions; other.GetTopology().GetClusterId() == latest.Topology.ClusterId &&
+			cmp.Or(cmp.Compare(other.Topology.Version, latest.Topology.Version), len(other.Reports)-len(latest.Reports)) > 0 {
+			latest = other
+		}
+		if !isOutdated(latest) {
+			cancel()
+		}
+	}
+	return latest, nil
+}
+
+// isOutdated reports whether the sender of description hears no other process, or knows of a topology that it has not
+// adopted. It cannot adopt one while its disk is full or stalled.
+func isOutdated(description *clusterpb.Description) bool {
+	isAhead := func(report *clusterpb.Report) bool { return report.TopologyVersion > description.Topology.Version }
+	return len(description.Topology.GetProcesses()) > 1 &&
+		(len(description.Reports) == 1 || slices.ContainsFunc(description.Reports, isAhead))
+}
+
+// describeFirst returns the view of the first process that accepts a connection.
+func (o *Operator) describeFirst(ctx context.Context) (*clusterpb.Description, error) {
 	description := &clusterpb.Description{}
 	if err := o.call(ctx, timing.LinkTimeout, transport.TypeDescribe, nil, description); err != nil {
 		return nil, err

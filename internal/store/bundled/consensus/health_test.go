@@ -63,3 +63,22 @@ func TestDemotedMemberIsUnusableUntilItsPromotion(t *testing.T) {
 	s.requireProgress("catch-up", func() bool { return listUnusableMembers(leader) == nil })
 	require.Len(t, getVoters(leader.getMembership()), 3)
 }
+
+func TestRemovalNeedsAQuorumThatWrites(t *testing.T) {
+	for name, inject := range map[string]func(*simulator, *simulatedNode){
+		"full disks":    func(_ *simulator, node *simulatedNode) { node.isDiskFull = true },
+		"stalled disks": func(s *simulator, node *simulatedNode) { node.stalledUntil = s.now + time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := startGroup(1, 5, "")
+			inject(s, followers[0])
+			inject(s, followers[1])
+			s.commitEntry()
+			s.runFor(500 * time.Millisecond)
+			require.ErrorContains(t, leader.stepRemoveMember(followers[2].name), "only 2 of the voters")
+			require.ErrorIs(t, leader.stepRemoveMember(followers[0].name), errMembershipBusy)
+			s.processOutput(leader)
+			s.awaitVoterCount(4)
+		})
+	}
+}

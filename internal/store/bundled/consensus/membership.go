@@ -21,6 +21,9 @@ const (
 
 var errMembershipBusy = txn.ErrUnavailable.Withf("an earlier membership change is not committed yet")
 
+// IsFull reports whether a member must leave the group before another can join.
+func (s *Status) IsFull() bool { return len(s.Members) >= maxMembers }
+
 func findMember(membership *logpb.Membership, isMatch func(*logpb.Member) bool) *logpb.Member {
 	if offset := slices.IndexFunc(membership.Members, isMatch); offset >= 0 {
 		return membership.Members[offset]
@@ -171,7 +174,7 @@ func (r *replica) stepAddMember(name, address string) error {
 			name, address, member.Name, member.Address)
 	case !member.IsLearner || member.IsDemoted:
 		return nil
-	case !r.isActive(member) || r.getHealth(member)&healthCatchingUp != 0 ||
+	case !r.isActive(member) || r.getHealth(member)&(healthCatchingUp|healthDiskFull|healthDiskStalled) != 0 ||
 		r.log.getWeightAfter(r.getMatchIndex(member.Id)) > maxPromotionLagBytes:
 		return txn.ErrUnavailable.Withf("learner %q at %q has synced index %d of %d",
 			name, address, r.getMatchIndex(member.Id), r.log.getLastIndex())
@@ -203,6 +206,15 @@ func (r *replica) stepRemoveMember(name string) error {
 		return txn.ErrInvalidArgument.Withf("cannot remove %q: the %d active voters that would remain are no quorum",
 			name, countVoters(next, r.isActive))
 	}
+	if !removed.IsLearner && !hasQuorum(next, r.canTakeOver) {
+		return txn.ErrUnavailable.Withf("cannot remove %q: only %d of the voters that would remain write their logs",
+			name, countVoters(next, r.canTakeOver))
+	}
 	r.proposeMembership(raftpb.ConfChangeRemoveNode, removed.Id, next)
 	return errMembershipBusy
+}
+
+// canTakeOver reports whether this leader could rely on the voter member instead of another.
+func (r *replica) canTakeOver(member *logpb.Member) bool {
+	return r.isActive(member) && !r.isUnusable(member) && r.getHealth(member)&healthDiskStalled == 0
 }

@@ -79,9 +79,12 @@ func isSettled(status consensus.Status, placement *clusterpb.Placement) bool {
 		!slices.ContainsFunc(placement.Members, func(name string) bool { return !isVoter(status, name) })
 }
 
-// changeMembership takes one step toward the placement. Additions come first.
+// changeMembership takes one step toward the placement. Additions come first, unless a former member is in their way.
 func (r *Replica) changeMembership(ctx context.Context, view *membership.View, status consensus.Status) error {
 	placement := view.Topology.Partitions[r.partition].Placement
+	former := slices.DeleteFunc(slices.Clone(status.Members), func(member consensus.MemberStatus) bool {
+		return topology.IsMember(placement, member.Name) || member.Name == r.config.Endpoint.Name
+	})
 	for _, name := range placement.Members {
 		if isVoter(status, name) {
 			continue
@@ -89,12 +92,20 @@ func (r *Replica) changeMembership(ctx context.Context, view *membership.View, s
 		if topology.FindReplicaReport(view.Reports[name], r.partition) == nil {
 			return nil
 		}
-		return r.Log.AddMember(ctx, name, topology.FindProcess(view.Topology, name).Address)
-	}
-	for _, member := range status.Members {
-		if !topology.IsMember(placement, member.Name) && member.Name != r.config.Endpoint.Name {
-			return r.Log.RemoveMember(ctx, member.Name)
+		address := topology.FindProcess(view.Topology, name).Address
+		hasAddress := func(member consensus.MemberStatus) bool { return member.Address == address }
+		if index := slices.IndexFunc(former, hasAddress); index >= 0 {
+			return r.Log.RemoveMember(ctx, former[index].Name)
 		}
+		if !status.IsFull() || slices.ContainsFunc(status.Members, hasAddress) {
+			return r.Log.AddMember(ctx, name, address)
+		}
+		break
 	}
-	return r.Log.TransferLeadership(ctx, "")
+	if len(former) == 0 {
+		return r.Log.TransferLeadership(ctx, "")
+	}
+	// The quorum may need a working former member until the faulty ones have left.
+	isFaulty := func(member consensus.MemberStatus) bool { return !member.IsActive || member.IsUnusable }
+	return r.Log.RemoveMember(ctx, former[max(slices.IndexFunc(former, isFaulty), 0)].Name)
 }

@@ -15,15 +15,18 @@ type ShardSizes map[string]float64
 
 func isNeverLost(string) bool { return false }
 
+// AcceptsCopies reports whether the sender of report, which may be nil, is staying and has disk space.
+func AcceptsCopies(report *clusterpb.Report) bool {
+	return report != nil && !report.IsStopping && !report.IsDiskFull
+}
+
 // AssignMembers gives each placement ReplicaCount members that are spread over the zones, and none of which is being
 // removed or lost, as far as available processes exist. It spreads the new copies over as many processes as it can,
 // by sizes or, if that is nil, by their number.
 func AssignMembers(topology *clusterpb.Topology, isAvailable, isLost func(name string) bool, sizes ShardSizes) {
 	mustLeave := func(name string) bool { return isLost(name) || FindProcess(topology, name).IsRemoving }
 	replicaCount := int(topology.ReplicaCount)
-	for _, b := range []*balancer{
-		newPartitionBalancer(topology, isAvailable), newShardBalancer(topology, isAvailable, sizes),
-	} {
+	for _, b := range newBalancers(topology, isAvailable, sizes) {
 		for _, placement := range b.placements {
 			for len(placement.Members) > replicaCount {
 				b.removeMember(placement, b.rankMembers(placement, mustLeave)[0])
@@ -45,6 +48,20 @@ func AssignMembers(topology *clusterpb.Topology, isAvailable, isLost func(name s
 					break
 				}
 				b.addMember(placement, len(placement.Members), target)
+			}
+		}
+	}
+}
+
+// ReplaceMember replaces the member with name in those of placements for which an available process exists.
+func ReplaceMember(
+	topology *clusterpb.Topology, name string, placements []*clusterpb.Placement,
+	isAvailable func(name string) bool, sizes ShardSizes,
+) {
+	for _, b := range newBalancers(topology, isAvailable, sizes) {
+		for _, placement := range b.placements {
+			if slices.Contains(placements, placement) {
+				b.moveMember(placement, name)
 			}
 		}
 	}
@@ -75,6 +92,10 @@ type balancer struct {
 	spreadsRebuilds bool
 	// logTargets can take only partition 0, and are preferred for it.
 	logTargets []string
+}
+
+func newBalancers(topology *clusterpb.Topology, isAvailable func(string) bool, sizes ShardSizes) []*balancer {
+	return []*balancer{newPartitionBalancer(topology, isAvailable), newShardBalancer(topology, isAvailable, sizes)}
 }
 
 func newPartitionBalancer(topology *clusterpb.Topology, isAvailable func(string) bool) *balancer {
@@ -124,17 +145,35 @@ func (b *balancer) getWeight(placement *clusterpb.Placement) float64 {
 	return max(b.weights[placement], 1)
 }
 
-// isCrowded reports whether the zone of the member with name has too many members. A dedicated log stays where it is.
+// isCrowded reports whether the zone of the member with name has too many members. A dedicated log moves only to
+// another of its processes.
 func (b *balancer) isCrowded(placement *clusterpb.Placement, name string) bool {
-	return b.countInZone(placement, "", name) > b.maxPerZone && !FindProcess(b.topology, name).IsLogOnly
+	return b.countInZone(placement, "", name) > b.maxPerZone && (!FindProcess(b.topology, name).IsLogOnly ||
+		slices.ContainsFunc(b.logTargets, func(target string) bool { return b.canJoin(placement, name, target) }))
+}
+
+// selectLogTarget returns the element of logTargets that should join placement instead of replaced, or "". A dedicated
+// log that has too few zones may stay so, but does not lose another.
+func (b *balancer) selectLogTarget(placement *clusterpb.Placement, replaced string) (selected string) {
+	if placement != b.topology.Partitions[0].Placement {
+		return ""
+	}
+	maxCount := b.maxPerZone - 1
+	if FindProcess(b.topology, replaced).GetIsLogOnly() {
+		maxCount = max(maxCount, b.countInZone(placement, replaced, replaced))
+	}
+	for _, name := range b.logTargets {
+		if count := b.countInZone(placement, replaced, name); !IsMember(placement, name) && count <= maxCount {
+			selected, maxCount = name, count-1
+		}
+	}
+	return selected
 }
 
 // selectTarget returns the best process to join placement instead of replaced, which may be "", or else "".
 func (b *balancer) selectTarget(placement *clusterpb.Placement, replaced string) string {
-	for _, name := range b.logTargets {
-		if placement == b.topology.Partitions[0].Placement && !IsMember(placement, name) {
-			return name
-		}
+	if name := b.selectLogTarget(placement, replaced); name != "" {
+		return name
 	}
 	isOverloaded := func(name string) bool { return b.loads[name]+b.getWeight(placement) > maxGroupLoad*b.meanLoad }
 	isRebuild := b.spreadsRebuilds && replaced != "" && !b.isAvailable(replaced)
@@ -161,7 +200,7 @@ func (b *balancer) findTarget(placement *clusterpb.Placement, replaced string, c
 }
 
 // rankMembers returns the members in the order in which they should leave: those that must, those that are no
-// target, those in the zone with the most members, the most loaded, and the last.
+// target, those in the zone with the most members, those outside a dedicated log, the most loaded, and the last.
 func (b *balancer) rankMembers(placement *clusterpb.Placement, mustLeave func(string) bool) []string {
 	isTarget := func(name string) bool {
 		return slices.Contains(b.targets, name) || slices.Contains(b.logTargets, name)
@@ -172,8 +211,8 @@ func (b *balancer) rankMembers(placement *clusterpb.Placement, mustLeave func(st
 		return cmp.Or(
 			compareBools(mustLeave(second), mustLeave(first)),
 			compareBools(isTarget(first), isTarget(second)),
-			compareBools(slices.Contains(b.logTargets, first), slices.Contains(b.logTargets, second)),
 			b.countInZone(placement, "", second)-b.countInZone(placement, "", first),
+			compareBools(slices.Contains(b.logTargets, first), slices.Contains(b.logTargets, second)),
 			cmp.Compare(b.loads[second], b.loads[first]),
 		)
 	})

@@ -84,6 +84,9 @@ func PlanChange(
 	request *clusterpb.ChangeRequest,
 	isLive func(name string) bool,
 ) error {
+	if request.ReplicaCount == 1 && topology.ReplicaCount > 1 {
+		return txn.ErrInvalidArgument.Withf("replica count is 1, expected 3 or 5; only 'seqkv init' accepts 1")
+	}
 	if len(added) == 1 && len(request.RemoveNames) == 1 {
 		// A replacement takes over the role.
 		added[0].IsLogOnly = FindProcess(topology, request.RemoveNames[0]).GetIsLogOnly()
@@ -110,8 +113,29 @@ func PlanChange(
 	}
 	for _, placement := range GetPlacements(topology) {
 		if len(placement.Members) < int(topology.ReplicaCount) {
-			return txn.ErrInvalidArgument.Withf("too few reachable store processes for %d replicas",
+			return txn.ErrInvalidArgument.Withf("too few reachable store processes with disk space for %d replicas",
 				topology.ReplicaCount)
+		}
+	}
+	return nil
+}
+
+// CheckRemoval returns an error if the processes with names, which topology is removing, could not give away all
+// their copies even once every process is reachable. reports are of the live processes.
+func CheckRemoval(topology *clusterpb.Topology, names []string, reports map[string]*clusterpb.Report) error {
+	final := topology.CloneVT()
+	AssignMembers(final, func(name string) bool { return !reports[name].GetIsDiskFull() }, isNeverLost, nil)
+	for _, name := range names {
+		isMember := func(placement *clusterpb.Placement) bool { return IsMember(placement, name) }
+		isHolder := func(placement *clusterpb.Placement) bool { return IsHolder(placement, name) }
+		switch {
+		case slices.ContainsFunc(GetPlacements(final), isMember):
+			return txn.ErrInvalidArgument.Withf(
+				"every store that could take some copy of store %q has a full disk; free space or add a store", name)
+		case final.ReplicaCount == 1 && slices.ContainsFunc(GetPartitionPlacements(final), isHolder):
+			// A Raft group does not shrink to one voter.
+			return txn.ErrInvalidArgument.Withf(
+				"store %q has the only replica of a partition; first run 'seqkv cluster set-replicas 3'", name)
 		}
 	}
 	return nil
@@ -137,6 +161,15 @@ func applyLayout(topology *clusterpb.Topology, added []*clusterpb.Process, reque
 			return txn.ErrInvalidArgument.Withf("the cluster has no store named %q", name)
 		}
 		process.IsRemoving = true
+	}
+	for _, process := range added {
+		for _, other := range topology.Processes {
+			if other.Address == process.Address && other.Name != process.Name && !other.IsRemoving {
+				return txn.ErrInvalidArgument.Withf(
+					"store %q has the address of store %q; if that is lost, run 'seqkv cluster replace %s %s'",
+					process.Name, other.Name, other.Name, process.Address)
+			}
+		}
 	}
 	for _, key := range request.SplitKeys {
 		if len(key) == 0 || len(key) > txn.MaxKeyBytes {

@@ -105,9 +105,7 @@ func (p *Planner) PlanRound(
 	if !isHealthy || topology.IsManual || !IsSharded(topology) {
 		return
 	}
-	isAvailable := func(name string) bool {
-		return usages[name] != nil && reports[name] != nil && !reports[name].IsStopping && !reports[name].IsDiskFull
-	}
+	isAvailable := func(name string) bool { return usages[name] != nil && AcceptsCopies(reports[name]) }
 	p.degradedRounds++
 	if !slices.ContainsFunc(shards, func(shard *measuredShard) bool { return shard.isDegraded }) {
 		p.degradedRounds = 0

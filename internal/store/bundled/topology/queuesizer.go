@@ -84,9 +84,7 @@ func (s *QueueSizer) getPartitionCount(topology *clusterpb.Topology, rate float6
 func openPartitions(topology *clusterpb.Topology, count int, reports map[string]*clusterpb.Report) {
 	next := topology.CloneVT()
 	setOpenPartitionCount(next, count)
-	AssignMembers(next, func(name string) bool {
-		return reports[name] != nil && !reports[name].IsStopping && !reports[name].IsDiskFull
-	}, isNeverLost, nil)
+	AssignMembers(next, func(name string) bool { return AcceptsCopies(reports[name]) }, isNeverLost, nil)
 	// A zone may have no available process.
 	if !slices.ContainsFunc(GetPartitionPlacements(next), func(placement *clusterpb.Placement) bool {
 		return len(placement.Members) < int(next.ReplicaCount)

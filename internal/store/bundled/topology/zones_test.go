@@ -84,3 +84,55 @@ func TestTwoZonesGiveWarning(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, topology.GetZoneWarnings(layout, nil)[0], "its loss would stop the cluster")
 }
+
+// newDedicatedLogTopology has one process per character of zones.
+func newDedicatedLogTopology(t *testing.T, zones string, replicaCount uint32) *clusterpb.Topology {
+	processes := topologytest.NewProcesses(0, len(zones))
+	for index, process := range processes {
+		process.Zone = zones[index : index+1]
+	}
+	layout, err := topology.PlanCluster("id", processes,
+		&clusterpb.InitRequest{ReplicaCount: replicaCount, HasDedicatedLog: true})
+	require.NoError(t, err)
+	return layout
+}
+
+func rebuildWithout(layout *clusterpb.Topology, lostName string) {
+	topology.AssignMembers(layout, func(name string) bool { return name != lostName },
+		func(name string) bool { return name == lostName }, nil)
+}
+
+// s2 is the only log store in zone "c".
+func TestDedicatedLogStaysInThreeZones(t *testing.T) {
+	lowerReplicaCount := func(layout *clusterpb.Topology, isLive func(string) bool) {
+		require.NoError(t, topology.PlanChange(layout, nil, &clusterpb.ChangeRequest{ReplicaCount: 3}, isLive))
+	}
+	for name, change := range map[string]func(*clusterpb.Topology){
+		"rebuild with spare log stores": func(layout *clusterpb.Topology) {
+			lowerReplicaCount(layout, topologytest.IsAlwaysLive)
+			rebuildWithout(layout, "s2")
+		},
+		"fewer replicas after a rebuild": func(layout *clusterpb.Topology) {
+			rebuildWithout(layout, "s2")
+			lowerReplicaCount(layout, func(name string) bool { return name != "s2" })
+		},
+		"return of a log store": func(layout *clusterpb.Topology) {
+			lowerReplicaCount(layout, func(name string) bool { return name != "s2" })
+			rebuildWithout(layout, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			layout := newDedicatedLogTopology(t, "abcababcab", 5)
+			change(layout)
+			checkZones(t, layout)
+		})
+	}
+}
+
+func TestLogStoreIsReplacedWithinTheOnlyZoneOfTheLog(t *testing.T) {
+	layout := newDedicatedLogTopology(t, "aaaabc", 3)
+	added := []*clusterpb.Process{{Name: "s6", Address: "host:6", Zone: "a"}}
+	request := &clusterpb.ChangeRequest{RemoveNames: []string{"s1"}}
+	require.NoError(t, topology.PlanChange(layout, added, request, topologytest.IsAlwaysLive))
+	require.Equal(t, []string{"s0", "s6", "s2"}, layout.Partitions[0].Placement.Members)
+}
