@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -12,9 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
 )
@@ -60,5 +64,41 @@ func TestLargeOutcomesInOneBatch(t *testing.T) {
 			require.NoError(t, cluster.WaitForRecovery(t.Context()))
 			group.Wait()
 		})
+	}
+}
+
+func TestCommitWhoseIDExpiresDuringTheCallIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const retention = 10 * time.Second
+	cluster := startCluster(t,
+		harness.Options{Options: devcluster.Options{StoreFlags: []string{"--outcome-retention", retention.String()}}})
+	client, observer := cluster.Clients[3], cluster.Clients[0]
+	waitForExpiry := func(id seqkv.ID) {
+		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+			commit(t, observer, newPut("other", "1"))
+			if _, err := observer.DB.LookupOutcome(ctx, id); !errors.Is(err, seqkv.ErrIDExpired) {
+				return errors.Join(errors.New("the ID has not expired"), err)
+			}
+			return nil
+		}))
+	}
+	earlierID := client.DB.NewID()
+	transaction := &seqkv.Transaction{
+		ID:        txn.NewID(earlierID.Time() + time.Second.Microseconds()),
+		Mutations: []seqkv.Mutation{{Kind: seqkv.MutationAdd, Key: []byte("gold"), Delta: 1}},
+	}
+	waitForExpiry(earlierID)
+	isInbound := func(link proxy.Link) bool { return link.To == client.Name }
+	removeRule, result := cluster.Network.AddRule(proxy.Rule{Matches: isInbound}), make(chan error, 1)
+	go func() {
+		_, err := client.DB.Commit(t.Context(), transaction)
+		result <- err
+	}()
+	waitForExpiry(transaction.ID)
+	cluster.Network.Reset(isInbound)
+	removeRule()
+	if err := <-result; err != nil && read(t, observer, "gold").Items[0].Exists {
+		require.NotErrorIs(t, err, seqkv.ErrIDExpired)
+		require.ErrorIs(t, err, seqkv.ErrOutcomeUnknown)
 	}
 }

@@ -167,7 +167,7 @@ func isRefusal(err error) bool {
 
 // submitEntry sends entry, again after each failure, until it has a result or time runs out.
 func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result, *txn.Error) {
-	start := time.Now()
+	start, startState := time.Now(), n.store.GetView().GetState()
 	w := n.waiters.add(entry.ID())
 	sent := n.store.Enqueue(entry, w.deliverFailure)
 	defer func() { n.waiters.remove(w, sent.Forget()) }()
@@ -191,6 +191,12 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 				if lastErr == nil && fallbackStartAge == 0 && !isLarge &&
 					event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
+				}
+				// This call may have run the entry, and its outcome may have been dropped since.
+				if event.result.Outcome.Status == txn.StatusExpired && (lastErr != nil || event.isLookedUp) &&
+					entry.Hash() != (txn.Hash{}) &&
+					entry.ID().Time() >= max(startState.GetHorizon(), startState.GetRestoreTime()) {
+					return verdict.Result{}, errExpiredDuringCall
 				}
 				return event.result, nil
 			}
@@ -254,6 +260,8 @@ func (n *Node) isLateAfterGap(sendTime time.Time) bool {
 }
 
 var (
+	errExpiredDuringCall = txn.ErrUnavailable.Withf("the ID became older than outcome retention before its verdict arrived")
+
 	errNoVerdict = errors.New("the sequencer sent no verdict")
 	errDeferred  = errors.New("the sequencer deferred the entry for an older retry or after a prefetch timeout")
 )

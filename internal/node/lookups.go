@@ -71,7 +71,7 @@ func (n *Node) runLookups() {
 				break
 			}
 			for _, result := range results {
-				if n.waiters.deliver(result) {
+				if n.waiters.deliver(result, true) {
 					lookupVerdicts.Inc()
 				}
 			}
@@ -119,7 +119,7 @@ func (h verdictHandler) HandleResult(result verdict.Result) {
 	if result.Outcome.Status == txn.StatusDeferred {
 		h.node.waiters.requestResend(result.Outcome.ID)
 	} else {
-		h.node.waiters.deliver(result)
+		h.node.waiters.deliver(result, false)
 	}
 }
 

@@ -18,6 +18,8 @@ type event struct {
 	err    error
 	// receiveTime is set with result.
 	receiveTime time.Time
+	// isLookedUp says that result is from a store, and not the sequencer's verdict.
+	isLookedUp bool
 }
 
 // waiter is one call that waits for the outcome of an ID.
@@ -84,13 +86,13 @@ func (t *waiterTable) remove(w *waiter, isReusable bool) {
 }
 
 // deliver gives result to every waiter for its ID, and reports whether there was one.
-func (t *waiterTable) deliver(result verdict.Result) bool {
+func (t *waiterTable) deliver(result verdict.Result, isLookedUp bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	head := t.byID[result.Outcome.ID]
 	delete(t.byID, result.Outcome.ID)
 	for w := head; w != nil; w = w.next {
-		w.events <- event{result: result, receiveTime: time.Now()}
+		w.events <- event{result: result, receiveTime: time.Now(), isLookedUp: isLookedUp}
 	}
 	return head != nil
 }
