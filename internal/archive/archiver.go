@@ -164,6 +164,9 @@ func (a *Archiver) setArchived(end Position) { a.archived.Store(&end) }
 
 // skipTruncatedLog continues after the last segment, which another archiver may have written, or else after a gap.
 func (a *Archiver) skipTruncatedLog(ctx context.Context, cause error) error {
+	if err := a.checkRecovery(ctx); err != nil {
+		return err
+	}
 	last := *a.archived.Load()
 	a.minRetainedSequence = last.Sequence + 1
 	segments, err := a.listSegments(ctx, last.Sequence+1)
@@ -192,7 +195,7 @@ func reportGap(reason string, cause error) {
 func retry(ctx context.Context, action string, attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil || ctx.Err() != nil || errors.Is(err, txn.ErrPermissionDenied) ||
+		if err == nil || ctx.Err() != nil || errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, errDiverged) ||
 			errors.Is(err, txn.ErrIncompatible) || errors.Is(err, errForeignDestination) || errors.Is(err, errObjectLost) {
 			return err
 		}
@@ -262,7 +265,7 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 	for {
 		startTime := time.Now()
 		err := retry(ctx, "record the head", func() error {
-			head, err := a.fetchHead(ctx)
+			head, err := a.fetchLaterHead(ctx)
 			if err != nil {
 				return err
 			} else if err := a.probeObjects(ctx); err != nil {

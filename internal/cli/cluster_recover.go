@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -26,7 +27,9 @@ func (c *clusterCommand) newRecoverCommand() *cobra.Command {
 the stores in --stores recover from the quorum that is running instead. If their disks are stale,
 commits that only the missing stores have are lost. With less than a quorum running, first start
 the lost stores again with their old names and addresses and an empty --data-dir.
-It exits with 0 once the cluster commits again, and otherwise prints the reason and exits with 7.`,
+If commits can have been lost, versions continue above all earlier ones, as after a restore.
+It exits with 0 once a new batch can be read from every shard, and otherwise prints the reason and
+exits with 7.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// This can lose commits, so the stores must be named.
@@ -35,7 +38,7 @@ It exits with 0 once the cluster commits again, and otherwise prints the reason 
 				err = operator.ForceRecovery(command.Context())
 			}
 			if err == nil {
-				err = c.waitForCommit(command.Context())
+				err = c.waitForCommit(command.Context(), operator)
 			}
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), "the cluster commits again")
@@ -45,27 +48,49 @@ It exits with 0 once the cluster commits again, and otherwise prints the reason 
 	}
 }
 
-// waitForCommit aborts a new transaction ID. That takes a queue partition, the sequencer and a committed batch,
-// and changes no key.
-func (c *clusterCommand) waitForCommit(ctx context.Context) error {
+// waitForCommit repeats commitAndReadBack until it succeeds.
+func (c *clusterCommand) waitForCommit(ctx context.Context, operator *bundled.Operator) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveredCommitTimeout)
 	defer cancel()
 	config := seqkv.Config{
 		Name: "seqkv cluster recover", StoreAddresses: c.addresses, ExcludeFromLease: true,
 		TLSDirectory: c.app.tlsDirectory, Insecure: c.app.insecure,
 	}
+	var lastErr error
 	for {
 		db, err := seqkv.Open(ctx, config)
 		if err == nil {
-			_, err = db.GetOutcome(ctx, db.NewID())
+			err = commitAndReadBack(ctx, db, operator)
 			_ = db.Close()
 		}
 		if err == nil {
 			return nil
+		} else if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
 		}
 		if !wakeup.Sleep(ctx, commitRetryDelay) {
-			return txn.ErrUnavailable.Withf("the replicas in --stores have recovered, but the cluster has not "+
-				"committed within %s: %v\nSee 'seqkv status --ask-stores'", recoveredCommitTimeout, err)
+			return txn.ErrUnavailable.Withf("the replicas in --stores have recovered, but the cluster has not committed "+
+				"and read back a batch within %s: %v\nSee 'seqkv status --ask-stores'", recoveredCommitTimeout, lastErr)
 		}
 	}
+}
+
+// commitAndReadBack aborts a new transaction ID. That takes a queue partition, the sequencer and a committed batch,
+// and changes no key. It then reads each shard at a snapshot that includes that batch.
+func commitAndReadBack(ctx context.Context, db *seqkv.DB, operator *bundled.Operator) error {
+	if _, err := db.GetOutcome(ctx, db.NewID()); err != nil {
+		return err
+	}
+	description, err := operator.Describe(ctx)
+	if err != nil {
+		return err
+	} else if description.Topology == nil {
+		return txn.ErrUnavailable.Withf("store %q has not found its cluster", description.Reports[0].Name)
+	}
+	for index, shard := range description.Topology.Shards {
+		if _, err := db.Scan(ctx, seqkv.ScanRequest{Start: shard.Extent.Start, End: shard.Extent.End, Limit: 1}); err != nil {
+			return fmt.Errorf("read shard %d: %w", index, err)
+		}
+	}
+	return nil
 }

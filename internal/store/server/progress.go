@@ -21,6 +21,8 @@ type progressTracker struct {
 	mutex                sync.Mutex
 	sequence, entryCount uint64
 	batchTime, entryTime time.Time
+	// baseVersion identifies the history to which sequence and entryCount belong.
+	baseVersion uint64
 }
 
 // observeState records state, which may be stale, and returns the ages of both batches.
@@ -32,6 +34,9 @@ func (p *progressTracker) observeState(state *pb.State) (batchAge, entryAge time
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	if baseVersion := state.GetRecovery().GetBaseVersion(); baseVersion > p.baseVersion {
+		p.baseVersion, p.sequence, p.entryCount = baseVersion, 0, 0
+	}
 	if state.GetSequence() > p.sequence || p.batchTime.IsZero() {
 		p.sequence, p.batchTime = state.GetSequence(), now
 	}

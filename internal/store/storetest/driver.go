@@ -67,11 +67,16 @@ func NewDriver(t testing.TB, backends []store.Backend) *Driver {
 			return backend.CheckReady() == nil
 		}, Timeout, retryDelay, "backend is not ready")
 	}
-	d.partitionCount = len(d.WaitForView(backends[0], func(view *pb.View) bool {
-		return len(view.LeaderAddresses) > 0
-	}).LeaderAddresses)
+	d.UpdatePartitionCount()
 	d.Acquire()
 	return d
+}
+
+// UpdatePartitionCount makes the following batches drain all partitions that the cluster has now.
+func (d *Driver) UpdatePartitionCount() {
+	d.partitionCount = len(d.WaitForView(d.Backends[0], func(view *pb.View) bool {
+		return len(view.LeaderAddresses) > 0
+	}).LeaderAddresses)
 }
 
 // NewContext returns a context that ends after Timeout or with the test.

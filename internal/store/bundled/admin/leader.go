@@ -25,6 +25,7 @@ type leaderState struct {
 	// versions has one sample per pass. The first is the latest that is older than txn.SnapshotAge.
 	versions []versionSample
 	planner  *topology.Planner
+	replacer topology.PartitionReplacer
 	// queueSizer had its last round at lastSizing.
 	queueSizer *topology.QueueSizer
 	lastSizing time.Time
@@ -58,6 +59,9 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	}
 	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
 	isLost := func(name string) bool { return now.Sub(l.lastSeen[name]) > l.config.RebuildDelay }
+	if l.canClosePartitions() {
+		l.replacer.ReplaceLostPartitions(next, view.Reports, l.config.Cluster.GetState(), isLost)
+	}
 	topology.AssignMembers(next, view.IsLive, isLost, l.planner.GetSizes())
 	if state := l.config.Cluster.GetState(); state != nil {
 		topology.RemoveReleasedPartitions(next, view.Reports, state)

@@ -37,6 +37,8 @@ func (o *override) step(r *replica) error {
 	switch {
 	case r.recovery != nil && r.recovery.local == nil:
 		return txn.ErrInvalidArgument.Withf("cannot force recovery: %v", r.describeRecovery())
+	case r.recovery != nil && r.recovery.isLossRefused:
+		return ErrLossRefused
 	case r.recovery != nil:
 		r.recovery.forceTick = r.now + requestTicks
 		return r.describeRecovery()

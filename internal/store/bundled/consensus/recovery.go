@@ -79,6 +79,9 @@ type recovery struct {
 	// forceTick is when the operator's override expires. isForced is set once it has been used.
 	forceTick int64
 	isForced  bool
+	// isLossy is set once a forced recovery has found that committed entries can be missing. With refusesLoss,
+	// isLossRefused is set instead, until the next evaluation.
+	isLossy, isLossRefused bool
 
 	// required is the position that the first complete set of answers has called for, or zero. Any log that
 	// has reached it can replace a lost source, whoever else answers by then.
@@ -148,6 +151,7 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE_REPLY, Sequence: probe.Sequence, Name: r.name, Term: r.term,
 		LastTerm: last.term, LastIndex: last.index, Memberships: r.log.getMembershipsFrom(r.commit),
+		IsIncomplete: r.isIncomplete,
 	})
 	state := r.recovery
 	if state == nil {
@@ -314,6 +318,7 @@ func (r *replica) isBlockedByEmptyQuorum() bool {
 // evaluateReplies moves to the next stage if the current one has enough answers.
 func (r *replica) evaluateReplies() {
 	state := r.recovery
+	state.isLossRefused = false
 	if state.local == nil {
 		r.evaluateBootstrap()
 		return
@@ -337,6 +342,12 @@ func (r *replica) evaluateReplies() {
 			return
 		}
 	}
+	if covered == coverageQuorum && r.canLoseEntries() {
+		if state.isLossRefused = r.refusesLoss; state.isLossRefused {
+			return
+		}
+		state.isLossy = true
+	}
 	highestTerm := r.term
 	for _, address := range r.getGroupReplies() {
 		highestTerm = max(highestTerm, state.replies[address].Term)
@@ -355,6 +366,8 @@ func (r *replica) evaluateReplies() {
 		r.startCopy()
 	case state.stage == stageDiscover:
 		r.startStage(stageAlign, highestTerm)
+	case state.isLossy:
+		r.startStage(stageFence, state.floorTerm+lossyTermIncrement)
 	case state.isForced:
 		r.startStage(stageFence, state.floorTerm+forcedTermIncrement)
 	default:

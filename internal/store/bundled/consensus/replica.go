@@ -56,7 +56,10 @@ type replica struct {
 	needsRecovery bool
 	// wasForced reports that a recovery has continued without the entries of some replicas.
 	wasForced bool
-	id        uint64
+	// isIncomplete reports that the replica started with an empty or damaged log, and has not recovered since.
+	isIncomplete bool
+	refusesLoss  bool
+	id           uint64
 	// addresses maps member IDs to addresses, including members that the local log does not list yet.
 	addresses map[uint64]string
 
@@ -83,6 +86,7 @@ func newReplica(config *Config, log *entryLog, state hardState, logger *slog.Log
 		r.cacheBytes = defaultCacheBytes
 	}
 	r.peers = map[string]*peer{}
+	r.isIncomplete, r.refusesLoss = log.getLastIndex() == 0, config.RefusesLoss
 	r.open, r.demotion, r.fetchBytes = &batch{}, newDemotion(config), defaultFetchBytes
 	r.reads.sequence = random.Uint64()
 	r.startRecovery()
@@ -103,7 +107,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // startRaft ends recovery. The replica may have voted in its current term, so it records a vote
 // for itself, which it never uses.
 func (r *replica) startRaft(id uint64) {
-	r.id, r.vote, r.recovery = id, id, nil
+	r.id, r.vote, r.recovery, r.isIncomplete = id, id, nil, false
 	r.leaderSynced, r.acknowledged = position{}, position{}
 	r.raft, r.err = raft.NewRawNode(&raft.Config{
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},
@@ -178,8 +182,9 @@ func (r *replica) receive(address string, message *logpb.Message) {
 
 func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
 	raftType := getRaftType(message)
-	// A higher ID means that this replica was removed and added again.
-	if message.To != r.id ||
+	// A higher ID means that this replica was removed and added again. After a forced recovery that it has missed, its
+	// committed entries may conflict with the leader's, which Raft does not check.
+	if message.To != r.id || IsLossyBetween(r.term, message.Term) ||
 		(raftType == raftpb.MsgHeartbeat && message.Term >= r.term && message.Commit > r.log.getLastIndex()) {
 		r.needsRecovery = message.To >= r.id
 		return

@@ -51,6 +51,8 @@ type Config struct {
 	// HasPairCommit lets a follower commit one hop earlier, and possibly before the leader does.
 	// RequestReadIndex then covers only what the leader has applied.
 	HasPairCommit bool
+	// RefusesLoss makes Log.ForceRecovery return ErrLossRefused instead of continuing without committed entries.
+	RefusesLoss bool
 	// DemotionDelay is how long the other voters must have lost a voter before it is demoted, and at
 	// least 3 s. Zero means that only a planned stop causes a demotion.
 	DemotionDelay time.Duration

@@ -165,8 +165,18 @@ func (a Availability) isBlocked(index int, live []string, isHolderMissing bool) 
 	return isBlocked
 }
 
+// describeRecoveryObstacle returns what the leader of the commit log needs to complete a forced recovery, or "".
+func (a Availability) describeRecoveryObstacle() string {
+	for _, name := range topology.GetHolders(a.Topology.Partitions[0].Placement) {
+		if obstacle := topology.FindReplicaReport(a.Reports[name], 0).GetRecoveryObstacle(); obstacle != "" {
+			return "the forced recovery is not complete: " + obstacle
+		}
+	}
+	return ""
+}
+
 // DescribeRemedy names the stores without which partitions cannot elect a leader, and the command that
-// overrides the wait. It returns "" if there are none.
+// overrides the wait, or else what that command waits for. It returns "" if there is neither.
 func (a Availability) DescribeRemedy() string {
 	var partitions []int
 	var missing, addresses []string
@@ -177,13 +187,18 @@ func (a Availability) DescribeRemedy() string {
 		if !a.isBlocked(index, live, len(live) < len(holders)) {
 			continue
 		}
+		// A store that was assigned the partition after its leader was lost has not joined the group.
+		live = slices.DeleteFunc(live, func(name string) bool {
+			role := a.getRole(name, index)
+			return role == "" || role == consensus.RoleUninitialized || role == consensus.RoleRemoved
+		})
 		partitions, hasQuorum = append(partitions, index), hasQuorum && len(live) >= topology.GetQuorum(a.Topology)
 		missing = append(missing,
 			slices.DeleteFunc(holders, func(name string) bool { return a.Reports[name] != nil })...)
 		addresses = append(addresses, topology.GetAddresses(a.Topology, live)...)
 	}
 	if len(partitions) == 0 {
-		return ""
+		return a.describeRecoveryObstacle()
 	}
 	slices.Sort(missing)
 	slices.Sort(addresses)

@@ -51,8 +51,11 @@ func (r *Replica) AwaitChunk(
 // none yet.
 func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, error) {
 	r.mutex.Lock()
-	start, refs := index.start, index.findChunk(position)
+	start, refs, err := index.start, index.findChunk(position), r.checkHistory()
 	r.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	if position < start {
 		return nil, txn.ErrTruncated.Withf(
 			"position %d of partition %d was truncated, the first is %d",

@@ -7,6 +7,12 @@ type Head struct {
 	Sequence, Version uint64
 }
 
+// Excludes reports whether the batch with sequence that ended at version cannot be in the history of h, which is the
+// case if a forced recovery has discarded it.
+func (h Head) Excludes(sequence, version uint64) bool {
+	return sequence >= h.Sequence && version < h.Version
+}
+
 // RequestHead calls done with a batch at or after every batch acknowledged before the call.
 func (r *Replica) RequestHead(done func(Head, error)) {
 	r.Log.RequestReadIndex(func(logIndex uint64, err error) {
@@ -20,7 +26,12 @@ func (r *Replica) RequestHead(done func(Head, error)) {
 
 // NotifyHead calls done with the last batch at or below logIndex, once that index is applied.
 func (r *Replica) NotifyHead(logIndex uint64, done func(Head, error)) {
-	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) { done(r.GetHead(logIndex), err) })
+	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) {
+		if err == nil {
+			err = r.checkVerified(r.appliedTerm.Load())
+		}
+		done(r.GetHead(logIndex), err)
+	})
 }
 
 // GetHead returns the last batch at or below logIndex, or a later one if that was truncated.

@@ -29,6 +29,8 @@ const (
 	recordCompressedEntries
 	recordFragment
 	recordAssembly
+	// recordRecovery is a batch with a RecoverySnapshot. Only a forced recovery that can have lost commits writes it.
+	recordRecovery
 
 	recordHeaderBytes = 14
 )
@@ -91,7 +93,7 @@ func (r record) decode() (wire.Unmarshaler, error) {
 		if r.getCount() != 1 || r.getExpandedBytes() == 0 {
 			return nil, txn.ErrMalformed.Withf("log record of kind %d and %d bytes is malformed", r.getKind(), len(r))
 		}
-	case recordBatch:
+	case recordBatch, recordRecovery:
 		message = &pb.Batch{}
 	case recordUpdate:
 		message = &pb.Update{}

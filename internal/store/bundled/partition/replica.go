@@ -63,6 +63,8 @@ type Replica struct {
 	// releasedCount is the number of entries, if the last truncation found that nothing needs any of them.
 	releasedCount atomic.Pointer[uint64]
 
+	recoveryState
+
 	// Filters has the latest applied batches.
 	Filters FilterHistory
 
@@ -121,6 +123,7 @@ func (r *Replica) Restore(logIndex uint64, data []byte) error {
 	if r.state == nil {
 		r.state = &pb.State{}
 	}
+	r.verifiedTerm.Store(snapshot.RecordTerm)
 	r.entries.reset(snapshot.EntryCount)
 	r.batches.reset(r.state.Sequence)
 	r.truncationPoints = []truncationPoint{r.newTruncationPoint(logIndex)}
@@ -142,11 +145,15 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 		var refusal error
 		if len(entry.Data) > 0 {
 			message, err := record(entry.Data).decode()
+			if err == nil && record(entry.Data).getKind() == recordRecovery {
+				err = r.startHistory(message.(*pb.Batch))
+			}
 			if err != nil {
 				r.mutex.Unlock()
 				return fmt.Errorf("partition %d, index %d: %w", r.partition, entry.Index, err)
 			}
 			state, refusal = r.applyRecord(entry, message)
+			r.verifiedTerm.Store(entry.Term)
 		}
 		// A truncation must not separate an assembly from its fragments.
 		if last := &r.truncationPoints[len(r.truncationPoints)-1]; r.openSeriesTerm != entry.Term &&
@@ -266,8 +273,11 @@ func (r *Replica) propose(data record, done resultFunc) error {
 	if err != nil {
 		return err
 	}
-	if data.isInSeries() {
+	if data.isInSeries() || data.getKind() == recordRecovery {
 		return txn.ErrMalformed.Withf("only the leader creates log records of kind %d", data.getKind())
+	}
+	if err := r.checkVerified(r.Log.GetLeader().Term); err != nil {
+		return err
 	}
 	now := r.config.Clock.Now()
 	if now == 0 {

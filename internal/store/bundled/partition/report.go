@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +19,9 @@ func (s *Set) AddToReport(report *clusterpb.Report, layout *clusterpb.Topology, 
 	for _, local := range s.GetReplicas() {
 		firstProblem = cmp.Or(firstProblem, s.reportReplica(report, local, layout, now))
 	}
-	report.NeedsCheckpoint, report.IsLogIndexFull = s.needsCheckpoint.Load(), s.isIndexFull.Load()
+	report.NeedsCheckpoint = s.needsCheckpoint.Load() ||
+		slices.ContainsFunc(report.Replicas, (*clusterpb.ReplicaReport).GetIsAbandoned)
+	report.IsLogIndexFull = s.isIndexFull.Load()
 	return firstProblem
 }
 
@@ -44,8 +47,10 @@ func (s *Set) reportReplica(
 		IsCurrent: readyErr == nil,
 
 		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
-		LogBytes: uint64(status.DiskBytes),
+		LogBytes: uint64(status.DiskBytes), EntryCount: local.entries.published.GetValue(),
 	}
+	replicaReport.AppliedIndex = local.applied.GetValue()
+	local.addRecoveryToReport(replicaReport, now)
 	for _, member := range status.Members {
 		if member.IsUnusable {
 			replicaReport.UnusableMembers = append(replicaReport.UnusableMembers, member.Name)

@@ -176,6 +176,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		StateMachine: local,
 		// The freshness barrier needs the read index of partition 0.
 		HasPairCommit: partition != 0,
+		RefusesLoss:   partition != 0,
 		IsSpaceNeeded: s.config.Directory.IsFull,
 		CacheBytes:    s.config.GetCacheBytes(replicaCount),
 		DemotionDelay: s.config.DemotionDelay,
@@ -194,6 +195,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 	s.replicas[partition].Store(local)
 	s.config.OnChange()
 	s.tasks.Go(func() { local.manageGroup(ctx) })
+	s.tasks.Go(func() { local.runVerification(ctx) })
 	return nil
 }
 
@@ -207,7 +209,7 @@ func (s *Set) ExpireWaits(now time.Time) {
 }
 
 // ForceRecovery ends the wait of every local replica for peers that do not answer. It returns nil once all
-// their groups commit.
+// their partitions commit or have been replaced.
 func (s *Set) ForceRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, forcedRecoveryTimeout)
 	defer cancel()
@@ -215,7 +217,7 @@ func (s *Set) ForceRecovery(ctx context.Context) error {
 		if role := local.Log.GetStatus().Role; role == consensus.RoleUninitialized || role == consensus.RoleRemoved {
 			return nil
 		}
-		if err := local.Log.ForceRecovery(ctx); err != nil {
+		if err := local.forceRecovery(ctx); err != nil {
 			return txn.ErrUnavailable.Withf("partition %d has not recovered: %v", local.partition, err)
 		}
 		return nil

@@ -28,6 +28,7 @@ type truncationPoint struct {
 func (r *Replica) newTruncationPoint(logIndex uint64) truncationPoint {
 	return truncationPoint{logIndex: logIndex, logBytes: r.logBytes, snapshot: &clusterpb.Snapshot{
 		EntryCount: r.entries.end, Time: r.time, State: r.state.CloneVT(), Topology: r.topology,
+		RecordTerm: r.verifiedTerm.Load(),
 	}}
 }
 
@@ -102,6 +103,10 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 		view, state := s.config.Cluster.GetView(), s.config.Cluster.GetState()
 		if view.Topology == nil || state == nil {
 			continue
+		}
+		if len(marks) > 0 && !marks[0].state.Recovery.EqualVT(state.Recovery) {
+			// The marks of a discarded history have other cursors for the same sequences.
+			marks = nil
 		}
 		if len(marks) == maxMarks {
 			// Dropping every other mark costs only precision.

@@ -203,10 +203,14 @@ func (r *shardedRead) advanceScan(table *routingTable) bool {
 // mergeParts completes the result.
 func (r *shardedRead) mergeParts() {
 	failure, byteCount := r.result.Error, 0
+	head := partition.Head{Sequence: r.sequence, Version: r.version}
 	for _, part := range r.parts {
 		byteCount += len(part.result.Values)
 		if part.result.Error != nil {
 			failure = part.result.Error
+		} else if head.Excludes(part.result.Sequence, part.result.Version) {
+			failure = store.NewFailedResult(txn.ErrUnavailable.Withf(
+				"a copy has version %d, which a forced recovery has discarded", part.result.Version)).Error
 		}
 	}
 	if failure == nil && r.request.ExpiryScan != nil {

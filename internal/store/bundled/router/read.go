@@ -32,7 +32,7 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 			requests,
 			results,
 		); barrierErr != nil ||
-			snapshot.Sequence < known.Sequence {
+			(snapshot.Sequence < known.Sequence && !snapshot.Excludes(known.Sequence, known.Version)) {
 			snapshot = known
 		}
 	}
@@ -56,7 +56,8 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 			if request.MinSequence != nil {
 				sequence = *request.MinSequence
 			}
-			if result := data.Read(ctx, request, sequence, localReadTimeout); isDefinite(result) {
+			if result := data.Read(ctx, request, sequence, localReadTimeout); isDefinite(result) &&
+				!snapshot.Excludes(result.Sequence, result.Version) {
 				results[index] = result
 			} else {
 				isComplete, isLocal = false, false

@@ -85,11 +85,17 @@ func (part *readPart) predates(head partition.Head) bool {
 // Confirm sets the elements of results whose speculative values are those of fresh, which is the
 // result of the barrier, or of a later batch that a copy has applied.
 func (s *Speculation) Confirm(ctx context.Context, fresh partition.Head, results []*pb.ReadResult) {
+	if fresh.Excludes(s.snapshot.Sequence, s.snapshot.Version) {
+		return
+	}
 	if fresh.Sequence < s.snapshot.Sequence {
 		fresh = s.snapshot
 	}
 	for _, read := range s.reads {
 		for _, part := range read.parts {
+			if fresh.Excludes(part.result.Sequence, part.result.Version) {
+				return
+			}
 			if part.result.Error == nil && part.result.Sequence > fresh.Sequence && !part.predates(fresh) {
 				fresh = partition.Head{Sequence: part.result.Sequence, Version: part.result.Version}
 			}

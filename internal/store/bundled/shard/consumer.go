@@ -67,6 +67,9 @@ func (d *Store) consumeWithFilters() error {
 }
 
 func (d *Store) applyBatches(delivery feed.Delivery, isCaughtUp bool) error {
+	if err := d.checkContinuity(delivery.Batches); err != nil {
+		return err
+	}
 	d.engine.SetCaughtUp(isCaughtUp)
 	d.applyMutex.Lock()
 	d.joiner.AddDelivery(delivery)

@@ -59,7 +59,9 @@ type Config struct {
 	// OnChange reports that a Store has opened. It must not block.
 	OnChange func()
 
-	pacer *pacer
+	// storedPosition has the field of this process's report.
+	storedPosition *atomic.Pointer[clusterpb.StoredPosition]
+	pacer          *pacer
 	// pageReads limits the pages that exports read at once.
 	pageReads *semaphore.Weighted
 }
@@ -85,6 +87,7 @@ type Manager struct {
 // NewManager returns a Manager that has no Store until Run opens one.
 func NewManager(config Config) *Manager {
 	config.pacer, config.pageReads = newPacer(rate.Limit(config.CopyRate)), newPageReadLimit()
+	config.storedPosition = new(atomic.Pointer[clusterpb.StoredPosition])
 	return &Manager{config: config, mayHaveQuarantine: true}
 }
 
@@ -179,6 +182,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(func() { d.cancel(d.reconcileCopies(mustSkipLog)) })
 	tasks.Go(func() { d.cancel(d.forceCheckpoints()) })
 	tasks.Go(func() { d.cancel(m.waitForBlockedDrops(d)) })
+	tasks.Go(func() { d.cancel(d.awaitNewHistory()) })
 	tasks.Go(d.runScrubs)
 	tasks.Go(d.runPinExpiry)
 	tasks.Go(d.runSampling)
@@ -186,7 +190,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	tasks.Go(d.runSharedRangeCaching)
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
-	return context.Cause(d.ctx)
+	return d.finishHistory(ctx)
 }
 
 // Checkpoint makes the applied batches and the cache list durable in storage, which shortens the next start.

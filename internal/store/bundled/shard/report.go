@@ -21,6 +21,8 @@ type lagSample struct {
 func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarming bool) {
 	data := m.data.Load()
 	if data == nil {
+		// The samples may be of a history that the next Store does not follow.
+		report.StoredPosition, m.lagSamples = m.config.storedPosition.Load(), nil
 		return false
 	}
 	m.config.pacer.update(now, m.config.Cluster.GetView().Reports)

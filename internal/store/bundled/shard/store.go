@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
@@ -40,6 +41,8 @@ type Store struct {
 	filters partition.FilterHistory
 	// demand tells the source of the batches what is awaited in applied and filters.
 	demand *feed.Demand
+	// recovery is the last one at the time at which the consumer started, or nil.
+	recovery *pb.Recovery
 	// startSequence is the last batch at the time at which the consumer started.
 	startSequence  uint64
 	hasCaughtUp    atomic.Bool
@@ -121,7 +124,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 	d.loss.Store(loss)
 	d.applied.Advance(position.Sequence)
 	isEmpty := position.Sequence == 0 && position.Metadata == nil
-	start, err := d.awaitHead()
+	start, err := d.joinHistory()
 	switch {
 	case err != nil:
 		return err
@@ -200,9 +203,11 @@ func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) {
 }
 
 // makeCheckpoint waits while the disk is full.
-func (d *Store) makeCheckpoint() error {
+func (d *Store) makeCheckpoint() error { return d.makeCheckpointWithin(d.ctx) }
+
+func (d *Store) makeCheckpointWithin(ctx context.Context) error {
 	for {
-		if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) || !wakeup.Sleep(d.ctx, timing.MaxRetryDelay) {
+		if _, err := d.engine.Checkpoint(ctx); !isDiskFull(err) || !wakeup.Sleep(ctx, timing.MaxRetryDelay) {
 			return err
 		}
 	}

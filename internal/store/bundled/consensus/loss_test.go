@@ -1,0 +1,28 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTermShowsWhetherForcedRecoveryCanLoseEntries(t *testing.T) {
+	for _, disk := range []string{"intact", "empty", "damaged"} {
+		s, lost, running := startGroup(1, 3, "")
+		s.commitEntry()
+		s.runFor(time.Second)
+		earlierTerm := lost.term
+		s.stopNode(lost, true)
+		s.stopNode(running[0], true)
+		if disk == "empty" {
+			s.damageDisk(running[0], 0)
+		}
+		s.startNode(running[0])
+		running[0].isIncomplete = running[0].isIncomplete || disk == "damaged"
+		s.runFor(2 * time.Second)
+		s.forceRecovery(running...)
+		require.True(t, IsForcedBetween(earlierTerm, s.findLeader().term), disk)
+		require.Equal(t, disk != "intact", IsLossyBetween(earlierTerm, s.findLeader().term), disk)
+	}
+}

@@ -1,0 +1,212 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// A commit log that can have lost records starts a new history. While its leader reports an obstacle, every store
+// stops its storage and reports the durable position. The leader then appends one recordRecovery: a batch that follows
+// the last one that the log or the storage has, and moves the version as a restore does. See journal/forced-recovery.md.
+
+// counterMargin exceeds the epochs, lease updates and topologies that a lost history can have had.
+const counterMargin = 1 << 32
+
+// verifyCommitLog appends the first record of term, unless it sets r.obstacle.
+func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, term uint64) error {
+	r.mutex.Lock()
+	end := r.newTruncationPoint(r.lastApplied).snapshot
+	r.mutex.Unlock()
+	known := r.config.Cluster.GetState()
+	if r.obstacle.Load() == nil && !consensus.IsLossyBetween(end.RecordTerm, term) && !isBehindStores(end, view, known) {
+		// The repetition of a topology changes nothing, and every release can read it.
+		return r.commitFirstRecord(ctx, newMessageRecord(recordTopology, end.Topology), term)
+	}
+	position, err := selectLastPosition(end.State, view)
+	if err != nil {
+		if previous := r.obstacle.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
+			slog.Warn("forced recovery: the commit log may have lost commits", "obstacle", err)
+		}
+		return nil
+	}
+	batch := newRecoveryBatch(end, position, view, known, r.config.Clock.Now())
+	slog.Warn("forced recovery: starting a new history", "log_version", end.State.Version,
+		"last_kept_version", position.Version, "base_version", batch.LastVersion)
+	return r.commitFirstRecord(ctx, newMessageRecord(recordRecovery, batch), term)
+}
+
+// commitFirstRecord appends data to the unverified log in term, and waits for its result.
+func (r *Replica) commitFirstRecord(ctx context.Context, data record, term uint64) error {
+	data.setTime(r.config.Clock.Now())
+	result := make(chan error, 1)
+	propose := func(data []byte) (uint64, uint64, error) {
+		if r.Log.GetLeader().Term != term {
+			return 0, 0, errLeadershipLost
+		}
+		return r.Log.ProposeControl(data)
+	}
+	if _, err := r.appendRecord(data, data, nil, propose, func(_ *pb.State, err error) { result <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// isBehindStores reports whether a running store has seen a record after end, as happens if a disk is an old copy.
+func isBehindStores(end *clusterpb.Snapshot, view *membership.View, known *pb.State) bool {
+	for _, report := range view.Reports {
+		stored := report.StoredPosition
+		if store.IsDiscarded(end.State.Recovery, stored.GetSequence(), stored.GetVersion()) {
+			continue
+		}
+		if max(report.AppliedSequence, stored.GetSequence()) > end.State.Sequence ||
+			report.TopologyVersion > end.Topology.Version {
+			return true
+		}
+	}
+	return known.GetSequence() > end.State.Sequence || known.GetUpdateCount() > end.State.UpdateCount
+}
+
+// selectLastPosition returns the last batch that the new history keeps, given the state at the end of the log. It
+// returns an error, for the operator, instead of a position that would discard a batch that a running store has.
+func selectLastPosition(state *pb.State, view *membership.View) (*clusterpb.StoredPosition, error) {
+	positions, err := collectPositions(state, view)
+	if err != nil {
+		return nil, err
+	}
+	findShardWithout := func(isMatch func(*clusterpb.StoredPosition) bool, shards []*clusterpb.Shard) int {
+		return slices.IndexFunc(shards, func(shard *clusterpb.Shard) bool {
+			return !slices.ContainsFunc(topology.GetHolders(shard.Placement), func(name string) bool {
+				return topology.FindExtent(positions[name].GetExtents(), shard.Extent) != nil && isMatch(positions[name])
+			})
+		})
+	}
+	// The copies that are not running could all be ahead of the log.
+	incomplete := slices.DeleteFunc(slices.Clone(view.Topology.Shards), func(shard *clusterpb.Shard) bool {
+		return len(slices.DeleteFunc(topology.GetHolders(shard.Placement), view.IsLive)) == 0
+	})
+	if index := findShardWithout(func(*clusterpb.StoredPosition) bool { return true }, incomplete); index >= 0 {
+		return nil, fmt.Errorf("no running store has a copy of the shard on stores %q; start them, "+
+			"and any that is lost with an empty --data-dir", topology.GetHolders(incomplete[index].Placement))
+	}
+	// Without the log, a batch is complete only if every shard has a copy that ends with it.
+	selected := &clusterpb.StoredPosition{Sequence: state.Sequence, Version: state.Version, Horizon: state.Horizon}
+	names := slices.Sorted(maps.Keys(positions))
+	for _, name := range names {
+		candidate := positions[name]
+		isEqual := func(other *clusterpb.StoredPosition) bool {
+			return other.Sequence == candidate.Sequence && other.Version == candidate.Version
+		}
+		// Storage does not record whether a restore has ended.
+		mayBePartial := state.Restoring || (state.Version == 0 && candidate.RestoreTime != 0)
+		if candidate.Sequence > selected.Sequence && candidate.Version >= selected.Version && !mayBePartial &&
+			findShardWithout(isEqual, view.Topology.Shards) < 0 {
+			selected = candidate
+		}
+	}
+	ahead := slices.DeleteFunc(names, func(name string) bool {
+		return positions[name].Sequence <= selected.Sequence && positions[name].Version <= selected.Version
+	})
+	if len(ahead) == 0 {
+		return selected, nil
+	}
+	remedy := "to give those commits up, stop these stores and empty their directories"
+	isKept := func(position *clusterpb.StoredPosition) bool { return position.Sequence <= selected.Sequence }
+	if findShardWithout(isKept, view.Topology.Shards) >= 0 {
+		remedy = "restore a backup"
+	}
+	return nil, fmt.Errorf("stores %q have commits after version %d that the commit log and some shards lack; "+
+		"start a missing store that has them, or else %s", ahead, selected.Version, remedy)
+}
+
+// collectPositions returns the positions of the running stores by name, except those that an earlier recovery discarded.
+func collectPositions(state *pb.State, view *membership.View) (map[string]*clusterpb.StoredPosition, error) {
+	positions := make(map[string]*clusterpb.StoredPosition)
+	var awaited []string
+	for name, report := range view.Reports {
+		if position := report.StoredPosition; position == nil || report.TopologyVersion > view.Topology.Version {
+			awaited = append(awaited, name)
+		} else if !store.IsDiscarded(state.Recovery, position.Sequence, position.Version) {
+			positions[name] = position
+		}
+	}
+	if slices.Sort(awaited); len(awaited) > 0 {
+		return nil, fmt.Errorf("stores %q have not reported a checkpoint of their storage, "+
+			"for which they need this release and disk space", awaited)
+	}
+	return positions, nil
+}
+
+// newRecoveryBatch returns the batch that follows position in a log that ends at end. known may be nil.
+func newRecoveryBatch(
+	end *clusterpb.Snapshot, position *clusterpb.StoredPosition, view *membership.View, known *pb.State, now int64,
+) *pb.Batch {
+	layout := slices.MaxFunc([]*clusterpb.Topology{end.Topology, view.Topology}, func(left, right *clusterpb.Topology) int {
+		return cmp.Compare(left.Version, right.Version)
+	}).CloneVT()
+	layout.Version += counterMargin
+	state := end.State.CloneVT()
+	state.Epoch = max(state.Epoch, known.GetEpoch()) + counterMargin
+	state.UpdateCount = max(state.UpdateCount, known.GetUpdateCount()) + counterMargin
+	state.ClusterVersion = max(state.ClusterVersion, known.GetClusterVersion())
+	state.Holder, state.Standby, state.Restoring = nil, nil, true
+	state.Cursors = skipQueuedEntries(state, layout, view)
+	if position.Sequence > state.Sequence {
+		state.Sequence, state.Version, state.Horizon = position.Sequence, position.Version, position.Horizon
+		state.Cursors[0] = end.EntryCount
+		// Storage does not record these bounds, nor the expiry clock.
+		state.MaxIdTime, state.MaxExpireTime = max(state.MaxIdTime, now+txn.MaxIDLead.Microseconds()), txn.MaxExpireTime
+		state.CommitClock = &pb.CommitClock{Time: now - cmp.Or(known, state).CommitClock.GetLag()}
+	}
+	batch := store.NewRestartBatch(state, max(state.Version, known.GetVersion()), end.Time, now)
+	batch.Restore.Last = !end.State.Restoring
+	state.Recovery = &pb.Recovery{Sequence: state.Sequence, Version: state.Version, BaseVersion: batch.LastVersion}
+	batch.RecoverySnapshot = codec.Encode(&clusterpb.Snapshot{State: state, Topology: layout})
+	return batch
+}
+
+// skipQueuedEntries returns the cursors of state, moved to the end of each partition above 0. Lost batches may have
+// consumed those entries, and the partition may then have truncated them.
+func skipQueuedEntries(state *pb.State, layout *clusterpb.Topology, view *membership.View) []uint64 {
+	cursors := make([]uint64, len(layout.Partitions))
+	copy(cursors, state.Cursors)
+	for index := 1; index < len(cursors); index++ {
+		for _, report := range view.Reports {
+			cursors[index] = max(cursors[index], topology.FindReplicaReport(report, uint32(index)).GetEntryCount())
+		}
+		if group := layout.Partitions[index]; topology.IsRemoved(group) {
+			cursors[index] = group.GetEndPosition()
+		}
+	}
+	return cursors
+}
+
+// startHistory replaces the state with the one that batch, the message of a recordRecovery, follows. It requires r.mutex.
+func (r *Replica) startHistory(batch *pb.Batch) error {
+	snapshot := &clusterpb.Snapshot{}
+	if err := codec.Decode("snapshot of a recovery", batch.RecoverySnapshot, snapshot); err != nil {
+		return err
+	}
+	if snapshot.State.Sequence != r.state.Sequence {
+		r.batches.reset(snapshot.State.Sequence)
+	}
+	r.state, r.topology = snapshot.State, snapshot.Topology
+	return nil
+}

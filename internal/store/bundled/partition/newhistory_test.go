@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+)
+
+// newStoppedView has one shard on "a" and "b", and one on "c" and "d". The stores in sequences are running, and each
+// batch has ten versions.
+func newStoppedView(sequences map[string]uint64) *membership.View {
+	view := &membership.View{Reports: map[string]*clusterpb.Report{}, Topology: &clusterpb.Topology{
+		Shards: []*clusterpb.Shard{
+			{
+				Extent:    &clusterpb.Extent{End: []byte("m"), SlotEnd: 1},
+				Placement: &clusterpb.Placement{Members: []string{"a", "b"}},
+			},
+			{
+				Extent:    &clusterpb.Extent{Start: []byte("m"), SlotStart: 1, SlotEnd: 2},
+				Placement: &clusterpb.Placement{Members: []string{"c", "d"}},
+			},
+		},
+	}}
+	for _, shard := range view.Topology.Shards {
+		for _, name := range shard.Placement.Members {
+			if sequence, isRunning := sequences[name]; isRunning {
+				view.Reports[name] = &clusterpb.Report{StoredPosition: &clusterpb.StoredPosition{
+					Sequence: sequence, Version: 10 * sequence, Extents: []*clusterpb.Extent{shard.Extent},
+				}}
+			}
+		}
+	}
+	return view
+}
+
+func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequences        map[string]uint64
+		expectedSequence uint64
+		expectedError    string
+	}{
+		"storage is behind":    {map[string]uint64{"a": 3, "b": 5, "c": 4}, 5, ""},
+		"every shard is ahead": {map[string]uint64{"a": 7, "b": 6, "c": 4, "d": 7}, 7, ""},
+		"one shard is ahead":   {map[string]uint64{"a": 7, "b": 5, "c": 5}, 0, `\["a"\].* version 50 .*stop these`},
+		"one is further ahead": {map[string]uint64{"a": 8, "b": 7, "c": 7}, 0, `\["a"\].* version 70 .*stop these`},
+		"no common batch":      {map[string]uint64{"a": 8, "c": 7}, 0, `\["a" "c"\].*restore a backup`},
+		"a shard is stopped":   {map[string]uint64{"a": 5, "b": 5}, 0, `shard on stores \["c" "d"\]`},
+	} {
+		position, err := selectLastPosition(&pb.State{Sequence: 5, Version: 50}, newStoppedView(test.sequences))
+		require.Equal(t, test.expectedSequence, position.GetSequence(), name)
+		if test.expectedError != "" {
+			require.Regexp(t, test.expectedError, err.Error(), name)
+		}
+	}
+}
+
+func TestNewHistoryAwaitsStorageThatStillRuns(t *testing.T) {
+	view := newStoppedView(map[string]uint64{"a": 5, "b": 5, "c": 5})
+	view.Reports["b"].StoredPosition = nil
+	_, err := selectLastPosition(&pb.State{Sequence: 5, Version: 50}, view)
+	require.ErrorContains(t, err, `stores ["b"] have not reported`)
+}

@@ -1,0 +1,247 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+// recoveryKeyCount is the number of keys that commitKeys writes, each in a batch of its own.
+const recoveryKeyCount = 40
+
+var dedicatedLogOptions = devcluster.Options{StoreCount: 6, HasDedicatedLog: true}
+
+func listRecoveryKeys(prefix string) (keys []string) {
+	for index := range recoveryKeyCount {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
+}
+
+// commitKeys writes the keys with prefix through all clients in turn, and returns the last outcome.
+func commitKeys(t *testing.T, cluster *harness.Cluster, prefix string) (last history.Outcome) {
+	t.Helper()
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	for index, key := range listRecoveryKeys(prefix) {
+		last = commit(t, cluster.Clients[index%len(cluster.Clients)], newPut(key, "1"))
+		require.Equal(t, history.Committed, last.Status)
+	}
+	return last
+}
+
+// requireKeyCount checks through each client how many of the keys with prefix exist.
+func requireKeyCount(t *testing.T, cluster *harness.Cluster, prefix string, expected int) {
+	t.Helper()
+	for _, client := range cluster.Clients {
+		items := slices.Clone(read(t, client, listRecoveryKeys(prefix)...).Items)
+		items = slices.DeleteFunc(items, func(item history.Item) bool { return item.Version == 0 })
+		require.Len(t, items, expected, "keys with prefix %q through %s", prefix, client.Name)
+	}
+}
+
+// loseMajority empties the first two of replicas, and leaves the first and the third running.
+func loseMajority(t *testing.T, replicas []*devcluster.Process) {
+	t.Helper()
+	killAll(replicas)
+	require.NoError(t, errors.Join(os.RemoveAll(replicas[0].DataDirectory), os.RemoveAll(replicas[1].DataDirectory),
+		replicas[0].Start(), replicas[2].Start()))
+}
+
+// waitForStatusMatch returns the first match of pattern in the status that store gives.
+func waitForStatusMatch(t *testing.T, cluster *harness.Cluster, store *devcluster.Process, pattern string) (match string) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := cluster.RunCommand(ctx, "status", "--ask-stores", cluster.GetAdvertisedAddress(store))
+		if match = regexp.MustCompile(pattern).FindString(string(output)); match == "" {
+			return errors.Join(err, fmt.Errorf("status does not match %q: %s", pattern, output))
+		}
+		return nil
+	}))
+	return match
+}
+
+// runPrintedRecovery runs the command that the status of store prints, once that has two addresses.
+func runPrintedRecovery(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) error {
+	t.Helper()
+	command := waitForStatusMatch(t, cluster, store, `cluster recover --stores \S+,\S+`)
+	_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout), strings.Fields(command)...)
+	return err
+}
+
+func waitForExitWith(t *testing.T, process *devcluster.Process, expected string) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if process.IsRunning() {
+			return fmt.Errorf("%s is running", process.Name)
+		}
+		return nil
+	}))
+	require.Contains(t, devcluster.ReadLogTail(process.LogPath), expected)
+}
+
+func TestForcedRecoveryKeepsCommitsOfStorageAheadOfLog(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"running storage", "restarted storage", "old disk"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
+			replicas, shardStores := cluster.Stores[:3], cluster.Stores[3:]
+			oldDisk := filepath.Join(cluster.GetDirectory(), "old-disk")
+			if variant == "old disk" {
+				replicas[0].Kill()
+				require.NoError(t, os.CopyFS(oldDisk, os.DirFS(replicas[0].DataDirectory)))
+				require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			}
+			replicas[2].Kill()
+			before := commitKeys(t, cluster, "before/")
+			// The log also loses a topology.
+			_, err := cluster.RunCommand(t.Context(), "cluster", "split", "b", "--no-wait", "--stores",
+				cluster.GetAdvertisedAddress(shardStores[0]))
+			require.NoError(t, err)
+			requireKeyCount(t, cluster, "before/", recoveryKeyCount)
+			if variant == "restarted storage" {
+				stopAll(t, slices.Concat(replicas[:2], shardStores))
+			}
+			loseMajority(t, replicas)
+			if variant == "old disk" {
+				replicas[0].Kill()
+				require.NoError(t, errors.Join(os.RemoveAll(replicas[0].DataDirectory),
+					os.Rename(oldDisk, replicas[0].DataDirectory), replicas[0].Start()))
+			}
+			for _, store := range shardStores {
+				if !store.IsRunning() {
+					require.NoError(t, store.Start())
+				}
+			}
+			require.NoError(t, runPrintedRecovery(t, cluster, replicas[2]))
+
+			require.Greater(t, read(t, cluster.Clients[0], "key").Version, before.Version)
+			commitKeys(t, cluster, "after/")
+			requireKeyCount(t, cluster, "after/", recoveryKeyCount)
+			killAll(cluster.Stores)
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			requireKeyCount(t, cluster, "before/", recoveryKeyCount)
+			requireKeyCount(t, cluster, "after/", recoveryKeyCount)
+			resent := newPut(listRecoveryKeys("before/")[recoveryKeyCount-1], "1")
+			require.Equal(t, before, commitWithID(t, cluster.Clients[0], before.ID, resent))
+			_, err = cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout), "cluster", "split", "c", "--stores",
+				strings.Join(cluster.StoreAddresses, ","))
+			require.NoError(t, err)
+		})
+	}
+}
+
+// stopAll sends SIGTERM to stores together, so that each makes a checkpoint.
+func stopAll(t *testing.T, stores []*devcluster.Process) {
+	t.Helper()
+	results := make(chan error, len(stores))
+	for _, store := range stores {
+		go func() { results <- store.Stop() }()
+	}
+	for range stores {
+		require.NoError(t, <-results)
+	}
+}
+
+func TestForcedRecoveryThatLosesCommitsStartsNewHistory(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	db := cluster.Clients[3].DB
+	commitKeys(t, cluster, "kept/")
+	cluster.Stores[2].Kill()
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	watcher, err := db.Watch(t.Context(), seqkv.WatchRequest{})
+	require.NoError(t, err)
+	defer watcher.Close()
+	lost := commitKeys(t, cluster, "lost/")
+	for version := uint64(0); version < lost.Version; {
+		event, err := watcher.Next(newTimeoutContext(t, harness.RecoveryTimeout))
+		require.NoError(t, err)
+		version = event.Version
+	}
+	killAll(cluster.Stores)
+	require.NoError(t, errors.Join(os.RemoveAll(cluster.Stores[0].DataDirectory), cluster.Stores[0].Start(),
+		cluster.Stores[2].Start()))
+	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	require.Greater(t, commit(t, cluster.Clients[3], newPut("key", "1")).Version, lost.Version)
+	requireKeyCount(t, cluster, "lost/", 0)
+	id, err := seqkv.ParseID(lost.ID)
+	require.NoError(t, err)
+	_, err = db.GetOutcome(t.Context(), id)
+	require.ErrorIs(t, err, seqkv.ErrIDExpired)
+	for ctx := newTimeoutContext(t, harness.RecoveryTimeout); ; {
+		event, err := watcher.Next(ctx)
+		if err != nil {
+			require.ErrorIs(t, err, seqkv.ErrHistoryTruncated)
+			break
+		}
+		require.Empty(t, event.Changes)
+	}
+	require.NoError(t, cluster.Stores[1].Start())
+	waitForExitWith(t, cluster.Stores[1], "forced recovery")
+}
+
+func TestStoreWithDiscardedCommitsStopsOnReturn(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
+	ahead, behind := cluster.Stores[3], cluster.Stores[4:]
+	killAll(append([]*devcluster.Process{cluster.Stores[2]}, behind...))
+	commitKeys(t, cluster, "lost/")
+	requireKeyCount(t, cluster, "lost/", recoveryKeyCount)
+	stopAll(t, []*devcluster.Process{cluster.Stores[0], cluster.Stores[1], ahead})
+	loseMajority(t, cluster.Stores[:3])
+	require.NoError(t, errors.Join(behind[0].Start(), behind[1].Start()))
+	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+
+	// The new history passes the sequence of the returning store.
+	commitKeys(t, cluster, "first/")
+	commitKeys(t, cluster, "second/")
+	require.NoError(t, ahead.Start())
+	waitForExitWith(t, ahead, "has the discarded commits")
+	require.NoError(t, errors.Join(os.RemoveAll(ahead.DataDirectory), cluster.WaitForRecovery(t.Context())))
+	requireKeyCount(t, cluster, "lost/", 0)
+	requireKeyCount(t, cluster, "first/", recoveryKeyCount)
+}
+
+func TestArchiverStopsAtDiscardedCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	directory := filepath.Join(cluster.GetDirectory(), "archive")
+	cluster.Stores[2].Kill()
+	lost := commitKeys(t, cluster, "lost/")
+	ctx, results := newTimeoutContext(t, 2*harness.RecoveryTimeout), make(chan error, 1)
+	runArchiver := func() {
+		_, err := cluster.RunCommand(ctx, "archive", "--to", directory, "--stores", strings.Join(cluster.StoreAddresses, ","))
+		results <- err
+	}
+	go runArchiver()
+	waitForArchivedVersion(t, cluster, directory, lost.Version)
+	loseMajority(t, cluster.Stores)
+	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+	require.ErrorContains(t, <-results, "use a new destination")
+
+	// The new history passes the sequence of the archive.
+	commitKeys(t, cluster, "first/")
+	last := commitKeys(t, cluster, "second/")
+	runArchiver()
+	require.ErrorContains(t, <-results, "use a new destination")
+	startArchiver(t, cluster, directory+"-new", "24h")
+	waitForArchivedVersion(t, cluster, directory+"-new", last.Version)
+}
