@@ -976,6 +976,8 @@ type View struct {
 	LogAddresses []string `protobuf:"bytes,9,rep,name=log_addresses,json=logAddresses,proto3" json:"log_addresses,omitempty"`
 	// Per element of store_addresses, the percentage of its nodes that a slow process sheds. It may be empty.
 	StorePenalties []uint32 `protobuf:"varint,10,rep,packed,name=store_penalties,json=storePenalties,proto3" json:"store_penalties,omitempty"`
+	// The microseconds up to time in which cluster time has not stepped forward. Earlier releases send zero.
+	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1078,6 +1080,13 @@ func (x *View) GetStorePenalties() []uint32 {
 		return x.StorePenalties
 	}
 	return nil
+}
+
+func (x *View) GetSteadyDuration() int64 {
+	if x != nil {
+		return x.SteadyDuration
+	}
+	return 0
 }
 
 // Span is the queue entries at positions [start, start+count) of one partition.
@@ -2545,8 +2554,10 @@ type Member struct {
 	HasFeed bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	// Median duration of the gateway's last heartbeats, in microseconds. Zero if unknown.
 	HeartbeatLatency int64 `protobuf:"varint,81,opt,name=heartbeat_latency,json=heartbeatLatency,proto3" json:"heartbeat_latency,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The gateway's View.steady_duration.
+	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -2638,6 +2649,13 @@ func (x *Member) GetHasFeed() bool {
 func (x *Member) GetHeartbeatLatency() int64 {
 	if x != nil {
 		return x.HeartbeatLatency
+	}
+	return 0
+}
+
+func (x *Member) GetSteadyDuration() int64 {
+	if x != nil {
+		return x.SteadyDuration
 	}
 	return 0
 }
@@ -3246,7 +3264,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
-	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xfa\x02\n" +
+	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xa4\x03\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3260,7 +3278,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"is_sharded\x18\b \x01(\bR\tisSharded\x12#\n" +
 	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\x12'\n" +
 	"\x0fstore_penalties\x18\n" +
-	" \x03(\rR\x0estorePenalties\"\x84\x01\n" +
+	" \x03(\rR\x0estorePenalties\x12(\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\x84\x01\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -3394,7 +3413,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
-	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xfd\x01\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xa7\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3405,7 +3424,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vmax_version\x18\a \x01(\rR\n" +
 	"maxVersion\x12\x19\n" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12+\n" +
-	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\"\xb6\x02\n" +
+	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12(\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\xb6\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +

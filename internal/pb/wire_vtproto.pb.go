@@ -224,6 +224,7 @@ func (m *View) CloneVT() *View {
 	r.OutcomeRetention = m.OutcomeRetention
 	r.IsAvoided = m.IsAvoided
 	r.IsSharded = m.IsSharded
+	r.SteadyDuration = m.SteadyDuration
 	if rhs := m.StoreAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -808,6 +809,7 @@ func (m *Member) CloneVT() *Member {
 	r.MaxVersion = m.MaxVersion
 	r.HasFeed = m.HasFeed
 	r.HeartbeatLatency = m.HeartbeatLatency
+	r.SteadyDuration = m.SteadyDuration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1388,6 +1390,9 @@ func (this *View) EqualVT(that *View) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SteadyDuration != that.SteadyDuration {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2105,6 +2110,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.HeartbeatLatency != that.HeartbeatLatency {
+		return false
+	}
+	if this.SteadyDuration != that.SteadyDuration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3082,6 +3090,13 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadyDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyDuration))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.StorePenalties) > 0 {
 		var pksize2 int
@@ -4484,6 +4499,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteadyDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyDuration))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HeartbeatLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatLatency))
 		i--
@@ -5362,6 +5384,9 @@ func (m *View) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SteadyDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyDuration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5928,6 +5953,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.HeartbeatLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeartbeatLatency))
+	}
+	if m.SteadyDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8156,6 +8184,25 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorePenalties", wireType)
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11794,6 +11841,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15047,6 +15113,25 @@ func (m *View) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorePenalties", wireType)
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -18637,6 +18722,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

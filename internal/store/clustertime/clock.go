@@ -2,6 +2,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	maxLead = time.Second
 	// maxOffset is the distance from the wall clock above which the status has a warning.
 	maxOffset = 30 * time.Second
+	// startupDuration is how long the steps of a new Clock only replace the stale times from which it started.
+	startupDuration = 2 * time.Second
 )
 
 // MaxError is the largest gain of cluster time on a monotonic clock that counts as an error of its
@@ -53,6 +56,8 @@ type Clock struct {
 	line timeLine
 	// lastStep is when Observe last advanced the clock by more than MaxError.
 	lastStep time.Time
+	// firstStep is when Observe started the clock.
+	firstStep time.Time
 	// wallOffset is cluster time minus the wall clock at the last call of Adjust.
 	wallOffset atomic.Int64
 	// readMonotonic replaces time.Now in tests.
@@ -122,11 +127,25 @@ func (c *Clock) Observe(clusterTime int64) {
 	defer c.mutex.Unlock()
 	if next := c.getLine(); clusterTime > next.startTime {
 		if clusterTime-next.startTime > MaxError.Microseconds() {
-			c.lastStep = next.start
+			c.lastStep, c.firstStep = next.start, cmp.Or(c.firstStep, next.start)
 		}
 		next.startTime, next.maxStartTime = clusterTime, max(next.maxStartTime, clusterTime)
 		next.correction = min(next.correction, next.maxStartTime-next.startTime)
 		c.line = next
+	}
+}
+
+// ObservePeer is Observe for the Time and Steady of a peer's Reading. Unless c has stepped since its start, it adopts
+// the Steady of a peer with the same time, which has measured the interval before that start.
+func (c *Clock) ObservePeer(clusterTime, steadyMicroseconds int64) {
+	c.Observe(clusterTime)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	line := c.getLine()
+	peerStep := line.start.Add(-time.Duration(steadyMicroseconds) * time.Microsecond)
+	if line.startTime-clusterTime <= MaxError.Microseconds() && c.lastStep.Sub(c.firstStep) <= startupDuration &&
+		peerStep.Before(c.lastStep) {
+		c.lastStep = peerStep
 	}
 }
 

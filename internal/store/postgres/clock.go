@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -23,8 +24,11 @@ const (
 func (g *Gateway) startClock(ctx context.Context, s *session) error {
 	var first, latest int64
 	for deadline := time.Now().Add(peerWaitTimeout); time.Now().Before(deadline); wakeup.Sleep(ctx, peerPollInterval) {
+		var encoded []byte
 		if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
-			batch.Queue(peerTimeQuery, g.config.Name).QueryRow(scanInto(&latest))
+			batch.Queue(`SELECT (`+peerTimeQuery+`),
+				(SELECT member FROM members WHERE name <> $1 ORDER BY cluster_time DESC LIMIT 1)`,
+				g.config.Name).QueryRow(scanInto(&latest, &encoded))
 		}); err != nil {
 			return err
 		}
@@ -33,7 +37,10 @@ func (g *Gateway) startClock(ctx context.Context, s *session) error {
 		}
 		g.clock.Observe(latest)
 		if first != 0 && latest != first {
-			return nil
+			peer := &pb.Member{}
+			err := peer.UnmarshalVT(encoded)
+			g.clock.ObservePeer(latest, peer.SteadyDuration)
+			return err
 		}
 		first = latest
 	}

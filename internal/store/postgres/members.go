@@ -52,7 +52,7 @@ func (g *Gateway) newMember(health string) *pb.Member {
 		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
 		HasFeed:  g.feedCount.Load() > 0,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(),
-		MaxVersion: wire.MaxVersion,
+		MaxVersion: wire.MaxVersion, SteadyDuration: g.clock.Read().Steady.Microseconds(),
 	}
 }
 

@@ -263,7 +263,8 @@ func (s *Server) broadcastView() {
 // stampView returns the current view with the current time. It requires that a view exists.
 func (s *Server) stampView() *pb.View {
 	view := s.view.Load().CloneVT()
-	view.Time = s.backend.Now()
+	reading := s.backend.ReadClock()
+	view.Time, view.SteadyDuration = reading.Time, reading.Steady.Microseconds()
 	return view
 }
 

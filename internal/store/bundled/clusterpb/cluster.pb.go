@@ -1371,7 +1371,9 @@ type Report struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Cluster time, or zero if the sender's clock is not running.
-	Time            int64  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The microseconds up to time in which cluster time has not stepped forward. Earlier releases send zero.
+	SteadyDuration  int64  `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
 	TopologyVersion uint64 `protobuf:"varint,4,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Sent once per connection and version.
 	Topology *Topology        `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
@@ -1497,6 +1499,13 @@ func (x *Report) GetAddress() string {
 func (x *Report) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Report) GetSteadyDuration() int64 {
+	if x != nil {
+		return x.SteadyDuration
 	}
 	return 0
 }
@@ -3285,11 +3294,12 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xeb\r\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x95\x0e\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\x12)\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12(\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\x12)\n" +
 	"\x10topology_version\x18\x04 \x01(\x04R\x0ftopologyVersion\x126\n" +
 	"\btopology\x18\x05 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x12*\n" +
 	"\x05state\x18\x06 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12;\n" +

@@ -434,6 +434,7 @@ func (m *Report) CloneVT() *Report {
 	r.Name = m.Name
 	r.Address = m.Address
 	r.Time = m.Time
+	r.SteadyDuration = m.SteadyDuration
 	r.TopologyVersion = m.TopologyVersion
 	r.Topology = m.Topology.CloneVT()
 	r.AppliedSequence = m.AppliedSequence
@@ -1885,6 +1886,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.HasSlowTables != that.HasSlowTables {
+		return false
+	}
+	if this.SteadyDuration != that.SteadyDuration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3772,6 +3776,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadyDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyDuration))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HasSlowTables {
 		i--
@@ -6097,6 +6108,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.HasSlowTables {
 		n += 3
+	}
+	if m.SteadyDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10434,6 +10448,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSlowTables = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17304,6 +17337,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSlowTables = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyDuration", wireType)
+			}
+			m.SteadyDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

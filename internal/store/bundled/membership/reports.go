@@ -27,7 +27,8 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 	// The pass that is due may come slightly early.
 	if isChanged || now.Sub(t.lastReportTime) >= timing.HeartbeatInterval-timing.TickInterval {
 		report := report.CloneVT()
-		report.Time = t.config.Clock.Now()
+		reading := t.config.Clock.Read()
+		report.Time, report.SteadyDuration = reading.Time, reading.Steady.Microseconds()
 		t.broadcastReport(report, layout)
 		t.lastReport, t.lastReportTime = report, now
 	}
