@@ -1080,6 +1080,8 @@ type ReplicaReport struct {
 	// Set by a leader: the members that could not help it commit. A member that is demoted, behind or unheard does not
 	// know that, and may report itself as a current voter.
 	UnusableMembers []string `protobuf:"bytes,22,rep,name=unusable_members,json=unusableMembers,proto3" json:"unusable_members,omitempty"`
+	// A write to the log has not ended for 250 ms. Earlier releases never set it.
+	IsDiskStalled bool `protobuf:"varint,23,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// The last log index that streams can read. Earlier releases leave it zero.
 	AppliedIndex uint64 `protobuf:"varint,60,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Number of entries that the replica has applied.
@@ -1204,6 +1206,13 @@ func (x *ReplicaReport) GetUnusableMembers() []string {
 		return x.UnusableMembers
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetAppliedIndex() uint64 {
@@ -1413,9 +1422,6 @@ type Report struct {
 	IsStopRequested bool `protobuf:"varint,50,opt,name=is_stop_requested,json=isStopRequested,proto3" json:"is_stop_requested,omitempty"`
 	// The processes of the topology from which the sender has no recent report. Earlier releases list none.
 	UnreachableNames []string `protobuf:"bytes,51,rep,name=unreachable_names,json=unreachableNames,proto3" json:"unreachable_names,omitempty"`
-	// Cluster time of the oldest of the last reports of the other processes, or zero if it is unknown. The links from all
-	// but unreachable_names have worked since.
-	PeerReportTime int64 `protobuf:"varint,52,opt,name=peer_report_time,json=peerReportTime,proto3" json:"peer_report_time,omitempty"`
 	// The sender serves a watch or an archiver, for which every process keeps its log.
 	HasFeed bool   `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	Zone    string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -1683,13 +1689,6 @@ func (x *Report) GetUnreachableNames() []string {
 		return x.UnreachableNames
 	}
 	return nil
-}
-
-func (x *Report) GetPeerReportTime() int64 {
-	if x != nil {
-		return x.PeerReportTime
-	}
-	return 0
 }
 
 func (x *Report) GetHasFeed() bool {
@@ -3262,7 +3261,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xbf\x04\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xe7\x04\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3279,7 +3278,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0ereleased_count\x18\x1e \x01(\x04H\x00R\rreleasedCount\x88\x01\x01\x12!\n" +
 	"\flacks_quorum\x18\x14 \x01(\bR\vlacksQuorum\x12(\n" +
 	"\x10has_empty_quorum\x18\x15 \x01(\bR\x0ehasEmptyQuorum\x12)\n" +
-	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembers\x12#\n" +
+	"\x10unusable_members\x18\x16 \x03(\tR\x0funusableMembers\x12&\n" +
+	"\x0fis_disk_stalled\x18\x17 \x01(\bR\risDiskStalled\x12#\n" +
 	"\rapplied_index\x18< \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\ventry_count\x18( \x01(\x04R\n" +
 	"entryCount\x12!\n" +
@@ -3294,7 +3294,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x95\x0e\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xeb\r\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3328,8 +3328,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
 	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12+\n" +
-	"\x11unreachable_names\x183 \x03(\tR\x10unreachableNames\x12(\n" +
-	"\x10peer_report_time\x184 \x01(\x03R\x0epeerReportTime\x12\x19\n" +
+	"\x11unreachable_names\x183 \x03(\tR\x10unreachableNames\x12\x19\n" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\x12\n" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +

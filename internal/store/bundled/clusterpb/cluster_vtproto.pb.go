@@ -357,6 +357,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LogBytes = m.LogBytes
 	r.LacksQuorum = m.LacksQuorum
 	r.HasEmptyQuorum = m.HasEmptyQuorum
+	r.IsDiskStalled = m.IsDiskStalled
 	r.AppliedIndex = m.AppliedIndex
 	r.EntryCount = m.EntryCount
 	r.IsAbandoned = m.IsAbandoned
@@ -456,7 +457,6 @@ func (m *Report) CloneVT() *Report {
 	r.NeedsCheckpoint = m.NeedsCheckpoint
 	r.IsLogIndexFull = m.IsLogIndexFull
 	r.IsStopRequested = m.IsStopRequested
-	r.PeerReportTime = m.PeerReportTime
 	r.HasFeed = m.HasFeed
 	r.Zone = m.Zone
 	r.StoredBytes = m.StoredBytes
@@ -1597,6 +1597,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 			return false
 		}
 	}
+	if this.IsDiskStalled != that.IsDiskStalled {
+		return false
+	}
 	if p, q := this.ReleasedCount, that.ReleasedCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
@@ -1830,9 +1833,6 @@ func (this *Report) EqualVT(that *Report) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.PeerReportTime != that.PeerReportTime {
-		return false
 	}
 	if this.Zone != that.Zone {
 		return false
@@ -3544,6 +3544,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.UnusableMembers) > 0 {
 		for iNdEx := len(m.UnusableMembers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnusableMembers[iNdEx])
@@ -3916,13 +3928,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.PeerReportTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerReportTime))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa0
 	}
 	if len(m.UnreachableNames) > 0 {
 		for iNdEx := len(m.UnreachableNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -5872,6 +5877,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsDiskStalled {
+		n += 3
+	}
 	if m.ReleasedCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReleasedCount))
 	}
@@ -6052,9 +6060,6 @@ func (m *Report) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.PeerReportTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerReportTime))
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -8927,6 +8932,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnusableMembers = append(m.UnusableMembers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
@@ -10079,25 +10104,6 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableNames = append(m.UnreachableNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 52:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerReportTime", wireType)
-			}
-			m.PeerReportTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerReportTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -15784,6 +15790,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnusableMembers = append(m.UnusableMembers, stringValue)
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
@@ -16960,25 +16986,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnreachableNames = append(m.UnreachableNames, stringValue)
 			iNdEx = postIndex
-		case 52:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerReportTime", wireType)
-			}
-			m.PeerReportTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerReportTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
