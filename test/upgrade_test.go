@@ -254,6 +254,20 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 	checkHistory(t, c.Cluster, withFaults)
 }
 
+func TestPreviousReleaseRefusesFinalizedDataDirectory(t *testing.T) {
+	t.Parallel()
+	c := startMixedLayout(t, devcluster.Options{})
+	c.swapBinary(c.newBinary, c.GetProcesses()...)
+	output, err := c.finalize()
+	require.NoError(t, err, output)
+	store := c.Stores[0]
+	require.NoError(t, store.Stop())
+	output, err = c.runCommand(c.oldBinary, "store", "--name", store.Name, "--listen", "127.0.0.1:0",
+		"--admin-listen", "127.0.0.1:0", "--data-dir", store.DataDirectory)
+	require.Error(t, err)
+	require.Contains(t, output, "identity file has format version 02")
+}
+
 // TestUpgradeOpensQueuedTransactions has only the old release write the data and the queue, and
 // only the new one read them.
 func TestUpgradeOpensQueuedTransactions(t *testing.T) {

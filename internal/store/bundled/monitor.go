@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -17,8 +18,14 @@ import (
 // least once per membership.TickInterval. It never blocks on a disk or on the network.
 func (b *Backend) runMonitor() {
 	var leaderSince time.Time
+	var clusterVersion uint32
 	for wakeup.Wait(b.ctx, b.monitorSignal, membership.TickInterval) {
 		now, layout := time.Now(), b.cluster.GetTopology()
+		if version := b.cluster.GetState().GetClusterVersion(); version != clusterVersion {
+			// A finalization changes the identity file.
+			clusterVersion = version
+			wakeup.Notify(b.placementSignal)
+		}
 		b.cluster.ConnectPeers(b.ctx, layout)
 		leaderSince = b.startClock(now, leaderSince)
 		b.clock.Adjust(b.config.WallClock(), b.cluster.GetView().AreAllLive())
@@ -45,7 +52,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(),
 	}
-	logProblem := b.replicas.AddToReport(report, layout, now)
+	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
 	b.cluster.AddLatencyToReport(report, now)
@@ -74,18 +81,22 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 // runPlacement does the disk work that follows from a new topology. The topology is durable before
 // anything acts on it, so that the replay of an old log cannot delete what a newer one assigned.
 func (b *Backend) runPlacement() {
+	identity, mayHaveObsoleteLogs := &identityKeeper{Backend: b}, true
 	for wakeup.Wait(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
 		b.directory.MeasureUsage()
-		if offered := b.cluster.GetOfferedTopology(); offered.GetVersion() > b.cluster.GetTopology().GetVersion() {
-			if err := b.directory.WriteIdentity(offered); err != nil {
-				slog.Warn("cannot write identity file", "error", err)
-				continue
-			}
-			b.cluster.AdoptTopology(offered)
-			slog.Info("adopted topology", "cluster_id", offered.ClusterId, "version", offered.Version)
+		isConfirmed, err := identity.adoptTopology()
+		if err != nil {
+			slog.Warn("cannot write identity file", "error", err)
+			continue
 		}
-		if err := b.replicas.Place(b.ctx, b.cluster.GetTopology()); err != nil {
+		layout := b.cluster.GetTopology()
+		if err := b.replicas.Place(b.ctx, layout); err != nil {
 			b.cancel(err)
+		} else if isConfirmed && mayHaveObsoleteLogs {
+			if err = b.directory.RemoveObsoleteLogs(layout); err != nil {
+				slog.Warn("cannot delete a log that has moved away", "error", err)
+			}
+			mayHaveObsoleteLogs = err != nil
 		}
 	}
 }

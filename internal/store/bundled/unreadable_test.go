@@ -52,7 +52,7 @@ func failReads(t *testing.T, config *Config, directoryName, namePart string) *re
 func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 	t.Parallel()
 	for namePart, directoryName := range map[string]string{
-		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName,
+		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName, ".segment": "log-0",
 	} {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
@@ -74,24 +74,29 @@ func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 
 func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
 	t.Parallel()
-	// Each attempt fails one read. Storage that a peer can replace is set aside after six.
-	const attemptCount = 7
-	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useShortRebuildDelay})
-	w, process := c.startWorkload(), c.processes[0]
-	w.writeMarkedRows()
-	c.stop(process)
-	fault := failReads(t, &process.config, datadir.StorageDirectoryName, "MANIFEST")
-	c.start(process)
-	c.waitUntil(func() error {
-		require.NoError(t, process.Context().Err())
-		if count := fault.failureCount.Load(); count < attemptCount {
-			return fmt.Errorf("%d reads have failed, expected %d", count, attemptCount)
-		}
-		return nil
-	})
-	fault.isCleared.Store(true)
-	c.waitUntilRepaired()
-	w.checkAll()
+	for namePart, directoryName := range map[string]string{"MANIFEST": datadir.StorageDirectoryName, ".segment": "log-0"} {
+		t.Run(namePart, func(t *testing.T) {
+			t.Parallel()
+			// Each attempt fails one read. A file that a peer can replace is set aside after six.
+			const attemptCount = 7
+			c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useShortRebuildDelay})
+			w, process := c.startWorkload(), c.processes[0]
+			w.writeMarkedRows()
+			c.stop(process)
+			fault := failReads(t, &process.config, directoryName, namePart)
+			c.start(process)
+			c.waitUntil(func() error {
+				require.NoError(t, process.Context().Err())
+				if count := fault.failureCount.Load(); count < attemptCount {
+					return fmt.Errorf("%d reads have failed, expected %d", count, attemptCount)
+				}
+				return nil
+			})
+			fault.isCleared.Store(true)
+			c.waitUntilRepaired()
+			w.checkAll()
+		})
+	}
 }
 
 func TestTableThatVanishesDuringARepairIsRepairedToo(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,8 @@ const (
 	lockFileName         = "LOCK"
 	IdentityFileName     = "identity"
 	StorageDirectoryName = "storage"
+	// removedSuffix ends the name of an entry while it is being deleted.
+	removedSuffix = ".removed"
 )
 
 // The reserve is the free space below which the disk counts as full. See journal/full-disk.md.
@@ -43,6 +46,8 @@ type Directory struct {
 	lock            io.Closer
 	freeBytes       atomic.Int64
 	compactionBytes atomic.Int64
+
+	lacksIdentity, isFenced atomic.Bool
 }
 
 // Open creates and locks the directory at path for the store with storeName. It returns the
@@ -60,8 +65,10 @@ func Open(fileSystem vfs.FS, path, storeName string) (*Directory, *clusterpb.Top
 	identity, err := d.readIdentity()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		d.lacksIdentity.Store(d.mayHaveData())
 		return d, nil, nil
-	case errors.Is(err, txn.ErrMalformed):
+	case errors.Is(err, txn.ErrMalformed) || errors.Is(err, syscall.EIO):
+		d.lacksIdentity.Store(true)
 		slog.Warn("ignoring damaged identity file; the log or a peer has the topology", "error", err)
 		return d, nil, nil
 	case err == nil && identity.Name != storeName:
@@ -110,7 +117,7 @@ func (d *Directory) GetLogPath(partition uint32) string {
 
 // Remove deletes path so that a crash cannot leave a part of it under that name.
 func (d *Directory) Remove(path string) error {
-	removed := path + ".removed"
+	removed := path + removedSuffix
 	if err := d.FS.RemoveAll(removed); err != nil {
 		return err
 	}

@@ -1,9 +1,13 @@
 package datadir
 
 import (
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 
 var logNamePattern = regexp.MustCompile(`^log-[0-9]+(\.removed)?$`)
@@ -30,6 +34,26 @@ func (d *Directory) FindLeftover(partitions []uint32) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// RemoveObsoleteLogs completes the deletions that a crash has interrupted: it deletes every log, and every remainder of
+// one, that layout does not assign to this store. None of them may be open.
+func (d *Directory) RemoveObsoleteLogs(layout *clusterpb.Topology) error {
+	isAssigned := map[string]bool{}
+	for index, partition := range layout.Partitions {
+		isAssigned[d.GetLogPath(uint32(index))] = topology.IsHolder(partition.Placement, d.storeName)
+	}
+	names, err := d.FS.List(d.path)
+	for _, name := range names {
+		switch path := d.getPath(name); {
+		case !logNamePattern.MatchString(name) || isAssigned[path]:
+		case strings.HasSuffix(name, removedSuffix):
+			err = errors.Join(err, d.FS.RemoveAll(path))
+		default:
+			err = errors.Join(err, d.Remove(path))
+		}
+	}
+	return err
 }
 
 func isQuarantinedFile(name string) bool { return strings.HasSuffix(name, ".quarantined") }

@@ -24,11 +24,13 @@ func (m *Manager) setAside(quarantine func() error) error {
 func (m *Manager) runQuarantineRelease(ctx context.Context) {
 	for wakeup.SleepUntilTick(ctx, timing.MaintenanceInterval) {
 		m.quarantineMutex.Lock()
-		if m.mayHaveQuarantine && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
-			m.mayHaveQuarantine = false
-			if err := m.config.Directory.RemoveQuarantinedStorage(); err != nil {
+		if layout := m.config.Cluster.GetView().Topology; m.mayHaveQuarantine && layout != nil &&
+			!m.config.mayBeOutdated(layout) && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
+			err := m.config.Directory.RemoveQuarantinedStorage()
+			if err != nil {
 				slog.Warn("cannot delete the storage that was set aside", "error", err)
 			}
+			m.mayHaveQuarantine = err != nil
 		}
 		m.quarantineMutex.Unlock()
 	}

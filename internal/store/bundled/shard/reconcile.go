@@ -33,7 +33,7 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 	}
 	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		layout := cluster.GetTopology()
-		if layout.Version != cluster.GetOfferedTopology().Version {
+		if d.config.mayBeOutdated(layout) {
 			// The newer topology may assign what this one does not.
 			continue
 		}
@@ -68,6 +68,11 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 		}
 	}
 	return context.Cause(d.ctx)
+}
+
+// mayBeOutdated reports whether a newer topology than layout is known, or may have been in a lost identity file.
+func (c *Config) mayBeOutdated(layout *clusterpb.Topology) bool {
+	return c.Directory.LacksIdentity() || layout.Version != c.Cluster.GetOfferedTopology().Version
 }
 
 // planCopies compares served, the copies of the process with name, with layout. Whatever layout says, the plan stops

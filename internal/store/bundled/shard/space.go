@@ -40,7 +40,7 @@ func (m *Manager) waitForBlockedDrops(d *Store) error {
 
 // findMovedShards divides served by whether the topology still assigns it. It returns nothing if that is outdated.
 func (d *Store) findMovedShards(served topology.ExtentSet) (kept, dropped topology.ExtentSet) {
-	if layout := d.config.Cluster.GetTopology(); layout.Version == d.config.Cluster.GetOfferedTopology().Version {
+	if layout := d.config.Cluster.GetTopology(); !d.config.mayBeOutdated(layout) {
 		plan := planCopies(d.config.Name, layout, d.config.Cluster.GetView().Reports, served, nil)
 		return plan.kept, plan.dropped
 	}

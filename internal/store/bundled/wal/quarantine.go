@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The files of a damaged log may have entries that no other replica has. They are renamed, so that they
@@ -16,6 +18,21 @@ const (
 	// probeBytes is the start of a file without a valid header that must be zero if it was never used.
 	probeBytes = 64 << 10
 )
+
+// UnreadableError is a read of a file of the log that has failed with EIO.
+type UnreadableError struct {
+	path  string
+	cause error
+}
+
+func (e *UnreadableError) Error() string { return e.cause.Error() }
+
+func (e *UnreadableError) Unwrap() error { return e.cause }
+
+// QuarantineFile sets the file aside like a damaged one. The log must be closed.
+func (e *UnreadableError) QuarantineFile(fs vfs.FS) error {
+	return fs.Rename(e.path, e.path+quarantineSuffix)
+}
 
 // isUnused reports whether file, which has no valid header, starts like a zero-filled spare.
 func isUnused(file *segmentFile) (bool, error) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -72,6 +73,9 @@ func (f *segmentFile) readAt(buffer []byte, offset int64) error {
 		return os.ErrClosed
 	}
 	_, err := io.ReadFull(io.NewSectionReader(f.handle, offset, int64(len(buffer))), buffer)
+	if errors.Is(err, syscall.EIO) {
+		return &UnreadableError{path: f.path, cause: err}
+	}
 	return err
 }
 

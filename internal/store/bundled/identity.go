@@ -1,0 +1,65 @@
+package bundled
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// identityKeeper keeps the identity file of a Backend current. It belongs to runPlacement.
+type identityKeeper struct {
+	*Backend
+	// hasSeenOldVersion says that the cluster had a version below 5 while this process ran.
+	hasSeenOldVersion bool
+}
+
+// adoptTopology adopts the newest known topology. It reports whether the adopted one is both stored and confirmed.
+//
+// The replay of the commit log offers old topologies, by which the logs and shards of this process may belong to
+// others. Only the identity file shows that they are old. So without that file, they are adopted but not stored, and
+// nothing is deleted for them.
+func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
+	isConfirmed = k.isTopologyConfirmed()
+	offered := k.cluster.GetOfferedTopology()
+	if offered == nil {
+		return false, nil
+	}
+	isNew, lacksIdentity := offered.Version > k.cluster.GetTopology().GetVersion(), k.directory.LacksIdentity()
+	if state := k.cluster.GetState(); state != nil && state.ClusterVersion < wire.ClusterVersion5 {
+		k.hasSeenOldVersion = true
+	}
+	isFinalized := k.hasSeenOldVersion && k.cluster.GetState().GetClusterVersion() >= wire.ClusterVersion5
+	mustFence := !k.directory.IsFenced() &&
+		(isFinalized || slices.ContainsFunc(offered.Partitions, (*clusterpb.Partition).GetIsClosed))
+	if (lacksIdentity && isConfirmed) || (!lacksIdentity && (isNew || mustFence)) {
+		if err := k.directory.WriteIdentity(offered, mustFence); err != nil {
+			return false, err
+		}
+	}
+	if isNew {
+		k.cluster.AdoptTopology(offered)
+		slog.Info("adopted topology", "cluster_id", offered.ClusterId, "version", offered.Version)
+	}
+	return isConfirmed, nil
+}
+
+// isTopologyConfirmed reports whether the offered topology is at least the one that was committed when this process
+// started: the local commit log has caught up with a leader, or a ready peer has sent its topology.
+func (b *Backend) isTopologyConfirmed() bool {
+	if local := b.replicas.GetReplica(0); local != nil && local.Log.CheckReady() == nil {
+		return true
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(b.cluster.GetView().Reports)), membership.IsReady)
+}
+
+// describeMissingFiles returns why this process is not ready, if it lacks its identity file or a log of layout.
+func (b *Backend) describeMissingFiles(layout *clusterpb.Topology) string {
+	if b.directory.LacksIdentity() {
+		return "the identity file is missing or damaged, and no current store has confirmed the topology yet"
+	}
+	return ""
+}
