@@ -44,13 +44,25 @@ func (c *copySet) hasKept(earlier *copySet, extents topology.ExtentSet) bool {
 	})
 }
 
-// canServe reports whether c has all that request reads, at the snapshot that it names.
-func (c *copySet) canServe(request *pb.ReadRequest) bool {
+// checkServes returns nil if c has all that request reads, at the snapshot that it names.
+func (c *copySet) checkServes(request *pb.ReadRequest) error {
+	switch {
+	case c.canServe(request, request.Version):
+		return nil
+	case c.canServe(request, nil):
+		// As after a restart, other copies may still have the snapshot.
+		return txn.ErrSnapshotExpired.Withf("the copy of the shard begins after version %d", request.GetVersion())
+	}
+	return errNotHeld
+}
+
+// canServe reports whether c has all that request reads, at version or else at the latest snapshot.
+func (c *copySet) canServe(request *pb.ReadRequest, version *uint64) bool {
 	if c.servesEverything {
-		return request.Version == nil || *request.Version >= c.fromVersion
+		return version == nil || *version >= c.fromVersion
 	}
 	isReadable := func(extent *clusterpb.Extent) bool {
-		return extent != nil && (request.Version == nil || *request.Version >= extent.FromVersion)
+		return extent != nil && (version == nil || *version >= extent.FromVersion)
 	}
 	for _, key := range request.Keys {
 		if !isReadable(c.served.FindKey(key)) {

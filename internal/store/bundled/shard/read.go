@@ -55,8 +55,8 @@ func (d *Store) Read(
 	}
 	before, loss := d.loadCopies()
 	appliedSequence := d.applied.GetValue()
-	if !before.canServe(request) {
-		return store.NewFailedResult(errNotHeld)
+	if err := before.checkServes(request); err != nil {
+		return store.NewFailedResult(err)
 	}
 	result := d.engine.Read(request)
 	d.sampler.addReads(request, result)
@@ -64,7 +64,7 @@ func (d *Store) Read(
 		return store.NewFailedResult(errLost)
 	}
 	// Rows are deleted only after their extent has left the served ones.
-	if after := d.copies.Load(); after != before && !after.canServe(request) {
+	if after := d.copies.Load(); after != before && !after.canServe(request, request.Version) {
 		return store.NewFailedResult(errNotHeld)
 	}
 	if appliedSequence < d.completeSequence.Load() &&

@@ -194,7 +194,7 @@ func (d *Store) readPin(ctx context.Context, request *pb.ReadRequest) *pb.ReadRe
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.export == nil || request.Version == nil || *request.Version != p.export.Position.Version ||
-		!p.copies.canServe(request) {
+		!p.copies.canServe(request, request.Version) {
 		return store.NewFailedResult(errNotPinned)
 	}
 	result := p.export.Read(ctx, request)
