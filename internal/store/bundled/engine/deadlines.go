@@ -12,7 +12,8 @@ import (
 )
 
 // The expiry index is derived from the rows: each put with a deadline adds an entry, also in an import,
-// so no export carries it. An entry is removed only once its time has passed. See journal/expiry.md.
+// so no export carries it. An entry is removed once its time has passed, or by a sweep (deadlinesweep.go).
+// See journal/expiry.md.
 
 // scanDeadlines visits at most scan.Limit entries, including those of other keys than the selected ones.
 func (r *reader) scanDeadlines(scan *pb.ExpiryScan, result *pb.ReadResult) error {

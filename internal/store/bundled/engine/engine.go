@@ -118,6 +118,8 @@ type Engine struct {
 	// importer changes under mergeMutex, which a merge of tombstones holds.
 	importer   atomic.Pointer[Importer]
 	mergeMutex sync.Mutex
+	// deadlineMutex orders the rewrites of the stored expiry index with the ingestion of checkpoints.
+	deadlineMutex sync.Mutex
 	// stagedFileCount names the files for ingestion.
 	stagedFileCount atomic.Int64
 
@@ -203,6 +205,7 @@ func (e *Engine) open() error {
 	e.users.Go(e.watchDatabase)
 	e.users.Go(e.runForcedCompactions)
 	e.users.Go(e.runTombstoneMerges)
+	e.users.Go(e.runDeadlineSweeps)
 	openEngines.Store(e, nil)
 	e.users.Go(e.runCacheListSaves)
 	return nil
@@ -218,6 +221,8 @@ func (e *Engine) addUser() error {
 	e.users.Add(1)
 	return nil
 }
+
+func (e *Engine) isSpaceLow() bool { return e.options.IsSpaceLow != nil && e.options.IsSpaceLow() }
 
 // sleep returns after duration or when the engine closes.
 func (e *Engine) sleep(duration time.Duration) { wakeup.Sleep(e.lifetime, duration) }

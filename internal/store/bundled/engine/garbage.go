@@ -54,6 +54,9 @@ func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
 		return nil
 	}
 	span, isLastLevel, err := g.findSpan(sample.Snapshots.EarliestSeqNum)
+	if err == nil && span.end == nil {
+		span, err = g.findDeadlineSpan(sample.Snapshots.EarliestSeqNum)
+	}
 	if err == nil && isLastLevel {
 		// Pebble compacts a span only out of a higher level, so this puts a tombstone there.
 		err = g.engine.ingestTable(func(files *runWriter) error {
@@ -85,7 +88,7 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, is
 	}
 	tables, minPercent := slices.Concat(levels[:len(levels)-1]...), uint64(minIdleGarbagePercent)
 	var lastLevel []pebble.SSTableInfo
-	if isSpaceLow := e.options.IsSpaceLow; isSpaceLow != nil && isSpaceLow() {
+	if e.isSpaceLow() {
 		minPercent, lastLevel = minFullGarbagePercent, levels[len(levels)-1]
 	} else if e.history.getCheckpointAge() > 0 {
 		minPercent = minGarbagePercent
@@ -122,6 +125,29 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, is
 		}
 	}
 	return keySpan{}, false, nil
+}
+
+// findDeadlineSpan is findSpan for the expiry index. A sweep leaves many small tables above one of the last level, so
+// the span includes all of that. Under writes, ordinary compactions free the space unless the disk is full.
+func (g *garbageCompactor) findDeadlineSpan(snapshotSeqNum pebble.SeqNum) (keySpan, error) {
+	e := g.engine
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(deadlineKeyspace.getBounds()))
+	if err != nil || (!e.isSpaceLow() && e.history.getCheckpointAge() > 0) {
+		return keySpan{}, err
+	}
+	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
+		if getGarbageBytes(table) == 0 || table.LargestSeqNum >= snapshotSeqNum {
+			continue
+		}
+		span := getTableSpan(table)
+		for _, lowest := range levels[len(levels)-1] {
+			if getTableSpan(lowest).overlaps(getTableSpan(table)) {
+				span = span.extend(getTableSpan(lowest))
+			}
+		}
+		return span, nil
+	}
+	return keySpan{}, nil
 }
 
 func getGarbageBytes(table pebble.SSTableInfo) uint64 {

@@ -178,8 +178,7 @@ func (e *Engine) prepareSavedDirectory() (string, error) {
 // saveRows returns the catalog of the checkpoint of s, whose finished tables are in files. A failure only discards
 // the saved tables.
 func (e *Engine) saveRows(files *runWriter, s *snapshot) catalog {
-	isSpaceLow := e.options.IsSpaceLow != nil && e.options.IsSpaceLow()
-	if !e.options.hasAllImages && (isSpaceLow || e.fitsInMemory()) {
+	if !e.options.hasAllImages && (e.isSpaceLow() || e.fitsInMemory()) {
 		_ = e.discardSavedRows()
 		return catalog{}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +55,8 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 			return err
 		}
 	}
+	e.deadlineMutex.Lock()
+	defer e.deadlineMutex.Unlock()
 	if err := e.db.Ingest(e.lifetime, files.paths); err != nil {
 		return err
 	}
@@ -66,6 +69,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 func (e *Engine) writeTable(files *runWriter, t table, start []byte, until rowcache.Stamp) error {
 	var changes rowcache.RowBuffer
 	w := &changeWriter{files: files, space: t.keyspace}
+	defer w.closeIterator()
 	for rowcache.IsBelow(start, rowcache.MaxKey) {
 		if err := e.lifetime.Err(); err != nil {
 			return err
@@ -95,6 +99,9 @@ type changeWriter struct {
 	value []byte
 	// start and end are the bounds of the tombstone that may still be extended. end is empty if there is none.
 	start, end []byte
+	// rangeCount is the number of deleted ranges so far, and stored reads their rows. It is nil until that is needed.
+	rangeCount int
+	stored     *pebble.Iterator
 }
 
 func (w *changeWriter) addChange(key, value []byte, version uint64) error {
@@ -107,6 +114,9 @@ func (w *changeWriter) addChange(key, value []byte, version uint64) error {
 	switch {
 	case version == rowcache.VersionDeletedGap:
 		if !isAdjacent {
+			if isDeleted, err := w.deleteSmallRange(key, value); isDeleted || err != nil {
+				return err
+			}
 			w.start = append(w.start[:0], key...)
 		}
 		w.end = append(w.end[:0], value...)
