@@ -100,6 +100,8 @@ type Engine struct {
 	missQueue      missQueue
 	// corruption is the first ErrCorrupt.
 	corruption atomic.Pointer[error]
+	// isAbandoned is set once changes of the manifest no longer reach the disk (manifest.go).
+	isAbandoned atomic.Bool
 	// isExcising is set while a repair removes a span.
 	isExcising   atomic.Bool
 	readFailures failureTracker
@@ -147,7 +149,10 @@ type Engine struct {
 }
 
 // Open opens or creates the engine in options.Dir. It returns ErrCorrupt for damaged files.
-func Open(options Options) (*Engine, error) {
+func Open(options Options) (*Engine, error) { return OpenContext(context.Background(), options) }
+
+// OpenContext is Open, but returns ErrClosed if ctx ends while it waits for disk space.
+func OpenContext(ctx context.Context, options Options) (*Engine, error) {
 	if options.Dir == "" || options.MemoryBytes < 0 || options.CheckpointInterval < 0 {
 		return nil, txn.ErrInvalidArgument.Withf(
 			"storage needs a directory and non-negative limits, got Dir %q, MemoryBytes %d, CheckpointInterval %s",
@@ -168,16 +173,20 @@ func Open(options Options) (*Engine, error) {
 	}
 	e.missLimiter = semaphore.NewWeighted(e.missCapacity)
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
-	if err := e.open(); err != nil {
+	if err := e.open(ctx); err != nil {
 		e.endLifetime()
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classifyError(err))
 	}
 	return e, nil
 }
 
-func (e *Engine) open() error {
-	if err := e.openDatabase(); err != nil {
+func (e *Engine) open(ctx context.Context) error {
+	stopCancellation := context.AfterFunc(ctx, e.endLifetime)
+	err := e.openDatabase()
+	if isCanceled := !stopCancellation(); err != nil {
 		return err
+	} else if isCanceled {
+		return errors.Join(ErrClosed, e.db.Close())
 	}
 	position, hasCheckpoint, err := e.readPosition()
 	if err == nil {

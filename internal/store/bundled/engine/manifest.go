@@ -11,7 +11,10 @@ import (
 )
 
 // Pebble treats a failed write to its manifest as fatal, so on a full disk such a write waits. That includes
-// the new manifest of pebble.Open, whose wait nothing can cancel, so probeSpace precedes it.
+// the new manifest of pebble.Open, during which no log is applied, so probeSpace precedes it.
+//
+// If the engine closes during such a wait, it abandons its directory: that write and all later changes report success
+// without an effect. The files are then as after a crash.
 
 const (
 	probeFileName = "space-probe"
@@ -53,12 +56,31 @@ func (f *pacedFS) waitForSpace(err error) bool {
 		return false
 	}
 	f.engine.sleep(timing.MaxRetryDelay)
-	return f.engine.lifetime.Err() == nil
+	if f.engine.lifetime.Err() != nil {
+		f.engine.isAbandoned.Store(true)
+	}
+	return true
+}
+
+// changeUnlessAbandoned runs change, which renames or removes a file.
+func (f *pacedFS) changeUnlessAbandoned(change func() error) error {
+	if f.engine.isAbandoned.Load() {
+		return nil
+	}
+	return change()
+}
+
+func (f *pacedFS) Remove(name string) error {
+	return f.changeUnlessAbandoned(func() error { return f.FS.Remove(name) })
+}
+
+func (f *pacedFS) Rename(source, target string) error {
+	return f.changeUnlessAbandoned(func() error { return f.FS.Rename(source, target) })
 }
 
 // createMetadataFile creates a manifest, a marker or another file that is not a table.
 func (f *pacedFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	for {
+	for !f.engine.isAbandoned.Load() {
 		file, err := f.FS.Create(name, category)
 		if err == nil {
 			return &metadataFile{File: file, fs: f}, nil
@@ -67,6 +89,7 @@ func (f *pacedFS) createMetadataFile(name string, category vfs.DiskWriteCategory
 			return nil, err
 		}
 	}
+	return vfs.NewMem().Create(f.PathBase(name), category)
 }
 
 type metadataFile struct {
@@ -75,11 +98,12 @@ type metadataFile struct {
 }
 
 func (f *metadataFile) Write(data []byte) (int, error) {
-	for writtenBytes := 0; ; {
+	for writtenBytes := 0; !f.fs.engine.isAbandoned.Load(); {
 		length, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += length
 		if !f.fs.waitForSpace(err) {
 			return writtenBytes, err
 		}
 	}
+	return len(data), nil
 }

@@ -59,6 +59,8 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 	defer e.deadlineMutex.Unlock()
 	if err := e.db.Ingest(e.lifetime, files.paths); err != nil {
 		return err
+	} else if e.isAbandoned.Load() {
+		return ErrClosed
 	}
 	e.installCatalog(saved)
 	e.trimmedThrough = max(e.trimmedThrough, s.expiredThrough)
