@@ -3,6 +3,7 @@ package bundled
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -134,13 +135,17 @@ func (c *testCluster) addProcess() *testProcess {
 	return process
 }
 
-func (c *testCluster) start(process *testProcess) {
+func (c *testCluster) start(process *testProcess) { require.NoError(c.t, c.tryStart(process)) }
+
+// tryStart returns the error of Open.
+func (c *testCluster) tryStart(process *testProcess) error {
 	listener, err := net.Listen("tcp", process.config.Address)
 	require.NoError(c.t, err)
 	endpoint := &wire.Endpoint{Name: process.config.Endpoint.Name}
 	process.config.Endpoint, process.config.Peers = endpoint, c.addresses
-	process.Backend, err = Open(process.config)
-	require.NoError(c.t, err)
+	if process.Backend, err = Open(process.config); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() { endpoint.Serve(ctx, listener) })
@@ -148,6 +153,7 @@ func (c *testCluster) start(process *testProcess) {
 		cancel()
 		serving.Wait()
 	}
+	return nil
 }
 
 // stop ends process without a handoff or a checkpoint.

@@ -20,6 +20,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -27,8 +28,33 @@ import (
 // markedRowCount rows fill about 200 blocks of a table file.
 const markedRowCount = 1500
 
-func useFrequentScrubs(config *Config) {
+// useLogUntilDurable truncates the log soon after all copies have made it durable, and never before. So a copy that is
+// merely slow is not rebuilt, as it may be with useShortLog.
+func useLogUntilDurable(config *Config) {
 	useShortLog(config)
+	config.LogRetentionBytes = 1 << 30
+}
+
+// restartWithShortLog replaces useLogUntilDurable with useShortLog.
+func (w *workload) restartWithShortLog() {
+	w.cluster.restartAll(func(process *testProcess) { useShortLog(&process.config) })
+	w.cluster.waitUntilSettled(1)
+	w.Backends = w.cluster.getBackends()
+}
+
+// checkpointAll makes every batch durable on every running process.
+func (w *workload) checkpointAll() {
+	c := w.cluster
+	for _, process := range c.getRunning() {
+		data := process.shards.GetStore()
+		require.NotNil(c.t, data, "%s has closed its storage", process.name)
+		require.NoError(c.t, data.GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
+		require.NoError(c.t, process.Checkpoint(c.newContext()))
+	}
+}
+
+func useFrequentScrubs(config *Config) {
+	useLogUntilDurable(config)
 	config.ScrubInterval = time.Second
 }
 
@@ -45,8 +71,12 @@ func getMarkedValue(index int) []byte {
 }
 
 // writeMarkedRows writes rows and outcomes that can be found in table files, and that no log has any more.
-// It returns the IDs of the transactions.
+// It returns the IDs of the transactions. It needs useLogUntilDurable, and fails if any storage is repaired or rebuilt.
 func (w *workload) writeMarkedRows() (ids []txn.ID) {
+	for _, process := range w.cluster.processes {
+		data := process.shards.GetStore()
+		defer func() { require.Same(w.cluster.t, data, process.shards.GetStore(), process.name) }()
+	}
 	var decisions []*storetest.Decision
 	for index := range markedRowCount {
 		decisions = append(decisions, w.NewWinner(storetest.Put(getMarkedKey(index), string(getMarkedValue(index)))))
@@ -54,10 +84,10 @@ func (w *workload) writeMarkedRows() (ids []txn.ID) {
 	}
 	sequence := w.Apply(decisions...).Sequence
 	w.applyUntil(func() (err error) {
+		// The log is truncated only up to a batch that a maintenance pass has seen.
+		time.Sleep(timing.MaintenanceInterval)
+		w.checkpointAll()
 		for _, process := range w.cluster.processes {
-			if data := process.shards.GetStore(); data == nil || data.GetEngine().GetDurable().Sequence < sequence {
-				err = errors.Join(err, fmt.Errorf("%s has no checkpoint of batch %d", process.name, sequence))
-			}
 			if process.replicas.GetReplica(0) != nil {
 				err = errors.Join(err, checkTruncated(process, sequence))
 			}
@@ -107,16 +137,18 @@ func damageRow(t *testing.T, process *testProcess, index int) int {
 // and nothing is set aside.
 func (c *testCluster) waitUntilRepaired() {
 	for _, process := range c.getRunning() {
-		c.waitUntil(func() error {
-			data := process.shards.GetStore()
-			if data == nil {
-				return errors.New("storage is not open")
-			}
-			_, rowErr := data.GetEngine().ReadRowPage(txn.Range{}, 1<<30)
-			_, outcomeErr := data.GetEngine().ReadOutcomePage(txn.ID{}, 1<<30)
-			return errors.Join(rowErr, outcomeErr, process.CheckReady(), checkQuarantineCount(c.t, process, 0))
-		})
+		c.waitUntil(func() error { return checkRepaired(c.t, process) })
 	}
+}
+
+func checkRepaired(t *testing.T, process *testProcess) error {
+	data := process.shards.GetStore()
+	if data == nil {
+		return errors.New("storage is not open")
+	}
+	_, rowErr := data.GetEngine().ReadRowPage(txn.Range{}, 1<<30)
+	_, outcomeErr := data.GetEngine().ReadOutcomePage(txn.ID{}, 1<<30)
+	return errors.Join(rowErr, outcomeErr, process.CheckReady(), checkQuarantineCount(t, process, 0))
 }
 
 func TestCopiesThatAreAllDamagedInDifferentBlocksLoseNothing(t *testing.T) {
@@ -225,11 +257,6 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
 	w := c.startWorkload()
 	w.writeMarkedRows()
-	// The short log may be truncated past a copy that is behind, which is then rebuilt instead of repaired.
-	for _, process := range c.processes {
-		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
-		require.NoError(t, process.Checkpoint(c.newContext()))
-	}
 	for _, process := range c.processes {
 		c.stop(process)
 	}
@@ -299,9 +326,10 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 func TestImportWithoutASourceDoesNotBlockOtherShards(t *testing.T) {
 	t.Parallel()
 	shape := clusterShape{processCount: 7, hasDedicatedLog: true, splitKeys: []string{"g", "m", "t"}}
-	c := startCluster(t, withConfig(shape, useShortLog))
+	c := startCluster(t, withConfig(shape, useLogUntilDurable))
 	w, importer := c.startWorkload(), c.processes[6]
 	w.writeMarkedRows()
+	w.restartWithShortLog()
 	// More than the burst of the rate limit goes into each shard.
 	for _, prefix := range []string{"a", "g", "m", "t"} {
 		for index := range 12 {

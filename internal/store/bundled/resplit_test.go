@@ -148,9 +148,10 @@ func TestMergeAndSplitDuringImportKeepCopies(t *testing.T) {
 // TestCopyIsKeptUntilAnotherIsDurable commits a topology that leaves out the only processes with a shard.
 func TestCopyIsKeptUntilAnotherIsDurable(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, withConfig(clusterShape{processCount: 6, splitKeys: []string{"m"}}, useShortLog))
+	c := startCluster(t, withConfig(clusterShape{processCount: 6, splitKeys: []string{"m"}}, useLogUntilDurable))
 	w := c.startWorkload()
 	w.writeMarkedRows()
+	w.restartWithShortLog()
 	w.applyBatches(5)
 	c.commitTopologyChange(func(layout *clusterpb.Topology) {
 		first, second := layout.Shards[0], layout.Shards[1]
@@ -179,9 +180,10 @@ func (c *testCluster) stopServingFirstShard(process *testProcess, dropsRows bool
 
 // startWithTruncatedLog returns a cluster of two shards, the first of which has rows that no log has any more.
 func startWithTruncatedLog(t *testing.T) (*testCluster, *workload) {
-	c := startCluster(t, withConfig(clusterShape{processCount: 3, splitKeys: []string{"t"}}, useShortLog))
+	c := startCluster(t, withConfig(clusterShape{processCount: 3, splitKeys: []string{"t"}}, useLogUntilDurable))
 	w := c.startWorkload()
 	w.writeMarkedRows()
+	w.restartWithShortLog()
 	c.checkpointExtents()
 	return c, w
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func useShortRebuildDelay(config *Config) {
-	useShortLog(config)
+	useLogUntilDurable(config)
 	config.RebuildDelay = time.Second
 }
 
