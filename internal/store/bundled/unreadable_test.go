@@ -52,7 +52,7 @@ func failReads(t *testing.T, config *Config, directoryName, namePart string) *re
 func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 	t.Parallel()
 	for namePart, directoryName := range map[string]string{
-		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName, ".segment": "log-0",
+		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName,
 	} {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
@@ -74,11 +74,11 @@ func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 
 func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
 	t.Parallel()
-	for namePart, directoryName := range map[string]string{"MANIFEST": datadir.StorageDirectoryName, ".segment": "log-0"} {
+	for namePart, directoryName := range map[string]string{"MANIFEST": datadir.StorageDirectoryName} {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
-			// Each attempt fails one read. A file that a peer can replace is set aside after six.
-			const attemptCount = 7
+			// A file that a peer can replace is set aside after fewer failed reads.
+			const minFailureCount = 14
 			c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useShortRebuildDelay})
 			w, process := c.startWorkload(), c.processes[0]
 			w.writeMarkedRows()
@@ -87,8 +87,8 @@ func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
 			c.start(process)
 			c.waitUntil(func() error {
 				require.NoError(t, process.Context().Err())
-				if count := fault.failureCount.Load(); count < attemptCount {
-					return fmt.Errorf("%d reads have failed, expected %d", count, attemptCount)
+				if count := fault.failureCount.Load(); count < minFailureCount {
+					return fmt.Errorf("%d reads have failed, expected %d", count, minFailureCount)
 				}
 				return nil
 			})

@@ -55,6 +55,9 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	if err := probeSpace(e.options.FS, e.options.Dir); isDiskFull(err) {
 		return err
 	}
+	if err := e.restoreManifests(); err != nil {
+		return err
+	}
 	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
 	options := &pebble.Options{
 		FS:                         e.fs,

@@ -30,7 +30,7 @@ func probeSpace(fs vfs.FS, directory string) error {
 	}
 	var manifestBytes int64
 	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
+		if strings.HasPrefix(name, manifestPrefix) {
 			if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
 				manifestBytes = max(manifestBytes, info.Size())
 			}
@@ -71,7 +71,13 @@ func (f *pacedFS) changeUnlessAbandoned(change func() error) error {
 }
 
 func (f *pacedFS) Remove(name string) error {
-	return f.changeUnlessAbandoned(func() error { return f.FS.Remove(name) })
+	return f.changeUnlessAbandoned(func() error {
+		if mirrorPath := getMirrorPath(f, name); mirrorPath != "" {
+			// A manifest of an earlier release has none. One that remains becomes an obsolete manifest at the next start.
+			_ = f.FS.Remove(mirrorPath)
+		}
+		return f.FS.Remove(name)
+	})
 }
 
 func (f *pacedFS) Rename(source, target string) error {

@@ -55,7 +55,7 @@ func (f *pacedFS) Unwrap() vfs.FS { return f.FS }
 
 func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !strings.HasSuffix(name, tableFileSuffix) {
-		return f.createMetadataFile(name, category)
+		return f.createWithMirror(name, category)
 	}
 	if f.engine.isOpening.Load() {
 		// Pebble would retry in a busy loop. The delay is short, because Open and Close wait for it.
