@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -128,18 +129,22 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, is
 }
 
 // findDeadlineSpan is findSpan for the expiry index. A sweep leaves many small tables above one of the last level, so
-// the span includes all of that. Under writes, ordinary compactions free the space unless the disk is full.
+// the span includes all of that.
 func (g *garbageCompactor) findDeadlineSpan(snapshotSeqNum pebble.SeqNum) (keySpan, error) {
 	e := g.engine
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(deadlineKeyspace.getBounds()))
-	if err != nil || (!e.isSpaceLow() && e.history.getCheckpointAge() > 0) {
+	if err != nil {
 		return keySpan{}, err
 	}
+	// Each checkpoint adds a tombstone of the entries that have passed, which is not worth a compaction.
+	e.history.mutex.Lock()
+	passedEnd := store.AppendExpiryEntry(deadlineKeyspace.appendKey(nil, nil), e.history.getLatest().expiredThrough+1, nil)
+	e.history.mutex.Unlock()
 	for _, table := range slices.Concat(levels[:len(levels)-1]...) {
-		if getGarbageBytes(table) == 0 || table.LargestSeqNum >= snapshotSeqNum {
+		span := getTableSpan(table)
+		if getGarbageBytes(table) == 0 || table.LargestSeqNum >= snapshotSeqNum || !rowcache.IsBelow(passedEnd, span.end) {
 			continue
 		}
-		span := getTableSpan(table)
 		for _, lowest := range levels[len(levels)-1] {
 			if getTableSpan(lowest).overlaps(getTableSpan(table)) {
 				span = span.extend(getTableSpan(lowest))
