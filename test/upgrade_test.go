@@ -263,7 +263,7 @@ func TestPreviousReleaseRefusesFinalizedDataDirectory(t *testing.T) {
 	store := c.Stores[0]
 	require.NoError(t, store.Stop())
 	output, err = c.runCommand(c.oldBinary, "store", "--name", store.Name, "--listen", "127.0.0.1:0",
-		"--admin-listen", "127.0.0.1:0", "--data-dir", store.DataDirectory)
+		"--admin-listen", "127.0.0.1:0", "--data-dir", store.DataDirectory, "--peers", store.Address)
 	require.Error(t, err)
 	require.Contains(t, output, "identity file has format version 02")
 }
