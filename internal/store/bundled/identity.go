@@ -61,5 +61,5 @@ func (b *Backend) describeMissingFiles(layout *clusterpb.Topology) string {
 	if b.directory.LacksIdentity() {
 		return "the identity file is missing or damaged, and no current store has confirmed the topology yet"
 	}
-	return ""
+	return b.replicas.DescribeUnreadableLog(layout)
 }

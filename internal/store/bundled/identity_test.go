@@ -6,8 +6,10 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -23,6 +25,62 @@ func checkAbsent(process *testProcess, name string) error {
 		return fmt.Errorf("%s exists", path)
 	}
 	return nil
+}
+
+func TestStoreWithoutIdentityDeletesNothingForAnOldTopology(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultLayout)
+	w, joiner := c.startWorkload(), c.addProcess()
+	old := c.processes[0].cluster.GetTopology()
+	c.start(joiner)
+	w.applyBatches(2)
+	w.change(&clusterpb.ChangeRequest{SplitKeys: [][]byte{[]byte("m")}})
+	split := c.processes[0].cluster.GetTopology()
+	w.change(&clusterpb.ChangeRequest{
+		AddAddresses: []string{joiner.config.Address}, RemoveNames: []string{c.processes[0].name},
+	})
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+
+	// The log is hidden, so the test supplies the old topologies that its replay would.
+	config := &joiner.config
+	logPath := config.FS.PathJoin(config.Dir, "log-0")
+	require.NoError(t, config.FS.Rename(logPath, "hidden"))
+	overwriteFile(t, config, datadir.IdentityFileName)
+	var isLogDeleted atomic.Bool
+	disk := config.FS
+	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && operation.Path == logPath {
+			isLogDeleted.Store(true)
+		}
+		return nil
+	}))
+	c.start(joiner)
+	// The adoption of the second one shows that the placement of the first is complete.
+	for _, layout := range []*clusterpb.Topology{old, split} {
+		require.True(t, joiner.cluster.OfferTopology(layout))
+		c.waitUntil(func() error {
+			if version := joiner.cluster.GetTopology().GetVersion(); version != layout.Version {
+				return fmt.Errorf("topology version is %d, expected %d", version, layout.Version)
+			}
+			return nil
+		})
+	}
+	c.stop(joiner)
+	require.False(t, isLogDeleted.Load())
+	directory, stored, err := datadir.Open(disk, config.Dir, joiner.name)
+	require.NoError(t, errors.Join(err, directory.Close()))
+	require.Nil(t, stored, "the next start would trust an old topology")
+
+	require.NoError(t, errors.Join(disk.RemoveAll(logPath), disk.Rename("hidden", logPath)))
+	for _, process := range c.processes[1:] {
+		overwriteFile(t, &process.config, datadir.IdentityFileName)
+		c.start(process)
+	}
+	c.waitUntilSettled(1)
+	require.False(t, isLogDeleted.Load())
+	w.checkAll()
 }
 
 func TestLogsWhoseDeletionWasInterruptedAreDeleted(t *testing.T) {

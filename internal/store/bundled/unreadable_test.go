@@ -52,7 +52,7 @@ func failReads(t *testing.T, config *Config, directoryName, namePart string) *re
 func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 	t.Parallel()
 	for namePart, directoryName := range map[string]string{
-		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName,
+		"MANIFEST": datadir.StorageDirectoryName, ".sst": datadir.StorageDirectoryName, ".segment": "log-0",
 	} {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
@@ -74,7 +74,7 @@ func TestStoreWithUnreadableFilesRecoversFromItsPeers(t *testing.T) {
 
 func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
 	t.Parallel()
-	for namePart, directoryName := range map[string]string{"MANIFEST": datadir.StorageDirectoryName} {
+	for namePart, directoryName := range map[string]string{"MANIFEST": datadir.StorageDirectoryName, ".segment": "log-0"} {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
 			// A file that a peer can replace is set aside after fewer failed reads.

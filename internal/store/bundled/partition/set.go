@@ -83,6 +83,8 @@ type Set struct {
 	tasks    sync.WaitGroup
 	// These are the fields of the report that RunTruncation decides.
 	needsCheckpoint, isIndexFull atomic.Bool
+	// unreadableSince is set for each log that was unreadable at the last attempt to open it.
+	unreadableSince [store.MaxPartitions]atomic.Pointer[time.Time]
 }
 
 // NewSet returns an empty Set.
@@ -131,7 +133,7 @@ func (s *Set) Place(ctx context.Context, layout *clusterpb.Topology) error {
 		partition, local := uint32(index), s.GetReplica(uint32(index))
 		isAssigned := layout == nil || topology.IsHolder(layout.Partitions[index].Placement, s.name)
 		// A replica that its group removed can join again only from an empty directory.
-		isObsolete := local != nil && layout != nil &&
+		isObsolete := local != nil && layout != nil && !s.config.Directory.LacksIdentity() &&
 			(!isAssigned || (local.Log.GetStatus().Role == consensus.RoleRemoved &&
 				topology.IsMember(layout.Partitions[index].Placement, s.name)))
 		if isObsolete {
@@ -146,7 +148,7 @@ func (s *Set) Place(ctx context.Context, layout *clusterpb.Topology) error {
 			local = nil
 		}
 		if isAssigned && local == nil {
-			if err := s.openReplica(ctx, partition, layout); err != nil {
+			if err := s.tryOpenReplica(ctx, partition, layout); err != nil {
 				return fmt.Errorf("open replica of partition %d: %w", partition, err)
 			}
 		}

@@ -155,7 +155,7 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	options := m.getEngineOptions()
 	options.OnCorruption = d.cancel
 	if err := retryFileErrors(ctx, m.config.SourceTimeout, func() (err error) {
-		d.engine, err = engine.Open(options)
+		d.engine, err = engine.OpenContext(ctx, options)
 		return err
 	}); err != nil {
 		return err
