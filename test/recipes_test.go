@@ -11,7 +11,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
@@ -49,14 +51,18 @@ func undoInPython(t *testing.T, live, restored *harness.Cluster, history string,
 
 // TestAuditAndRollbackRecipes runs the shell blocks of docs/recipes.md, and the undo that follows them.
 func TestAuditAndRollbackRecipes(t *testing.T) {
+	runWithEachUndo(t, testAuditAndRollback)
+}
+
+func runWithEachUndo(t *testing.T, test func(*testing.T, undoFunction)) {
 	t.Parallel()
-	t.Run("go", func(t *testing.T) { testAuditAndRollback(t, undoInGo) })
+	t.Run("go", func(t *testing.T) { test(t, undoInGo) })
 	t.Run("python", func(t *testing.T) {
 		err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 10))").Run()
 		if err != nil && os.Getenv("SEQKV_REQUIRE_CLIENTS") == "" {
 			t.Skip("no Python 3.10: ", err)
 		}
-		testAuditAndRollback(t, undoInPython)
+		test(t, undoInPython)
 	})
 }
 
@@ -142,4 +148,74 @@ func testAuditAndRollback(t *testing.T, undo undoFunction) {
 		require.NoError(t, undo(t, source, target, history, exploit.Version))
 		require.Equal(t, expectedKeys, listPlayerKeys(t, live))
 	}
+}
+
+func TestUndoRevertsExactlyTheDependentTransactions(t *testing.T) {
+	runWithEachUndo(t, testUndoOfDependentTransactions)
+}
+
+func testUndoOfDependentTransactions(t *testing.T, undo undoFunction) {
+	t.Parallel()
+	options := harness.Options{Options: devcluster.Options{ServesRESP: true}}
+	source, target := startCluster(t, options), startCluster(t, options)
+	ctx, live, directory := t.Context(), dialFirstNode(t, source), filepath.Join(source.GetDirectory(), "archive")
+	startArchiver(t, source, directory, "1h")
+	waitForArchivedVersion(t, source, directory, 0)
+	runFunction := func(function func(tx *seqkv.Txn) error) *seqkv.Outcome {
+		outcome, err := live.RunTransaction(ctx, function)
+		require.NoError(t, err)
+		return outcome
+	}
+	readHistory := func() string {
+		waitForArchivedVersion(t, source, directory, commit(t, source.Clients[0], newPut("marker", "1")).Version)
+		output, err := source.RunCommand(ctx, "history", "", "--from", directory, "--json")
+		require.NoError(t, err)
+		return string(output)
+	}
+	sword := []byte("player/alice/item/sword")
+	runFunction(func(tx *seqkv.Txn) error {
+		tx.Put(sword, []byte("iron"))
+		return recipes.SetScore(ctx, tx, "mallory", 400)
+	})
+	deadline := seqkv.WithExpireTime(live.NewID().Time() + (2 * time.Second).Microseconds())
+	runFunction(func(tx *seqkv.Txn) error { tx.Put([]byte("player/bob/pass"), nil, deadline); return nil })
+	exploit := runFunction(func(tx *seqkv.Txn) error {
+		tx.Delete(sword)
+		tx.Put([]byte("player/mallory/pass"), nil, deadline)
+		recipes.SendMail(tx, "mallory", []byte("gold"))
+		return recipes.SetScore(ctx, tx, "mallory", 999)
+	})
+	require.Eventually(t, func() bool { return !read(t, source.Clients[0], "player/bob/pass").Items[0].Exists },
+		harness.RecoveryTimeout, 10*time.Millisecond)
+	runFunction(func(tx *seqkv.Txn) error {
+		tx.Put([]byte("player/bob/pass"), []byte("second"))
+		return recipes.SetScore(ctx, tx, "bob", 500)
+	})
+	_, err := source.RunCommand(ctx, "restore", "--from", directory, "--until-version", fmt.Sprint(exploit.Version-1),
+		"--stores", strings.Join(target.StoreAddresses, ","))
+	require.NoError(t, err)
+	require.True(t, read(t, target.Clients[0], string(sword)).Items[0].Exists)
+
+	staleHistory := readHistory()
+	runFunction(func(tx *seqkv.Txn) error { tx.Put(sword, nil); return nil })
+	runFunction(func(tx *seqkv.Txn) error { tx.Delete(sword); return nil })
+	assert.Regexp(t, "(?i)condition.failed", undo(t, source, target, staleHistory, exploit.Version))
+
+	require.NoError(t, undo(t, source, target, readHistory(), exploit.Version))
+	assert.Equal(t, map[string]string{
+		string(sword): "iron 0", "player/bob/pass": "second 0", "player/bob/rank": "fffffe0b 0",
+		"player/mallory/rank": "fffffe6f 0",
+	}, listPlayerKeys(t, live))
+	for prefix, expected := range map[string]string{"mail/": "[]", "rank/": "[bob 500 mallory 400]"} {
+		page, err := live.Scan(ctx, seqkv.ScanRequest{Prefix: []byte(prefix)})
+		require.NoError(t, err)
+		var values []string
+		for _, item := range page.Entries {
+			values = append(values, string(item.Value))
+		}
+		assert.Equal(t, expected, fmt.Sprint(values))
+	}
+	rank, err := recipes.GetRank(ctx, live, "mallory")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, rank)
 }

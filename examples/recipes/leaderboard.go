@@ -29,16 +29,21 @@ func addToCounters(tx *seqkv.Txn, sortKey []byte, delta int64) {
 
 // SetScore moves the player's entry in the ranking.
 func SetScore(ctx context.Context, tx *seqkv.Txn, player string, score uint32) error {
-	previous, err := tx.Get(ctx, formatKey("player/%s/rank", player))
-	if err != nil {
-		return err
+	err := removeScore(ctx, tx, player)
+	if err == nil {
+		addScore(tx, player, score)
 	}
+	return err
+}
+
+// removeScore takes the player out of the ranking, but keeps "player/NAME/rank".
+func removeScore(ctx context.Context, tx *seqkv.Txn, player string) error {
+	previous, err := tx.Get(ctx, formatKey("player/%s/rank", player))
 	if previous.Exists {
 		tx.Delete(formatKey("rank/%s/%s", previous.Value, player))
 		addToCounters(tx, previous.Value, -1)
 	}
-	addScore(tx, player, score)
-	return nil
+	return err
 }
 
 // addScore is for a player who has no score.

@@ -25,7 +25,7 @@ func TradeItem(ctx context.Context, db *seqkv.DB, tradeID, seller, buyer, item s
 		tx.RequireExists(sold.Key)
 		tx.RequireAbsent(bought)
 		tx.Delete(sold.Key)
-		tx.Put(bought, sold.Value)
+		tx.Put(bought, sold.Value, seqkv.WithExpireTime(sold.ExpireTime))
 		tx.Add(formatKey("player/%s/gold", buyer), -price, seqkv.WithMin(0))
 		tx.Add(formatKey("player/%s/gold", seller), price)
 		return nil

@@ -3,6 +3,7 @@
 import base64
 import json
 import random
+import re
 import zlib
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta, timezone
@@ -27,7 +28,7 @@ def trade_item(client: seqkv.Client, trade_id: str, seller: str, buyer: str, ite
         tx.require_exists(sold.key)
         tx.require_absent(bought)
         tx.delete(sold.key)
-        tx.put(bought, sold.value or b"")
+        tx.put(bought, sold.value or b"", expire_time_microseconds=sold.expire_time_microseconds)
         tx.add(f"player/{buyer}/gold", -price, minimum=0)
         tx.add(f"player/{seller}/gold", price)
 
@@ -85,13 +86,18 @@ def add_to_counters(tx: seqkv.Transaction, sort_key: str, delta: int) -> None:
         tx.add(f"rank-count/{length}/{sort_key[:length]}", delta)
 
 
+def remove_score(tx: seqkv.Transaction, player: str) -> None:
+    """Takes the player out of the ranking, but keeps "player/NAME/rank"."""
+    if previous := tx.get(f"player/{player}/rank").value:
+        tx.delete(f"rank/{previous.decode()}/{player}")
+        add_to_counters(tx, previous.decode(), -1)
+
+
 def set_score(tx: seqkv.Transaction, player: str, score: int) -> None:
     """Moves the player's entry in the ranking."""
     if not 0 <= score <= MAX_SCORE:
         raise ValueError(f"score is {score}, expected 0 to {MAX_SCORE}")
-    if previous := tx.get(f"player/{player}/rank").value:
-        tx.delete(f"rank/{previous.decode()}/{player}")
-        add_to_counters(tx, previous.decode(), -1)
+    remove_score(tx, player)
     sort_key = f"{MAX_SCORE - score:08x}"
     tx.put(f"player/{player}/rank", sort_key)
     tx.put(f"rank/{sort_key}/{player}", f"{player} {score}")
@@ -163,11 +169,45 @@ def parse_change(change: dict[str, Any]) -> seqkv.Item:
     return seqkv.Item(change["key"].encode(), None if change.get("deleted") else value, 0, expire_time)
 
 
+def require_unchanged(live: seqkv.Client, tx: seqkv.Transaction, versions: dict[bytes, int], last_version: int) -> int:
+    """Makes `tx` fail if a key of `versions` was written after `last_version`. Returns the one for another attempt.
+
+    An absent key has no version to show that, so `tx` reads it, and a watch covers the versions up to that read.
+    """
+    for key, version in versions.items():
+        if version:
+            tx.require_version(key, version)
+    if absent_keys := [key for key, version in versions.items() if not version]:
+        tx.get_many(absent_keys)
+        for event in live.watch(start=min(absent_keys), end=max(absent_keys) + b"\0", after_version=last_version):
+            if keys := [change.key for change in event.changes if change.kind == "PUT" and change.key in versions]:
+                # The key has a later version or none.
+                tx.require_version(keys[0], last_version)
+                break
+            last_version = event.version
+            if last_version >= (tx.read_version or 0):
+                break
+    return last_version
+
+
+def write_item(tx: seqkv.Transaction, item: seqkv.Item) -> None:
+    """Gives a key the state in `item`."""
+    match = re.fullmatch("player/([^/]+)/rank", item.key.decode())
+    if item.value is None:
+        if match:
+            remove_score(tx, match[1])
+        tx.delete(item.key)
+    elif match:
+        set_score(tx, match[1], MAX_SCORE - int(item.value, 16))
+    else:
+        tx.put(item.key, item.value, expire_time_microseconds=item.expire_time_microseconds)
+
+
 def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[str], exploit_version: int) -> None:
     """Undoes the transaction with `exploit_version`, and each later one that wrote a key of an undone one.
 
     So a trade is undone for both partners or for neither. `restored` has the version before `exploit_version`, and
-    `history` has the lines of "seqkv history player/ --json". It raises `OutcomeError` if they are stale.
+    `history` has the lines of "seqkv history --json" for all keys. It raises `OutcomeError` if they are stale.
     """
     # The current version of each key to undo, and the last write of each key that is not undone.
     versions: dict[bytes, int] = {}
@@ -178,21 +218,23 @@ def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[s
         if any("key" not in change for change in event["changes"]):
             raise ValueError(f"version {version} deletes a range or has a key that is not UTF-8")
         items = [parse_change(change) for change in event["changes"]]
-        if version == exploit_version or any(item.key in versions for item in items):
-            versions.update((item.key, 0 if item.value is None else version) for item in items)
-        else:
-            kept_items.update((item.key, item) for item in items)
+        # The keys of the leaderboard follow from "player/NAME/rank".
+        items = [item for item in items if not item.key.startswith((b"rank/", b"rank-count/"))]
+        # Keys that expire together do not depend on each other.
+        for group in [items] if event.get("transaction_id") else [[item] for item in items]:
+            if version == exploit_version or any(item.key in versions for item in group):
+                versions.update((item.key, 0 if item.value is None else version) for item in group)
+            else:
+                kept_items.update((item.key, item) for item in group)
     if not versions:
         raise LookupError(f"history has no transaction with version {exploit_version}")
     reads: list[list[seqkv.Item]] = []
     restored.run_transaction(lambda tx: reads.append(tx.get_many(versions)))
 
     def write_old_values(tx: seqkv.Transaction) -> None:
-        for item in (kept_items.get(item.key, item) for item in reads[-1]):
-            tx.require_version(item.key, versions[item.key])
-            if item.value is None:
-                tx.delete(item.key)
-            else:
-                tx.put(item.key, item.value, expire_time_microseconds=item.expire_time_microseconds)
+        nonlocal version
+        version = require_unchanged(live, tx, versions, version)
+        for item in reads[-1]:
+            write_item(tx, kept_items.get(item.key, item))
 
     live.run_transaction(write_old_values, idempotency_key=f"undo/{exploit_version}")

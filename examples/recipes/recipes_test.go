@@ -176,3 +176,13 @@ func TestMatchmaking(t *testing.T) {
 	require.Len(t, listValues(t, db, "queue/eu/"), 1)
 	require.Len(t, listValues(t, db, "queue/eu2/"), 1)
 }
+
+func TestTradeKeepsTheDeadline(t *testing.T) {
+	db := seqkvtest.StartCluster(t).DB
+	expected := db.NewID().Time() + time.Hour.Microseconds()
+	commit(t, db, func(tx *seqkv.Txn) { tx.Put([]byte("player/alice/item/pass"), nil, seqkv.WithExpireTime(expected)) })
+	require.NoError(t, TradeItem(t.Context(), db, "1", "alice", "bob", "pass", 0))
+	response, err := db.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte("player/bob/item/pass")}})
+	require.NoError(t, err)
+	require.Equal(t, expected, response.Entries[0].ExpireTime)
+}

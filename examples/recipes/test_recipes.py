@@ -36,6 +36,13 @@ class RecipesTest(unittest.TestCase):
         self.assertEqual(expected, self.list_values("player/"))
         self.assertEqual(100, recipes.sum_gold(self.client))
 
+    def test_trade_keeps_the_deadline(self) -> None:
+        self.client.run_transaction(lambda tx: tx.put("player/alice/item/pass", "", ttl=3600))
+        expected = recipes.scan_page(self.client, "player/alice/item/")[0].items[0].expire_time_microseconds
+        recipes.trade_item(self.client, "1", "alice", "bob", "pass", 0)
+        bought = recipes.scan_page(self.client, "player/bob/item/")[0].items[0]
+        self.assertEqual(expected, bought.expire_time_microseconds)
+
     def test_session_lock(self) -> None:
         recipes.acquire_session(self.client, "alice", "first", 3600)
         self.assert_condition_fails(lambda: recipes.acquire_session(self.client, "alice", "second", 3600))
