@@ -11,12 +11,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
@@ -101,11 +103,9 @@ func TestForcedRecoveryKeepsCommitsOfStorageAheadOfLog(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
 			replicas, shardStores := cluster.Stores[:3], cluster.Stores[3:]
-			oldDisk := filepath.Join(cluster.GetDirectory(), "old-disk")
+			var oldDisk string
 			if variant == "old disk" {
-				replicas[0].Kill()
-				require.NoError(t, os.CopyFS(oldDisk, os.DirFS(replicas[0].DataDirectory)))
-				require.NoError(t, cluster.WaitForRecovery(t.Context()))
+				oldDisk = copyDisk(t, cluster, replicas[0])
 			}
 			replicas[2].Kill()
 			before := commitKeys(t, cluster, "before/")
@@ -119,13 +119,12 @@ func TestForcedRecoveryKeepsCommitsOfStorageAheadOfLog(t *testing.T) {
 			}
 			loseMajority(t, replicas)
 			if variant == "old disk" {
-				replicas[0].Kill()
-				require.NoError(t, errors.Join(os.RemoveAll(replicas[0].DataDirectory),
-					os.Rename(oldDisk, replicas[0].DataDirectory), replicas[0].Start()))
+				startFromDisk(t, replicas[0], oldDisk)
 			}
 			for _, store := range shardStores {
 				if !store.IsRunning() {
 					require.NoError(t, store.Start())
+					waitForStatusMatch(t, cluster, store, "Health")
 				}
 			}
 			require.NoError(t, runPrintedRecovery(t, cluster, replicas[2]))
@@ -200,24 +199,89 @@ func TestForcedRecoveryThatLosesCommitsStartsNewHistory(t *testing.T) {
 
 func TestStoreWithDiscardedCommitsStopsOnReturn(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
-	ahead, behind := cluster.Stores[3], cluster.Stores[4:]
-	killAll(append([]*devcluster.Process{cluster.Stores[2]}, behind...))
-	commitKeys(t, cluster, "lost/")
-	requireKeyCount(t, cluster, "lost/", recoveryKeyCount)
-	stopAll(t, []*devcluster.Process{cluster.Stores[0], cluster.Stores[1], ahead})
-	loseMajority(t, cluster.Stores[:3])
-	require.NoError(t, errors.Join(behind[0].Start(), behind[1].Start()))
-	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+	for _, absence := range []string{"stopped", "paused"} {
+		t.Run(absence, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
+			ahead, behind := cluster.Stores[3], cluster.Stores[4:]
+			killAll(append([]*devcluster.Process{cluster.Stores[2]}, behind...))
+			commitKeys(t, cluster, "lost/")
+			requireKeyCount(t, cluster, "lost/", recoveryKeyCount)
+			resume := ahead.Start
+			if absence == "paused" {
+				require.NoError(t, ahead.Signal(syscall.SIGSTOP))
+				resume = func() error { return ahead.Signal(syscall.SIGCONT) }
+			} else {
+				stopAll(t, []*devcluster.Process{cluster.Stores[0], cluster.Stores[1], ahead})
+			}
+			loseMajority(t, cluster.Stores[:3])
+			require.NoError(t, errors.Join(behind[0].Start(), behind[1].Start()))
+			require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
 
-	// The new history passes the sequence of the returning store.
-	commitKeys(t, cluster, "first/")
-	commitKeys(t, cluster, "second/")
-	require.NoError(t, ahead.Start())
-	waitForExitWith(t, ahead, "has the discarded commits")
-	require.NoError(t, errors.Join(os.RemoveAll(ahead.DataDirectory), cluster.WaitForRecovery(t.Context())))
-	requireKeyCount(t, cluster, "lost/", 0)
-	requireKeyCount(t, cluster, "first/", recoveryKeyCount)
+			// The new history passes the sequence of the returning store.
+			commitKeys(t, cluster, "first/")
+			commitKeys(t, cluster, "second/")
+			require.NoError(t, resume())
+			waitForExitWith(t, ahead, "has the discarded commits")
+			require.NoError(t, errors.Join(os.RemoveAll(ahead.DataDirectory), cluster.WaitForRecovery(t.Context())))
+			requireKeyCount(t, cluster, "lost/", 0)
+			requireKeyCount(t, cluster, "first/", recoveryKeyCount)
+		})
+	}
+}
+
+// An old copy of a disk counts as intact, and no running store has a later batch that would reveal it.
+func TestKnownIssueForcedRecoveryFromOldDiskReusesVersions(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	rolledBack, behind := cluster.Stores[0], cluster.Stores[2]
+	oldDisk := copyDisk(t, cluster, rolledBack)
+	behind.Kill()
+	lost := commitKeys(t, cluster, "lost/")
+	killAll(cluster.Stores)
+	startFromDisk(t, rolledBack, oldDisk)
+	require.NoError(t, behind.Start())
+	require.NoError(t, runPrintedRecovery(t, cluster, behind))
+
+	var symptom error
+	if version := read(t, cluster.Clients[0], "key").Version; version < lost.Version {
+		symptom = fmt.Errorf("the cluster continues at version %d, but had acknowledged version %d", version, lost.Version)
+	}
+	knownissue.ExpectFailure(t, "suspect-1", symptom)
+}
+
+// One shard is left only at the end of the surviving log, and the other only at a later batch.
+func TestKnownIssueForcedRecoveryRefusesShardsWithoutCommonBatch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+		StoreCount: 6, SplitKeys: []string{"m"}, StoreFlags: []string{"--balance-interval", "1h"},
+	}})
+	cluster.Stores[2].Kill()
+	commitKeys(t, cluster, "z/")
+	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
+	loseMajority(t, cluster.Stores[:3])
+	err := runPrintedRecovery(t, cluster, cluster.Stores[2])
+	// A success would discard the commits of one shard, or keep transactions in part.
+	require.ErrorContains(t, err, `stores ["store-4" "store-5" "store-6"] have commits`)
+	waitForStatusMatch(t, cluster, cluster.Stores[2], "forced recovery is not complete.*restore a backup")
+	knownissue.ExpectFailure(t, "shards-without-common-batch", err)
+}
+
+// copyDisk restarts store, and returns a copy of its data directory.
+func copyDisk(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) string {
+	t.Helper()
+	directory := filepath.Join(cluster.GetDirectory(), "old-disk")
+	store.Kill()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(store.DataDirectory)))
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	return directory
+}
+
+func startFromDisk(t *testing.T, store *devcluster.Process, directory string) {
+	t.Helper()
+	store.Kill()
+	require.NoError(t,
+		errors.Join(os.RemoveAll(store.DataDirectory), os.Rename(directory, store.DataDirectory), store.Start()))
 }
 
 func TestArchiverStopsAtDiscardedCommits(t *testing.T) {

@@ -95,9 +95,13 @@ func (n *Node) requestStoreWait() {
 // waitOnStore looks up every waiting ID after each batch while there is no link to the sequencer.
 // A waiter that is added after a round is decided by a later batch, which starts another round.
 func (n *Node) waitOnStore() {
-	var nextSequence uint64
+	var nextSequence, baseVersion uint64
 	for n.waitForSignal(n.lookups.unlinked) {
 		for !n.store.IsRelaying() && n.waiters.getCount() > 0 && n.ctx.Err() == nil {
+			// A forced recovery uses the sequences of the discarded batches again.
+			if recovery := n.store.GetView().GetState().GetRecovery(); recovery.GetBaseVersion() != baseVersion {
+				nextSequence, baseVersion = 0, recovery.GetBaseVersion()
+			}
 			ctx, cancel := context.WithTimeout(n.ctx, timing.ResponseTimeout)
 			sequence, err := n.store.WaitForBatch(ctx, nextSequence)
 			cancel()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5"
@@ -158,19 +157,9 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 // applyRestart advances state by a new epoch and an empty restore, and returns the batch of that.
 // lastVersion and lastTime are the highest that are known of the lost history.
 func applyRestart(state *pb.State, lastVersion uint64, lastTime, now int64) (*pb.Batch, error) {
-	// IDs have millisecond resolution, and one of the millisecond of lastTime must be expired.
-	restoreTime := time.UnixMicro(max(lastTime, now)).Truncate(time.Millisecond).Add(time.Millisecond).UnixMicro()
 	state.Epoch, state.UpdateCount, state.Restoring = state.Epoch+1, state.UpdateCount+1, true
 	state.Holder, state.Standby = nil, nil
-	batch := &pb.Batch{
-		Epoch: state.Epoch, Sequence: state.Sequence + 1, FirstVersion: state.Version + 1,
-		LastVersion: store.ChooseBaseVersion(lastVersion, lastTime, now), Time: restoreTime, Horizon: state.Horizon,
-		MaxIdTime: restoreTime, Restore: &pb.Dump{RestoreTime: restoreTime, Last: true},
-	}
-	// No monotonic clock has measured the time since the last batch.
-	if state.CommitClock != nil {
-		store.SetExpiryClockLag(batch, restoreTime-state.CommitClock.Time)
-	}
+	batch := store.NewRestartBatch(state, lastVersion, lastTime, now)
 	_, err := store.ApplyBatch(state, batch)
 	return batch, err
 }

@@ -35,7 +35,7 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		// The repetition of a topology changes nothing, and every release can read it.
 		return r.commitFirstRecord(ctx, newMessageRecord(recordTopology, end.Topology), term)
 	}
-	position, err := selectLastPosition(end.State, view)
+	position, err := selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), end.State, view)
 	if err != nil {
 		if previous := r.obstacle.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
 			slog.Warn("forced recovery: the commit log may have lost commits", "obstacle", err)
@@ -84,10 +84,10 @@ func isBehindStores(end *clusterpb.Snapshot, view *membership.View, known *pb.St
 	return known.GetSequence() > end.State.Sequence || known.GetUpdateCount() > end.State.UpdateCount
 }
 
-// selectLastPosition returns the last batch that the new history keeps, given the state at the end of the log. It
-// returns an error, for the operator, instead of a position that would discard a batch that a running store has.
-func selectLastPosition(state *pb.State, view *membership.View) (*clusterpb.StoredPosition, error) {
-	positions, err := collectPositions(state, view)
+// selectLastPosition returns the last batch that the new history keeps, if the log has those after logStart through
+// state. It returns an error, for the operator, instead of a position that discards a batch that a running store has.
+func selectLastPosition(logStart uint64, state *pb.State, view *membership.View) (*clusterpb.StoredPosition, error) {
+	positions, err := collectPositions(logStart, state, view)
 	if err != nil {
 		return nil, err
 	}
@@ -136,14 +136,17 @@ func selectLastPosition(state *pb.State, view *membership.View) (*clusterpb.Stor
 		"start a missing store that has them, or else %s", ahead, selected.Version, remedy)
 }
 
-// collectPositions returns the positions of the running stores by name, except those that an earlier recovery discarded.
-func collectPositions(state *pb.State, view *membership.View) (map[string]*clusterpb.StoredPosition, error) {
+// collectPositions returns the positions of the running stores by name, except those before logStart and those that an
+// earlier recovery has discarded.
+func collectPositions(
+	logStart uint64, state *pb.State, view *membership.View,
+) (map[string]*clusterpb.StoredPosition, error) {
 	positions := make(map[string]*clusterpb.StoredPosition)
 	var awaited []string
 	for name, report := range view.Reports {
 		if position := report.StoredPosition; position == nil || report.TopologyVersion > view.Topology.Version {
 			awaited = append(awaited, name)
-		} else if !store.IsDiscarded(state.Recovery, position.Sequence, position.Version) {
+		} else if position.Sequence >= logStart && !store.IsDiscarded(state.Recovery, position.Sequence, position.Version) {
 			positions[name] = position
 		}
 	}

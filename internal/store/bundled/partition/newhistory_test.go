@@ -43,14 +43,15 @@ func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
 		expectedSequence uint64
 		expectedError    string
 	}{
-		"storage is behind":    {map[string]uint64{"a": 3, "b": 5, "c": 4}, 5, ""},
-		"every shard is ahead": {map[string]uint64{"a": 7, "b": 6, "c": 4, "d": 7}, 7, ""},
-		"one shard is ahead":   {map[string]uint64{"a": 7, "b": 5, "c": 5}, 0, `\["a"\].* version 50 .*stop these`},
-		"one is further ahead": {map[string]uint64{"a": 8, "b": 7, "c": 7}, 0, `\["a"\].* version 70 .*stop these`},
-		"no common batch":      {map[string]uint64{"a": 8, "c": 7}, 0, `\["a" "c"\].*restore a backup`},
-		"a shard is stopped":   {map[string]uint64{"a": 5, "b": 5}, 0, `shard on stores \["c" "d"\]`},
+		"storage is behind":       {map[string]uint64{"a": 3, "b": 5, "c": 4}, 5, ""},
+		"every shard is ahead":    {map[string]uint64{"a": 7, "b": 6, "c": 4, "d": 7}, 7, ""},
+		"one shard is ahead":      {map[string]uint64{"a": 7, "b": 5, "c": 5}, 0, `\["a"\].* version 50 .*stop these`},
+		"one is further ahead":    {map[string]uint64{"a": 8, "b": 7, "c": 7}, 0, `\["a"\].* version 70 .*stop these`},
+		"no common batch":         {map[string]uint64{"a": 8, "c": 7}, 0, `\["a" "c"\].*restore a backup`},
+		"a shard is stopped":      {map[string]uint64{"a": 5, "b": 5}, 0, `shard on stores \["c" "d"\]`},
+		"a copy predates the log": {map[string]uint64{"a": 5, "c": 2}, 0, `shard on stores \["c" "d"\]`},
 	} {
-		position, err := selectLastPosition(&pb.State{Sequence: 5, Version: 50}, newStoppedView(test.sequences))
+		position, err := selectLastPosition(3, &pb.State{Sequence: 5, Version: 50}, newStoppedView(test.sequences))
 		require.Equal(t, test.expectedSequence, position.GetSequence(), name)
 		if test.expectedError != "" {
 			require.Regexp(t, test.expectedError, err.Error(), name)
@@ -61,6 +62,6 @@ func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
 func TestNewHistoryAwaitsStorageThatStillRuns(t *testing.T) {
 	view := newStoppedView(map[string]uint64{"a": 5, "b": 5, "c": 5})
 	view.Reports["b"].StoredPosition = nil
-	_, err := selectLastPosition(&pb.State{Sequence: 5, Version: 50}, view)
+	_, err := selectLastPosition(3, &pb.State{Sequence: 5, Version: 50}, view)
 	require.ErrorContains(t, err, `stores ["b"] have not reported`)
 }

@@ -30,7 +30,7 @@ func (d *Store) joinHistory() (partition.Head, error) {
 		Sequence: position.Sequence, Version: position.Version, Horizon: position.Horizon, RestoreTime: position.RestoreTime,
 	}
 	if copies, loss := d.loadCopies(); loss == nil {
-		stored.Extents = copies.getDurableExtents(position.Sequence)
+		stored.Extents = copies.served
 	}
 	d.config.storedPosition.Store(stored)
 	defer d.config.storedPosition.Store(nil)
@@ -47,7 +47,12 @@ func (d *Store) joinHistory() (partition.Head, error) {
 	if d.recovery = cluster.GetState().Recovery; store.IsDiscarded(d.recovery, position.Sequence, position.Version) {
 		return head, d.newDivergenceError(position.Sequence, position.Version)
 	}
-	return head, nil
+	if partial := d.partialCopy; partial != nil && d.recovery != nil && position.Sequence <= d.recovery.Sequence {
+		// The source of the import may have had discarded batches.
+		d.partialCopy = nil
+		err = d.dropCopies(d.GetExtents(), topology.ExtentSet{partial.Extent})
+	}
+	return head, err
 }
 
 func (d *Store) newDivergenceError(sequence, version uint64) error {
