@@ -15,7 +15,8 @@ import (
 
 // Config configures [Open]. Only StoreAddresses is required.
 type Config struct {
-	// StoreAddresses are host:port addresses of store processes. The node learns the others.
+	// StoreAddresses are host:port addresses of store processes. The node learns the others. Most of them
+	// must belong to the cluster, but may be down.
 	StoreAddresses []string
 	// Name identifies this node in status reports and logs. The default is hostname-pid.
 	Name string

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 const defaultInitTimeout = time.Minute
@@ -70,7 +71,13 @@ func (app *application) newOperator(addresses []string) (*bundled.Operator, erro
 		return nil, err
 	}
 	endpoint, err := app.newEndpoint("seqkv operator")
-	return bundled.NewOperator(endpoint, addresses), err
+	if err != nil {
+		return nil, err
+	}
+	// With the cluster ID on the endpoint, a store of another cluster refuses the operator's handshakes.
+	stores := client.New(client.Config{Endpoint: endpoint, Addresses: addresses})
+	defer stores.Close()
+	return bundled.NewOperator(endpoint, addresses), stores.IdentifyCluster(context.Background())
 }
 
 func convertKeys(texts []string) (keys [][]byte) {

@@ -68,6 +68,9 @@ func (app *application) getStoreStatus(ctx context.Context, addresses []string) 
 	// The client is not started, because that needs a store that can serve.
 	store := client.New(client.Config{Endpoint: endpoint, Addresses: addresses})
 	defer store.Close()
+	if err := store.IdentifyCluster(ctx); err != nil {
+		return nil, err
+	}
 	status, err := store.GetStatus(ctx)
 	if err != nil {
 		return nil, err

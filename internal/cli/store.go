@@ -153,6 +153,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			listener.Addr()); err != nil {
 			return err
 		}
+		settings.endpoint.Address = settings.address
 		if app.ownsProcess {
 			// The threads are governed during the shutdown too.
 			go platform.GovernProcs(context.WithoutCancel(command.Context()))

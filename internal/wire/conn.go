@@ -37,6 +37,9 @@ type Conn struct {
 	// Version is the highest protocol version that both sides speak.
 	Version uint8
 
+	// dialedAddress is empty on an accepted connection.
+	dialedAddress string
+
 	service string
 	socket  *socket
 	stream  net.Conn // socket, or TLS over it.

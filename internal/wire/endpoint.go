@@ -44,12 +44,15 @@ var refusalLog = rate.Sometimes{Interval: time.Second}
 type Endpoint struct {
 	// Name is the process name sent in handshakes.
 	Name string
+	// Address is the advertised address of a store process, and is sent in handshakes.
+	Address string
 	// ClientTLS and ServerTLS, if set, secure dialed and accepted connections.
 	ClientTLS, ServerTLS *tls.Config
 	// LaneActivity is shared by the windows of the process.
 	LaneActivity lane.Activity
 
 	clusterID      atomic.Pointer[string]
+	storeNames     atomic.Pointer[map[string]string]
 	clusterVersion atomic.Uint32
 	handlers       sync.Map // Service name to func(*Conn).
 	nodeServices   sync.Map // The services of HandleNodes.
@@ -81,15 +84,19 @@ func (e *Endpoint) Handle(service string, handler func(*Conn)) { e.handlers.Stor
 func (e *Endpoint) newHello(service string) *pb.Hello {
 	return &pb.Hello{
 		ClusterId: e.GetClusterID(), MinVersion: max(MinVersion, e.clusterVersion.Load()), MaxVersion: MaxVersion,
-		Service: service, Name: e.Name, Build: buildinfo.GetVersion(),
+		Service: service, Name: e.Name, Build: buildinfo.GetVersion(), Address: e.Address,
 	}
+}
+
+func newClusterMismatchError(local, peer *pb.Hello) error {
+	return txn.ErrIncompatible.Withf("%q %s %q, but %q %s %q",
+		peer.Name, clusterMismatchText, peer.ClusterId, local.Name, clusterMismatchText, local.ClusterId)
 }
 
 // negotiateVersion returns the highest protocol version common to both handshakes.
 func negotiateVersion(local, peer *pb.Hello) (uint8, error) {
 	if local.ClusterId != "" && peer.ClusterId != "" && local.ClusterId != peer.ClusterId {
-		return 0, txn.ErrIncompatible.Withf("%q belongs to cluster %q, but %q belongs to cluster %q",
-			peer.Name, peer.ClusterId, local.Name, local.ClusterId)
+		return 0, newClusterMismatchError(local, peer)
 	}
 	version := min(local.MaxVersion, peer.MaxVersion)
 	if version < max(local.MinVersion, peer.MinVersion) {
@@ -148,7 +155,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, er
 		stream = tls.Client(socket, config)
 	}
 	conn := newConn(socket, stream)
-	conn.service, conn.large.activity = service, &e.LaneActivity
+	conn.dialedAddress, conn.service, conn.large.activity = address, service, &e.LaneActivity
 	stop := context.AfterFunc(ctx, conn.Close)
 	local := e.newHello(service)
 	conn.Send(Frame{Type: TypeHello}, local)
@@ -162,7 +169,11 @@ func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, er
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	// In this order, either this call or a concurrent SetStoreNames checks conn against the new names.
 	e.conns.add(conn)
+	if err := e.verifyPeer(conn); err != nil {
+		return nil, err
+	}
 	return conn, nil
 }
 

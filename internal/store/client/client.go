@@ -21,7 +21,7 @@ import (
 // Config configures a Client.
 type Config struct {
 	Endpoint *wire.Endpoint
-	// Addresses has at least one store process. The others are discovered.
+	// Addresses has at least one store process. The others are discovered. See IdentifyCluster.
 	Addresses []string
 	// Verdicts, which may be nil, gets the verdicts that store processes relay.
 	Verdicts verdict.Handler
@@ -44,6 +44,9 @@ type Client struct {
 
 	start time.Time
 	clock atomic.Pointer[clockEstimate]
+
+	// isIdentified is set once the client has determined its cluster.
+	isIdentified atomic.Bool
 
 	primary atomic.Pointer[link]
 	// checkRequests asks maintainPrimary to verify the primary link now.
@@ -109,12 +112,16 @@ func (c *Client) Start(ctx context.Context) error {
 	if len(c.config.Addresses) == 0 {
 		return txn.ErrInvalidArgument.Withf("no store address is configured")
 	}
+	if err := c.awaitClusterID(ctx); err != nil {
+		c.Close()
+		return err
+	}
 	primary, view, err := c.findPrimary(ctx, nil)
 	if err != nil {
 		c.Close()
 		return err
 	}
-	c.config.Endpoint.SetClusterID(primary.Peer.ClusterId)
+	c.setClusterID(primary.Peer.ClusterId)
 	c.adoptPrimary(primary, view)
 	c.tasks.Go(c.maintainPrimary)
 	return nil
@@ -200,6 +207,11 @@ func (c *Client) observeView(view *pb.View) {
 	c.view.Store(&viewState{View: view, changed: make(chan struct{})})
 	close(previous.changed)
 	c.config.Endpoint.SetClusterVersion(view.State.GetClusterVersion())
+	storeNames := map[string]string{}
+	for _, address := range store.ListAddresses(view) {
+		storeNames[address] = ""
+	}
+	c.config.Endpoint.SetStoreNames(storeNames)
 	if c.config.OnView != nil {
 		c.config.OnView(view)
 	}

@@ -74,6 +74,10 @@ func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, er
 		conn.Close()
 		return nil, store.NewNotJoinedError(conn.Peer.Name)
 	}
+	if c.isIdentified.Load() && wire.IsClusterMismatch(err) {
+		// The error must not be final, because the other addresses may work.
+		return nil, txn.ErrUnavailable.Withf("%v", err)
+	}
 	return conn, err
 }
 
@@ -292,8 +296,11 @@ func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.Vie
 	if cause := context.Cause(s.ctx); errors.Is(cause, txn.ErrIncompatible) {
 		return nil, nil, cause
 	}
-	return nil, nil, txn.ErrUnavailable.Withf("no store process at %v can serve: %w", s.addresses,
-		errors.Join(s.lastErr, ctx.Err()))
+	return nil, nil, newSearchError(s.addresses, errors.Join(s.lastErr, ctx.Err()))
+}
+
+func newSearchError(addresses []string, cause error) error {
+	return txn.ErrUnavailable.Withf("no store process at %v can serve: %w", addresses, cause)
 }
 
 func (s *search) runProber(existing *link) {

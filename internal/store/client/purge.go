@@ -8,10 +8,14 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// DialStore opens a connection to the store process at address. It is closed with the client.
+// DialStore opens a connection to the store process that advertises address. It is closed with the client.
 func (c *Client) DialStore(ctx context.Context, address string) (*wire.Caller, error) {
 	l, err := c.dial(ctx, address)
 	if err != nil {
+		return nil, err
+	}
+	if err := l.CheckStore(""); err != nil {
+		l.Close()
 		return nil, err
 	}
 	return l.Caller, nil

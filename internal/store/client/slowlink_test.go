@@ -116,8 +116,11 @@ func TestStoreThatStallsWithinLargeReplyIsLeft(t *testing.T) {
 		paused, healthy := &slowStores{version: wire.MaxVersion, stallDuration: time.Minute},
 			&slowStores{version: wire.MaxVersion}
 		var dialCount atomic.Int32
+		// With a cluster ID, the first connection is the primary link.
+		endpoint := &wire.Endpoint{Name: "node"}
+		endpoint.SetClusterID("cluster")
 		client, err := Open(t.Context(), Config{
-			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b"},
+			Endpoint: endpoint, Addresses: []string{"a", "b"},
 			dial: func(ctx context.Context, address, service string) (*wire.Conn, error) {
 				if dialCount.Add(1) == 1 {
 					return paused.dial(ctx, address, service)

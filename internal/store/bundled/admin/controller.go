@@ -123,6 +123,21 @@ func (c *Controller) describeProcesses(
 	return processes, layout, nil
 }
 
+// checkExistingCluster refuses to take existing, which may be nil, for the cluster of processes if most are no members.
+func checkExistingCluster(existing *clusterpb.Topology, processes []*clusterpb.Process) error {
+	memberCount := 0
+	for _, process := range processes {
+		if topology.FindProcess(existing, process.Name).GetAddress() == process.Address {
+			memberCount++
+		}
+	}
+	if existing != nil && 2*memberCount < len(processes) {
+		return txn.ErrInvalidArgument.Withf("a store is in cluster %q, which has only %d of the %d stores; "+
+			"a new cluster needs empty stores", existing.ClusterId, memberCount, len(processes))
+	}
+	return nil
+}
+
 // ServeInit answers Operator.Initialize. It blocks for up to changeTimeout.
 func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.InitRequest
@@ -136,6 +151,9 @@ func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.
 	defer cancel()
 	processes, existing, err := c.describeProcesses(ctx, request.Addresses)
 	if err != nil {
+		return err
+	}
+	if err := checkExistingCluster(existing, processes); err != nil {
 		return err
 	}
 	layout, err := topology.PlanCluster(uuid.NewString(), processes, &request)

@@ -126,9 +126,7 @@ func (l *Log) closeIdleLinks() {
 
 func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 	for delay := timing.MinRetryDelay; ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
-		dialContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
-		conn, err := l.config.Endpoint.Dial(dialContext, k.address, getServiceName(l.config.Group))
-		cancel()
+		conn, err := l.dialReplica(ctx, k.address)
 		if err == nil {
 			connectTime := time.Now()
 			conn.Send(wire.Frame{Type: typeLinkHello}, k.hello)
@@ -153,6 +151,25 @@ func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// dialReplica connects to the replica at address. A seed may belong to another cluster that has a member with this
+// name. So a process without a cluster ID uses a replica of a cluster only if that one has connected first.
+func (l *Log) dialReplica(ctx context.Context, address string) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
+	defer cancel()
+	conn, err := l.config.Endpoint.Dial(ctx, address, getServiceName(l.config.Group))
+	if err != nil || conn.Peer.ClusterId == "" || l.config.Endpoint.GetClusterID() != "" {
+		return conn, err
+	}
+	l.mutex.Lock()
+	hasInboundLink := l.inbound[inboundKey{address: address}] != nil
+	l.mutex.Unlock()
+	if !hasInboundLink {
+		conn.Close()
+		return nil, fmt.Errorf("this process has not joined cluster %q", conn.Peer.ClusterId)
+	}
+	return conn, nil
 }
 
 // watchConn closes conn when ctx ends or the peer stops answering pings.

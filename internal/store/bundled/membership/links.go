@@ -21,12 +21,16 @@ import (
 func (t *Tracker) ConnectPeers(ctx context.Context, layout *clusterpb.Topology) {
 	var addresses []string
 	hasLivePeer := false
+	storeNames := make(map[string]string, len(layout.GetProcesses()))
 	for _, process := range layout.GetProcesses() {
+		storeNames[process.Address] = process.Name
 		if process.Name != t.name {
 			addresses = append(addresses, process.Address)
 			hasLivePeer = hasLivePeer || (t.peers[process.Address] != nil && t.peers[process.Address].isLive())
 		}
 	}
+	t.config.Endpoint.SetStoreNames(storeNames)
+	t.selectSeedCluster()
 	if !hasLivePeer {
 		addresses = append(addresses, t.config.Seeds...)
 	}
@@ -100,7 +104,7 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 		return
 	}
 	// The handshake cannot compare cluster IDs that were not known at the time.
-	if report.Topology != nil && !t.OfferTopology(report.Topology) {
+	if report.Topology != nil && (!t.mayJoin(p, report.Topology) || !t.OfferTopology(report.Topology)) {
 		conn.Close()
 		return
 	}

@@ -34,6 +34,8 @@ type Peer struct {
 	links atomic.Pointer[[linkCount]*wire.Caller]
 	// report stays set after the peer disconnects.
 	report atomic.Pointer[receivedReport]
+	// proposal is the last topology that the peer has sent while this process had no cluster ID.
+	proposal atomic.Pointer[clusterpb.Topology]
 	// roundTrip is the round-trip time, in nanoseconds, as measured by the last handshakes.
 	roundTrip atomic.Int64
 	// delay and medianDelay are the last results of the roundTripMeter, in nanoseconds.

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+var errNoCluster = errors.New("no store of a cluster has answered")
+
+// handshakeResult has either the cluster ID of the process at address, or an error.
+type handshakeResult struct {
+	address, clusterID string
+	err                error
+}
+
+// IdentifyCluster sets the endpoint's cluster ID to that of the configured addresses, some of which may have passed
+// to another cluster. A cluster needs more than half of them, or half if no other one answers. An address that
+// does not answer counts for the cluster that lists it as a member.
+//
+// It makes one attempt and does not need Start. It does nothing if the ID is set, there is only one address,
+// or all addresses lead to empty stores or do not answer.
+func (c *Client) IdentifyCluster(ctx context.Context) error {
+	if err := c.identifyCluster(ctx, timing.LinkTimeout); !errors.Is(err, errNoCluster) {
+		return err
+	}
+	return nil
+}
+
+// awaitClusterID repeats identifyCluster until ctx ends or a store refuses the handshake.
+func (c *Client) awaitClusterID(ctx context.Context) error {
+	var lastErr error
+	for delay := timing.MinRetryDelay; ; delay = timing.DoubleRetryDelay(delay) {
+		err := c.identifyCluster(ctx, timing.AttemptTimeout+4*delay)
+		if err == nil || errors.Is(err, txn.ErrIncompatible) {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if !wakeup.Sleep(ctx, delay) {
+			return newSearchError(c.config.Addresses, errors.Join(lastErr, ctx.Err()))
+		}
+	}
+}
+
+func (c *Client) identifyCluster(ctx context.Context, dialTimeout time.Duration) error {
+	addresses := slices.Compact(slices.Sorted(slices.Values(c.config.Addresses)))
+	if len(addresses) < 2 || c.config.Endpoint.GetClusterID() != "" {
+		return nil
+	}
+	clusterID, err := c.selectCluster(ctx, addresses, dialTimeout)
+	if err == nil {
+		c.setClusterID(clusterID)
+	}
+	return err
+}
+
+func (c *Client) setClusterID(clusterID string) {
+	c.config.Endpoint.SetClusterID(clusterID)
+	c.isIdentified.Store(true)
+}
+
+func (c *Client) selectCluster(ctx context.Context, addresses []string, dialTimeout time.Duration) (string, error) {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	results := make(chan handshakeResult, len(addresses))
+	for _, address := range addresses {
+		dialers.Go(func() { results <- c.fetchClusterID(dialContext, address) })
+	}
+	var answers, failures []handshakeResult
+	answerCounts := map[string]int{}
+	for range addresses {
+		result := <-results
+		if result.err != nil {
+			failures = append(failures, result)
+			continue
+		}
+		answers = append(answers, result)
+		if answerCounts[result.clusterID]++; 2*answerCounts[result.clusterID] > len(addresses) {
+			return result.clusterID, nil
+		}
+	}
+	// Two clusters can list the same address, as an old one and its restored successor do.
+	var candidates []string
+	for _, answer := range answers {
+		if slices.Contains(candidates, answer.clusterID) {
+			continue
+		}
+		count := answerCounts[answer.clusterID] + c.countMembers(ctx, answer, failures)
+		if 2*count > len(addresses) || (2*count == len(addresses) && len(answerCounts) == 1) {
+			candidates = append(candidates, answer.clusterID)
+		}
+	}
+	if len(candidates) != 1 || ctx.Err() != nil {
+		return "", newSelectionError(answers, failures)
+	}
+	return candidates[0], nil
+}
+
+func (c *Client) fetchClusterID(ctx context.Context, address string) handshakeResult {
+	conn, err := c.dialMember(ctx, address)
+	if err != nil {
+		return handshakeResult{address: address, err: err}
+	}
+	conn.Close()
+	return handshakeResult{address: address, clusterID: conn.Peer.ClusterId}
+}
+
+// countMembers returns how many addresses of failures the store that gave answer lists as members of its cluster.
+func (c *Client) countMembers(ctx context.Context, answer handshakeResult, failures []handshakeResult) (count int) {
+	status, err := c.getStatusAt(ctx, answer.address)
+	if err != nil || status.ClusterId != answer.clusterID {
+		return 0
+	}
+	for _, failure := range failures {
+		if slices.ContainsFunc(status.Members, func(member *pb.Member) bool { return member.Address == failure.address }) {
+			count++
+		}
+	}
+	return count
+}
+
+func newSelectionError(answers, failures []handshakeResult) error {
+	var causes []error
+	for _, answer := range answers {
+		causes = append(causes, fmt.Errorf("%s is in cluster %q", answer.address, answer.clusterID))
+	}
+	for _, failure := range failures {
+		if errors.Is(failure.err, txn.ErrIncompatible) {
+			return failure.err
+		}
+		causes = append(causes, failure.err)
+	}
+	if len(answers) == 0 {
+		return txn.ErrUnavailable.Withf("%w: %w", errNoCluster, errors.Join(causes...))
+	}
+	return txn.ErrUnavailable.Withf("no cluster has a majority of the %d store addresses; list only current stores: %w",
+		len(causes), errors.Join(causes...))
+}
