@@ -198,12 +198,13 @@ func (r *Reader) selectSource() *partition.Replica {
 	if slices.Contains(r.missingAt, f.endpoint.Name) {
 		local = nil
 	}
-	isCurrent := local != nil && local.IsCurrent()
+	view := f.cluster.GetView()
+	isCurrent := local != nil && local.IsCurrent() && !view.IsLagging(request.Partition, f.endpoint.Name)
 	if r.stream != nil {
 		if isCurrent && local.GetStart(request.Kind) <= request.Start {
 			return local
 		}
-		if time.Since(r.selectionTime) < reselectionInterval {
+		if time.Since(r.selectionTime) < reselectionInterval && !view.IsLagging(request.Partition, r.source.GetName()) {
 			return nil
 		}
 		r.selectionTime = time.Now()
@@ -228,14 +229,14 @@ func (r *Reader) selectSource() *partition.Replica {
 }
 
 // listCandidates returns the peers that may have the next element, starting with the one that should
-// deliver it first. It omits suspects while there are others.
+// deliver it first. It omits suspects, and then lagging replicas, while there are others.
 func (r *Reader) listCandidates() []*membership.Peer {
 	view, now := r.feed.cluster.GetView(), time.Now()
 	candidates := view.FindSources(r.request.Partition, r.missingAt...)
-	trusted := slices.DeleteFunc(slices.Clone(candidates), func(p *membership.Peer) bool { return p.IsSuspect(now) })
-	if len(trusted) > 0 {
-		candidates = trusted
-	}
+	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool { return p.IsSuspect(now) })
+	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool {
+		return view.IsLagging(r.request.Partition, p.GetName())
+	})
 	if r.request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
 		return candidates
 	}
@@ -248,6 +249,14 @@ func (r *Reader) listCandidates() []*membership.Peer {
 		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
 	})
 	return candidates
+}
+
+// omitUnlessAll returns the peers that do not satisfy isAvoided, or all peers if each does.
+func omitUnlessAll(peers []*membership.Peer, isAvoided func(*membership.Peer) bool) []*membership.Peer {
+	if kept := slices.DeleteFunc(slices.Clone(peers), isAvoided); len(kept) > 0 {
+		return kept
+	}
+	return peers
 }
 
 // getTimeout returns the silence after which r.source has failed.

@@ -70,6 +70,11 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 	case report.Lag == LagReplaying:
 		return fmt.Sprintf("storage is replaying batch %d of %d", report.AppliedSequence, t.GetState().Sequence)
 	}
+	for _, replica := range report.Replicas {
+		if t.GetView().replicaLags[replicaKey{partition: replica.Partition, name: t.name}] > timing.WarningDelay {
+			return fmt.Sprintf("partition %d is more than %s behind its peers", replica.Partition, timing.WarningDelay)
+		}
+	}
 	for index, shard := range layout.Shards {
 		// A process that takes over a shard from another serves its nodes as before.
 		if topology.IsMember(shard.Placement, t.name) && len(shard.Placement.Leaving) == 0 &&

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/health"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
@@ -57,6 +58,7 @@ type Tracker struct {
 	lastQueueLeaderTime time.Time
 	penalty             health.Penalty
 	absences            absenceMeter
+	lagMeters           [store.MaxPartitions]lagMeter
 }
 
 // NewTracker returns a tracker without a topology or peers.

@@ -46,6 +46,9 @@ type View struct {
 
 	// IsSharded reports that the topology has more processes for shards than copies of a shard.
 	IsSharded bool
+
+	// replicaLags has the current replicas that streams avoid.
+	replicaLags map[replicaKey]time.Duration
 }
 
 // BuildView combines topology, this process's report and the latest reports of the peers.
@@ -62,7 +65,8 @@ func (t *Tracker) BuildView(
 	if layout == nil {
 		return v
 	}
-	shardProcessCount := 0
+	now, shardProcessCount := time.Now(), 0
+	reportTimes := map[string]time.Time{t.name: now}
 	for index, process := range layout.Processes {
 		if !process.IsLogOnly {
 			shardProcessCount++
@@ -71,13 +75,15 @@ func (t *Tracker) BuildView(
 		if process.Name == t.name {
 			v.Rank = index
 		} else if p != nil && p.GetName() == process.Name {
-			v.Peers[process.Name], v.LastReports[process.Name] = p, p.report.Load().Report
+			received := p.report.Load()
+			v.Peers[process.Name], v.LastReports[process.Name], reportTimes[process.Name] = p, received.Report, received.time
 			if p.isLive() {
 				v.Reports[process.Name] = v.LastReports[process.Name]
 			}
 		}
 	}
-	v.Lost = t.absences.listLost(v, time.Now(), t.config.LossDelay)
+	v.Lost = t.absences.listLost(v, now, t.config.LossDelay)
+	v.replicaLags = t.measureReplicaLags(v, now, reportTimes)
 	v.IsSharded = shardProcessCount > int(layout.ReplicaCount)
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
@@ -179,7 +185,9 @@ func (v *View) FindSources(partition uint32, excludedNames ...string) []*Peer {
 		sources = others
 	}
 	sources = RotateToReadGroup(v, sources, (*Peer).GetName)
-	MoveToEnd(sources, func(source *Peer) bool { return IsSlow(v.Reports[source.GetName()]) })
+	MoveToEnd(sources, func(source *Peer) bool {
+		return IsSlow(v.Reports[source.GetName()]) || v.IsLagging(partition, source.GetName())
+	})
 	return sources
 }
 
