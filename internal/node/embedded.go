@@ -86,6 +86,10 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	defer e.mutex.Unlock()
 	e.hasBeenReady = e.hasBeenReady || !isAvoided
 	priority, placement := e.config.Priority, e.getPlacement()
+	if backend, ok := e.config.Log.(interface{ IsLeaseAvoided() bool }); ok && backend.IsLeaseAvoided() {
+		// The lowest rank makes a holder hand over, but leaves a sequencer if there is no other candidate.
+		priority, placement = min(priority, 1), pb.Candidate_PLACEMENT_UNSPECIFIED
+	}
 	if e.isShutDown || e.view == nil || e.config.Log.Now() == 0 {
 		priority = 0
 	}

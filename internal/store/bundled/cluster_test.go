@@ -37,6 +37,8 @@ type clusterShape struct {
 	// hasElasticQueue lets the number of partitions follow the load.
 	hasElasticQueue bool
 	configure       func(*Config)
+	// wrapListener, if set, is called at each start of a process.
+	wrapListener func(name string, listener net.Listener) net.Listener
 }
 
 // getPartitionCount gives each store of a sharded cluster a partition by default, which exercises the most code.
@@ -141,6 +143,9 @@ func (c *testCluster) start(process *testProcess) { require.NoError(c.t, c.trySt
 func (c *testCluster) tryStart(process *testProcess) error {
 	listener, err := net.Listen("tcp", process.config.Address)
 	require.NoError(c.t, err)
+	if c.shape.wrapListener != nil {
+		listener = c.shape.wrapListener(process.config.Endpoint.Name, listener)
+	}
 	endpoint := &wire.Endpoint{Name: process.config.Endpoint.Name}
 	process.config.Endpoint, process.config.Peers = endpoint, c.addresses
 	if process.Backend, err = Open(process.config); err != nil {

@@ -51,6 +51,9 @@ func (b *Backend) IsAvoided() bool {
 	return !membership.IsReady(local) || local.Lag > router.MaxReadLag.Microseconds()
 }
 
+// IsLeaseAvoided reports whether the sequencer should run in another process.
+func (b *Backend) IsLeaseAvoided() bool { return b.cluster.IsLeaseAvoided() }
+
 // CheckReady implements store.Backend.
 func (b *Backend) CheckReady() error {
 	if err := b.checkServing(); err != nil {

@@ -63,6 +63,8 @@ type leadership struct {
 	transferTick   int64
 	// leaderVersion changes whenever StateMachine.ObserveLeader is due.
 	leaderVersion uint64
+
+	resignation
 }
 
 func (r *replica) isLeader() bool { return r.raft != nil && r.role == raft.StateLeader }
@@ -88,6 +90,7 @@ func (r *replica) observeRole(leaderID uint64, role raft.StateType) {
 		r.leaderVersion++
 	}
 	r.leaderID, r.role, r.isTransferring, r.isSendSuspended = leaderID, role, false, false
+	r.stalledTicks = 0
 	switch {
 	case leaderID != raft.None:
 		r.formerLeaderID, r.leaderTick, r.silentTicks, r.electionCount = leaderID, r.now, 0, 0
@@ -178,7 +181,7 @@ func (r *replica) observePreVote(message *logpb.Message) {
 }
 
 func (r *replica) campaignIfDue() {
-	if r.leaderID != raft.None || r.now < r.campaignTick {
+	if r.leaderID != raft.None || r.now < max(r.campaignTick, r.abstentionEndTick) {
 		return
 	}
 	r.campaignTick = r.now + preVoteRetryTicks + r.random.Int64N(preVoteRetryTicks)
@@ -215,6 +218,7 @@ func (r *replica) hasHeardQuorum(withinTicks int64) bool {
 
 func (r *replica) tickLeadership() {
 	r.sampleCommit()
+	r.countResignations()
 	if r.isLeader() {
 		r.tickLeader()
 		return
@@ -234,11 +238,7 @@ func (r *replica) tickLeadership() {
 func (r *replica) tickLeader() {
 	membership := r.getMembership()
 	if !hasQuorum(membership, func(member *logpb.Member) bool { return r.hasResponded(member, quorumTimeoutTicks) }) {
-		r.logger.Warn("stepping down: no quorum responds", "term", r.term)
-		// The first check marks every follower inactive, so the second one fails.
-		r.stepLocal(raftpb.MsgCheckQuorum, 0)
-		r.stepLocal(raftpb.MsgCheckQuorum, 0)
-		r.broadcast(&logpb.Message{Kind: logpb.Kind_KIND_RESIGN, Term: r.term})
+		r.stepDown("no quorum responds")
 		return
 	}
 	isIsolated := !r.hasHeardQuorum(leaderTimeoutTicks + r.getVoteTicks())
@@ -262,6 +262,7 @@ func (r *replica) tickLeader() {
 		r.logger.Warn("transferring leadership: the disk is full or stalled", "is_disk_full", r.isDiskFull)
 		_ = r.transferLeadership("")
 	}
+	r.resignIfStalled()
 }
 
 // canSucceed reports whether member is a healthy voter other than this leader.

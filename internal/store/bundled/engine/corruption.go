@@ -91,7 +91,7 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 		tableReadCounter.Inc()
 	}
 	failures, address := &f.engine.readFailures, blockAddress{path: f.path, offset: offset}
-	length, err := f.File.ReadAt(data, offset)
+	length, err := f.readTimed(data, offset)
 	if err == nil || (length == len(data) && errors.Is(err, io.EOF)) {
 		failures.recordSuccess(address)
 		return length, nil

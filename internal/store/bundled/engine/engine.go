@@ -105,6 +105,7 @@ type Engine struct {
 	// isExcising is set while a repair removes a span.
 	isExcising   atomic.Bool
 	readFailures failureTracker
+	tableReads   readTimer
 
 	cache          *rowcache.Cache
 	poolBytes      int64

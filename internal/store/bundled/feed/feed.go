@@ -28,13 +28,16 @@ type Feed struct {
 
 	startTime     time.Time
 	getSplitCache func() *splitCache
+	// historyReadSlots has an element for each read that counts toward maxHistoryReads.
+	historyReadSlots chan struct{}
 }
 
 // New returns a Feed whose readers and streams fail once ctx ends.
 func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source) *Feed {
 	return &Feed{
 		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas, startTime: time.Now(),
-		getSplitCache: sync.OnceValue(func() *splitCache { return new(splitCache) }),
+		getSplitCache:    sync.OnceValue(func() *splitCache { return new(splitCache) }),
+		historyReadSlots: make(chan struct{}, maxHistoryReads),
 	}
 }
 

@@ -97,6 +97,8 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 				chunk, err = r.early.AwaitChunk(ctx, local, r.request.Start)
 			case r.demand != nil:
 				chunk, err = r.demand.pacer.awaitChunk(ctx, local, r.request.Start)
+			case r.isForHistory() && local.GetEnd(r.request.Kind) > r.request.Start:
+				chunk, err = r.readLocalHistory(ctx, local)
 			default:
 				chunk, err = local.AwaitChunk(ctx, r.request.Kind, r.request.Start)
 			}
@@ -166,8 +168,10 @@ func (r *Reader) awaitSource(ctx context.Context, answerTime time.Time) error {
 	return nil
 }
 
+func (r *Reader) isForHistory() bool { return r.policy == policyHistory || r.policy == policyProbe }
+
 func (r *Reader) hasTimedOut(answerTime time.Time) bool {
-	return (r.policy == policyHistory || r.policy == policyProbe) && time.Since(answerTime) >= historyTimeout
+	return r.isForHistory() && time.Since(answerTime) >= historyTimeout
 }
 
 func (r *Reader) newStalledError(cause error) error {

@@ -67,6 +67,10 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 		return logProblem
 	case t.GetState() == nil || !t.config.Clock.IsRunning() || t.GetView().GetLeader(0).Name == "":
 		return "the commit log has no reachable leader"
+	case t.GetView().IsUnableToReceive(t.name):
+		return "large messages of its peers do not arrive"
+	case t.readFaults.describeProblem() != "":
+		return t.readFaults.describeProblem()
 	case report.Lag == LagReplaying:
 		return fmt.Sprintf("storage is replaying batch %d of %d", report.AppliedSequence, t.GetState().Sequence)
 	}

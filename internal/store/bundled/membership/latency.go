@@ -117,8 +117,8 @@ func (t *Tracker) readSendTime() int64 {
 	return t.startTime.UnixNano() + time.Since(t.startTime).Nanoseconds()
 }
 
-// AddLatencyToReport sets the delay and the penalty of report, which has its lag and its read latency. The
-// goroutine of BuildView calls it.
+// AddLatencyToReport sets the delay, the faults and the penalty of report, which has its lag and its read latencies.
+// The goroutine of BuildView calls it.
 func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	view := t.GetView()
 	var linkDelays, medianDelays []time.Duration
@@ -134,6 +134,16 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	report.MedianDelay = health.GetLowerMedian(medianDelays).Microseconds()
 	stores[0] = describeStore(view.Topology, report)
 	report.Penalty = t.penalty.Update(now, stores)
+	report.StalledPeers = view.stalledPeers
+	t.readFaults.update(view, report, now)
+	t.isLeaseAvoided.Store(t.readFaults.leaseBackoff.IsActive(now))
+	t.queueCutOff.update(now, view.isCutOffFromQueue())
+	cannotEnqueue := t.queueCutOff.hasExpired() ||
+		(view.isStalled(view.QueueLeader.Name) && !view.IsUnableToReceive(view.QueueLeader.Name))
+	if cannotEnqueue || t.readFaults.describeProblem() != "" {
+		// The other stores can serve the nodes.
+		report.Penalty = health.MaxPenalty
+	}
 	delayGauge.Set(GetDelay(report).Seconds())
 	penaltyGauge.Set(float64(report.Penalty))
 }

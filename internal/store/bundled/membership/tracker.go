@@ -50,8 +50,10 @@ type Tracker struct {
 	subscribers               subscriberSet
 	isStopRequested           atomic.Bool
 	isShutdownStarted         atomic.Bool
+	isLeaseAvoided            atomic.Bool
 
 	peers          map[string]*Peer // By address.
+	stallDetectors map[*wire.Caller]*stallDetector
 	lastReport     *clusterpb.Report
 	lastReportTime time.Time
 	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
@@ -59,6 +61,8 @@ type Tracker struct {
 	penalty             health.Penalty
 	absences            absenceMeter
 	lagMeters           [store.MaxPartitions]lagMeter
+	readFaults          readFaults
+	queueCutOff         cutOffTimer
 }
 
 // NewTracker returns a tracker without a topology or peers.

@@ -49,6 +49,8 @@ type View struct {
 
 	// replicaLags has the current replicas that streams avoid.
 	replicaLags map[replicaKey]time.Duration
+	// stalledPeers is Report.StalledPeers.
+	stalledPeers []string
 }
 
 // BuildView combines topology, this process's report and the latest reports of the peers.
@@ -84,6 +86,7 @@ func (t *Tracker) BuildView(
 	}
 	v.Lost = t.absences.listLost(v, now, t.config.LossDelay)
 	v.replicaLags = t.measureReplicaLags(v, now, reportTimes)
+	v.stalledPeers = t.findStalledPeers(v, now)
 	v.IsSharded = shardProcessCount > int(layout.ReplicaCount)
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
@@ -145,7 +148,7 @@ func (v *View) selectQueueLeader() Leader {
 			continue
 		}
 		openCount++
-		if report := v.Reports[candidate.Name]; report != nil && !report.IsDiskFull &&
+		if report := v.Reports[candidate.Name]; report != nil && !report.IsDiskFull && !v.isStalled(candidate.Name) &&
 			!topology.FindProcess(v.Topology, candidate.Name).GetIsLogOnly() {
 			if candidate.IsLocal {
 				return candidate
@@ -238,7 +241,7 @@ func (v *View) describeLayout() *pb.View {
 	for _, process := range v.Topology.GetProcesses() {
 		if !process.IsRemoving && !process.IsLogOnly {
 			layout.StoreAddresses = append(layout.StoreAddresses, process.Address)
-			layout.StorePenalties = append(layout.StorePenalties, v.Reports[process.Name].GetPenalty())
+			layout.StorePenalties = append(layout.StorePenalties, v.getNodePenalty(process.Name))
 		}
 		if topology.IsHolder(v.Topology.Partitions[0].Placement, process.Name) {
 			layout.LogAddresses = append(layout.LogAddresses, process.Address)

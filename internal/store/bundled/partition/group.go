@@ -56,7 +56,7 @@ func (r *Replica) manageGroup(ctx context.Context) {
 		case decision.Successor != "":
 			slog.Info("transferring leadership", "partition", r.partition, "successor", decision.Successor,
 				"reason", decision.Reason)
-			err = r.Log.TransferLeadership(attemptCtx, decision.Successor)
+			err = policy.transferLeadership(attemptCtx, r.Log, decision.Successor)
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {

@@ -67,10 +67,20 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 		members = append(members, describeCandidate(view.Reports[name]))
 	}
 	decision := p.handover.Decide(now, local, members)
+	if view.IsUnableToReceive(local.Name) && local.Obstacle == "" && !p.handover.Backoff.IsActive(now) {
+		for _, member := range members {
+			if member.Name != local.Name && member.Obstacle == "" {
+				decision = health.Decision{Successor: member.Name, Reason: "the entries of most peers do not arrive"}
+			}
+		}
+	}
 	if p.isHandoverDue = decision.Successor != ""; decision.Reason != "" {
 		return decision
 	}
 	first := members[0]
+	if view.IsUnableToReceive(first.Name) {
+		p.returnBackoff.Start(now)
+	}
 	first.Delay = membership.GetDelay(view.Reports[first.Name])
 	return p.selectFirstMember(local, first, now)
 }

@@ -24,11 +24,14 @@ func (m *latencyMeter) addSince(start time.Time) {
 	m.count.Add(1)
 }
 
-// AddToReport sets the read latency of report. One goroutine must call it on every tick.
+// AddToReport sets the read latencies of report. One goroutine must call it on every tick.
 func (r *Router) AddToReport(report *clusterpb.Report, now time.Time) {
 	m := &r.latency
 	if now.Sub(m.windowStart) >= latencyWindow {
 		m.windowStart, m.mean = now, m.microseconds.Swap(0)/max(m.count.Swap(0), 1)
 	}
 	report.ReadLatency = m.mean
+	if data := r.config.Shards.GetStore(); data != nil {
+		report.TableReadLatency = data.GetEngine().MeasureTableReadLatency(now).Microseconds()
+	}
 }

@@ -69,7 +69,7 @@ func (r *routingTable) getBestLag(assignment *clusterpb.Shard) int64 {
 }
 
 // orderCopies puts this process first and then the copy in its read group. Copies that are
-// cold, behind or incomplete, or whose process is stopping or slow, go last.
+// cold, behind or incomplete, or whose process is stopping, slow or has a slow disk, go last.
 func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
 	names := slices.DeleteFunc(
 		topology.GetHolders(assignment.Placement),
@@ -80,7 +80,7 @@ func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Pe
 		switch report := r.Reports[name]; {
 		case topology.FindExtent(report.Extents, assignment.Extent) == nil:
 			return 6
-		case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag:
+		case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag, report.HasSlowTables:
 			return 5
 		case membership.IsWarming(report) && name != r.Local.Name:
 			return 4

@@ -1,0 +1,94 @@
+package membership
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/health"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
+)
+
+// A store can pass the barrier, and so answer heartbeats, while its reads fail. That is its own fault only if its
+// peers do better. See journal/store-that-cannot-read.md.
+
+const (
+	// Table reads are slow above slowTableFactor times the latency of the peers, plus slowTableMargin.
+	slowTableFactor = 4
+	slowTableMargin = 50 * time.Millisecond
+)
+
+// readFaults compares the reads of this process with those of its peers.
+type readFaults struct {
+	// shardCutOff runs while a ready peer reaches more shards.
+	shardCutOff cutOffTimer
+	// areTablesHung says that a slow table read does not return.
+	areTablesHung bool
+	// The backoffs keep the lease and the reads away, because a process may look healthy without them.
+	leaseBackoff, tableBackoff health.Backoff
+}
+
+// update sets the fields of report that follow from view and from report.TableReadLatency.
+func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time) {
+	var unreachableCount uint32
+	for _, shard := range view.Topology.GetShards() {
+		if !slices.ContainsFunc(shard.Placement.Members, view.IsLive) &&
+			!slices.ContainsFunc(shard.Placement.Leaving, view.IsLive) {
+			unreachableCount++
+		}
+	}
+	report.UnreachableShardCount = &unreachableCount
+	hasBetterPeer := false
+	var peerLatencies []time.Duration
+	for name, peer := range view.Reports {
+		if name == report.Name || !IsReady(peer) || topology.FindProcess(view.Topology, name).GetIsLogOnly() {
+			continue
+		}
+		hasBetterPeer = hasBetterPeer || (peer.TopologyVersion == report.TopologyVersion &&
+			peer.UnreachableShardCount != nil && *peer.UnreachableShardCount < unreachableCount)
+		if !peer.HasSlowTables {
+			peerLatencies = append(peerLatencies, time.Duration(peer.TableReadLatency)*time.Microsecond)
+		}
+	}
+	if f.shardCutOff.update(now, hasBetterPeer); f.shardCutOff.hasExpired() {
+		f.leaseBackoff.Start(now)
+	}
+	f.updateTables(report, peerLatencies, now)
+}
+
+func (f *readFaults) updateTables(report *clusterpb.Report, peerLatencies []time.Duration, now time.Time) {
+	// A goroutine waits for a CPU after each read.
+	latency, isSlow := time.Duration(report.TableReadLatency-2*report.CpuDelay)*time.Microsecond, false
+	if len(peerLatencies) > 0 {
+		slices.Sort(peerLatencies)
+		usual := peerLatencies[len(peerLatencies)/2]
+		if isSlow = latency > slowTableFactor*usual+slowTableMargin; isSlow {
+			if !f.tableBackoff.IsActive(now) {
+				slog.Warn("table reads are slow; reading from other copies", "latency", latency, "peer_latency", usual)
+			}
+			f.tableBackoff.Start(now)
+		} else if usual > slowTableMargin {
+			// The peers are slow too now that they have the reads, so the load is the cause.
+			f.tableBackoff = health.Backoff{}
+		}
+	}
+	f.areTablesHung, report.HasSlowTables = isSlow && latency >= timing.AttemptTimeout, f.tableBackoff.IsActive(now)
+}
+
+// describeProblem returns the reason why nodes must read through another process, or "".
+func (f *readFaults) describeProblem() string {
+	switch {
+	case f.shardCutOff.hasExpired():
+		return "reaches no copy of a shard that other stores reach"
+	case f.areTablesHung:
+		return "reads of its table files do not return"
+	default:
+		return ""
+	}
+}
+
+// IsLeaseAvoided reports whether a sequencer in this process has recently been unable to read a shard that other
+// processes reach.
+func (t *Tracker) IsLeaseAvoided() bool { return t.isLeaseAvoided.Load() }

@@ -1,0 +1,103 @@
+package membership
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// A path that drops large packets stops LinkEnqueue, while reports still pass on LinkControl. The leader cannot notice
+// entries that never arrive, so the senders report it. See journal/stalled-leader.md.
+
+const (
+	// linkStallTimeout is the silence after a ping from which LinkEnqueue of a live peer counts as stalled.
+	linkStallTimeout = 1500 * time.Millisecond
+	// linkResetTimeout is the silence after which the links are dialed again, because TCP's backoff outlasts the fault.
+	linkResetTimeout = 15 * time.Second
+	// paddedPingBytes exceeds a jumbo frame.
+	paddedPingBytes = 10 << 10
+)
+
+// stallDetector watches LinkEnqueue of one peer, for the lifetime of that link.
+type stallDetector struct {
+	link *wire.Caller
+
+	isPingPending            atomic.Bool
+	lastUpdate, lastPingTime time.Time
+	silence                  time.Duration
+}
+
+// findStalledPeers returns View.stalledPeers for v, which has its peers and reports.
+func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
+	previous := t.stallDetectors
+	t.stallDetectors = make(map[*wire.Caller]*stallDetector, len(previous))
+	for _, process := range v.Topology.Processes {
+		name, link := process.Name, v.Peers[process.Name].GetLink(LinkEnqueue)
+		if link == nil {
+			continue
+		}
+		detector := previous[link]
+		if detector == nil {
+			detector = &stallDetector{link: link}
+		}
+		t.stallDetectors[link] = detector
+		if detector.update(v, name, name == t.GetView().QueueLeader.Name, now); detector.isStalled() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// update pings the peer with name if it gets the entries of this process and is silent, or to confirm the report of
+// another process.
+func (d *stallDetector) update(view *View, name string, isQueueLeader bool, now time.Time) {
+	isIdle := d.link.GetIdleTime() >= timing.ResponseTimeout
+	if d.isPingPending.Load() && isIdle && (view.IsLive(name) || d.isStalled()) {
+		// The limit keeps a pause of this process from counting.
+		d.silence += min(now.Sub(d.lastUpdate), timing.HeartbeatInterval)
+	} else {
+		d.silence = 0
+	}
+	d.lastUpdate = now
+	switch {
+	case d.silence >= linkResetTimeout:
+		d.link.Close()
+	case d.isPingPending.Load() || time.Since(d.lastPingTime) < timing.StallTimeout:
+	case view.countStalledSenders(name) > 0:
+		d.sendPing(make([]byte, paddedPingBytes))
+	case isIdle && isQueueLeader:
+		d.sendPing(nil)
+	}
+}
+
+func (d *stallDetector) sendPing(padding []byte) {
+	d.lastPingTime = time.Now()
+	d.isPingPending.Store(true)
+	d.link.Start(wire.Frame{Type: wire.TypePing, Body: padding}, nil,
+		func(wire.Frame, error) { d.isPingPending.Store(false) })
+	d.link.Flush()
+}
+
+func (d *stallDetector) isStalled() bool { return d.silence >= linkStallTimeout }
+
+// isStalled reports whether the entries that this process forwards do not reach the peer with name.
+func (v *View) isStalled(name string) bool { return slices.Contains(v.stalledPeers, name) }
+
+func (v *View) countStalledSenders(name string) (count int) {
+	for _, report := range v.Reports {
+		if slices.Contains(report.GetStalledPeers(), name) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsUnableToReceive reports whether most of the other live processes, and at least two, cannot forward entries to the
+// process with name. One alone may have the fault itself.
+func (v *View) IsUnableToReceive(name string) bool {
+	count := v.countStalledSenders(name)
+	return count >= 2 && 2*count > len(v.Reports)-1
+}
