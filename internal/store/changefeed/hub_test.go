@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -42,6 +43,8 @@ type generatedLog struct {
 func formatKey(version uint64) []byte { return fmt.Append(nil, "key/", version%10) }
 
 func (l *generatedLog) Now() int64 { return time.Now().UnixMicro() }
+
+func (l *generatedLog) ReadClock() clustertime.Reading { return clustertime.Reading{Time: l.Now()} }
 
 func (l *generatedLog) CheckReady() error { return l.readyErr }
 
