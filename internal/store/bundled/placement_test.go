@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -108,6 +109,41 @@ func TestFewerReplicasLeaveTheFullDisks(t *testing.T) {
 	c.stop(c.processes[1])
 	c.stop(c.processes[2])
 	w.applyBatches(2)
+	w.checkAll()
+}
+
+func TestRebuildAvoidsAFullDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 5, partitionCount: 1, configure: func(config *Config) {
+		useFillableDisk(config)
+		config.RebuildDelay = 3 * time.Second
+	}})
+	w, full := c.startWorkload(), c.processes[3]
+	w.applyBatches(5)
+	c.fillDisks(full)
+	c.stop(c.processes[2])
+	c.waitForHolders("store-1", "store-2", "store-5")
+	c.stop(full)
+	w.checkAll()
+}
+
+func TestCopiesThatWaitForDiskSpaceAreReassigned(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 5, partitionCount: 1, configure: func(config *Config) {
+		useFillableDisk(config)
+		config.RebuildDelay = 3 * time.Second
+	}})
+	w, full := c.startWorkload(), c.processes[3]
+	w.applyBatches(5)
+	// The removal is planned before the disk fills up.
+	next := c.getTopology().CloneVT()
+	require.NoError(t, topology.PlanChange(next, nil, &clusterpb.ChangeRequest{RemoveNames: []string{"store-3"}},
+		func(name string) bool { return name != "store-5" }))
+	next.Version++
+	c.fillDisks(full)
+	require.NoError(t, c.processes[0].commitLog.CommitTopology(c.newContext(), next))
+	c.waitForHolders("store-1", "store-2", "store-5")
+	c.stop(full)
 	w.checkAll()
 }
 

@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -29,10 +30,15 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 	if layout := b.cluster.GetView().Topology; topology.FindProcess(layout, b.name) == nil || layout.ReplicaCount == 1 {
 		return
 	}
+	start, requestTime := time.Now(), b.clock.Now()
 	// The processes that get a signal together first hear of each other.
 	wakeup.Sleep(ctx, timing.HeartbeatInterval)
 	b.awaitNewReports(ctx)
-	for start, isLogged := time.Now(), false; ; isLogged = true {
+	for time.Since(start) < membership.MaxDetectionDelay && isAnyPeerStaying(b.cluster.GetView()) &&
+		b.cluster.GetView().GetAvailability().MayHideFailure(requestTime) && wakeup.Sleep(ctx, timing.PollInterval) {
+	}
+	var absences absenceTimer
+	for isLogged := false; ; isLogged = true {
 		view := b.cluster.GetView()
 		err := view.GetAvailability().CheckStopInTurn(b.name)
 		if !errors.Is(err, txn.ErrUnavailable) || !isAnyPeerStaying(view) {
@@ -41,13 +47,32 @@ func (b *Backend) AwaitSafeStop(ctx context.Context) {
 		if !isLogged {
 			slog.Info("waiting until this store can stop", "reason", err)
 		}
-		isPeerAbsent := len(view.Reports) < len(view.Topology.Processes)
-		if (isPeerAbsent && time.Since(start) > absentPeerTimeout && !view.IsNeededForRebuild()) ||
+		if (absences.measureLongest(view, time.Now()) > absentPeerTimeout && !view.IsNeededForRebuild()) ||
 			!wakeup.Sleep(ctx, timing.PollInterval) {
 			slog.Warn("stopping although the cluster needs this store", "reason", err)
 			return
 		}
 	}
+}
+
+// absenceTimer measures for how long each peer that shares a partition or a shard with this process has been
+// unreachable without interruption.
+type absenceTimer struct{ startTimes map[string]time.Time }
+
+// measureLongest returns the longest absence that continues in view.
+func (t *absenceTimer) measureLongest(view *membership.View, now time.Time) (longest time.Duration) {
+	startTimes := make(map[string]time.Time)
+	for _, placement := range topology.GetPlacements(view.Topology) {
+		if !topology.IsHolder(placement, view.Local.Name) {
+			continue
+		}
+		for _, name := range slices.DeleteFunc(topology.GetHolders(placement), view.IsLive) {
+			startTimes[name] = cmp.Or(t.startTimes[name], now)
+			longest = max(longest, now.Sub(startTimes[name]))
+		}
+	}
+	t.startTimes = startTimes
+	return longest
 }
 
 // awaitNewReports returns once each live peer has sent another report or has timed out. The last report of a machine

@@ -22,6 +22,8 @@ type leaderState struct {
 	*Controller
 	tasks    *sync.WaitGroup
 	lastSeen map[string]time.Time
+	// blockedSince has the processes on whose full disks a copy waits.
+	blockedSince map[string]time.Time
 	// versions has one sample per pass. The first is the latest that is older than txn.SnapshotAge.
 	versions []versionSample
 	planner  *topology.Planner
@@ -62,7 +64,8 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	if l.canClosePartitions() {
 		l.replacer.ReplaceLostPartitions(next, view.Reports, l.config.Cluster.GetState(), isLost)
 	}
-	topology.AssignMembers(next, view.IsLive, isLost, l.planner.GetSizes())
+	topology.AssignMembers(next, view.GetAvailability().CanTakeOver, isLost, l.planner.GetSizes())
+	l.reassignBlockedCopies(next, view, now)
 	if state := l.config.Cluster.GetState(); state != nil {
 		topology.RemoveReleasedPartitions(next, view.Reports, state)
 	}

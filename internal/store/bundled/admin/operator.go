@@ -133,16 +133,28 @@ func (o *Operator) describeFirst(ctx context.Context) (*clusterpb.Description, e
 	return description, nil
 }
 
-// CheckStop returns nil if the cluster stays available without the process with name.
+// CheckStop returns nil if the cluster stays available without the process with name. It returns nil only once
+// the failures that preceded the call would show.
 func (o *Operator) CheckStop(ctx context.Context, name string) error {
-	description, err := o.Describe(ctx)
-	if err != nil {
-		return err
+	var requestTime int64
+	for start := time.Now(); ; {
+		isLast := time.Since(start) > membership.MaxDetectionDelay
+		description, err := o.Describe(ctx)
+		if err != nil {
+			return err
+		}
+		if description.Topology == nil {
+			return membership.ErrNotInitialized
+		}
+		availability := membership.NewAvailability(description)
+		requestTime = cmp.Or(requestTime, availability.EstimateTime())
+		if err := availability.CheckStop(name); err != nil || isLast || !availability.MayHideFailure(requestTime) {
+			return err
+		}
+		if !wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+			return txn.AsError(ctx.Err())
+		}
 	}
-	if description.Topology == nil {
-		return membership.ErrNotInitialized
-	}
-	return membership.NewAvailability(description).CheckStop(name)
 }
 
 // ForceRecovery makes the recovering replicas of every process at the operator's addresses stop

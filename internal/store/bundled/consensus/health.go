@@ -230,6 +230,7 @@ func (r *replica) getStatus() Status {
 	if r.recovery != nil {
 		membership, status.Awaited = r.recovery.memberships[0], r.recovery.getAwaitedMembers()
 	}
+	status.IsDiskStalled = r.getLocalHealth()&healthDiskStalled != 0
 	status.IsChangingVoters = len(membership.PreviousVoters) > 0
 	for _, member := range membership.Members {
 		status.Members = append(status.Members, MemberStatus{

@@ -143,4 +143,6 @@ type Status struct {
 	// DiskBytes is the size of the segments that hold those entries.
 	DiskBytes  int64
 	IsDiskFull bool
+	// IsDiskStalled reports that the current write has taken stallTicks.
+	IsDiskStalled bool
 }

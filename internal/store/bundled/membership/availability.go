@@ -33,8 +33,9 @@ func (v *View) GetAvailability() Availability {
 	return Availability{Topology: v.Topology, Reports: v.Reports}
 }
 
-// CheckStop returns nil if, without the process with name, each of its partitions keeps a quorum of current
-// voters and each of its shards a current copy that has loaded its cache. Those voters also let it recover after a restart.
+// CheckStop returns nil if, without the process with name, each of its partitions keeps a connected quorum of
+// current voters, each of its shards keeps a current copy that has loaded its cache, and commits wait for no stalled
+// copy. Those voters also let it recover after a restart.
 func (a Availability) CheckStop(name string) error {
 	if topology.FindProcess(a.Topology, name) == nil {
 		return txn.ErrInvalidArgument.Withf("the cluster has no store named %q", name)
@@ -69,37 +70,61 @@ func (a Availability) CheckAnyStop() error {
 // checkStops checks the stop of each process that satisfies isCandidate, one at a time.
 func (a Availability) checkStops(isCandidate func(name string) bool) error {
 	for index, partition := range a.Topology.Partitions {
-		var unusable []string
-		for _, name := range topology.GetHolders(partition.Placement) {
-			unusable = append(unusable, topology.FindReplicaReport(a.Reports[name], uint32(index)).GetUnusableMembers()...)
-		}
-		voters := slices.DeleteFunc(topology.GetHolders(partition.Placement), func(name string) bool {
-			role := a.getRole(name, index)
-			return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized
-		})
-		quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
-		name, obstacles := a.findNeededHolder(partition.Placement, quorum, isCandidate, func(name string) bool {
-			return slices.Contains(voters, name) && !slices.Contains(unusable, name) &&
-				topology.FindReplicaReport(a.Reports[name], uint32(index)).GetIsCurrent()
-		})
-		if name != "" && partition.IsCreated {
+		if name, obstacles := a.findNeededVoter(index, isCandidate); name != "" && partition.IsCreated {
 			return txn.ErrUnavailable.Withf("stopping store %q would leave partition %d without a quorum: %s",
 				name, index, obstacles)
 		}
 	}
 	for index, shard := range a.Topology.Shards {
 		name, obstacles := a.findNeededHolder(shard.Placement, 1, isCandidate, func(name string) bool {
-			report := a.Reports[name]
-			return topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying &&
-				!IsWarming(report) &&
-				len(report.Loss.GetRows())+len(report.Loss.GetOutcomes()) == 0
+			return a.isCopyCurrent(name, shard) && !IsWarming(a.Reports[name]) && a.Reports[name].Loss == nil
 		})
 		if name != "" {
 			return txn.ErrUnavailable.Withf("stopping store %q would leave shard %d without a current copy: %s",
 				name, index, obstacles)
 		}
+		if name, obstacles := a.findCopyNeededForCommits(shard, isCandidate); name != "" {
+			return txn.ErrUnavailable.Withf("stopping store %q would make commits wait for a stalled copy of shard %d: %s",
+				name, index, obstacles)
+		}
 	}
 	return nil
+}
+
+// findNeededVoter is findNeededHolder for the quorum of the partition with index.
+func (a Availability) findNeededVoter(index int, isCandidate func(name string) bool) (needed, obstacles string) {
+	placement := a.Topology.Partitions[index].Placement
+	voters := slices.DeleteFunc(topology.GetHolders(placement), func(name string) bool {
+		role := a.getRole(name, index)
+		return role == consensus.RoleLearner || role == consensus.RoleRemoved || role == consensus.RoleUninitialized
+	})
+	quorum := max(topology.GetQuorum(a.Topology), len(voters)/2+1)
+	usable := slices.DeleteFunc(voters, func(name string) bool { return !a.isVoterCurrent(name, uint32(index)) })
+	isUsable := func(name string) bool { return slices.Contains(usable, name) }
+	if needed, obstacles = a.findNeededHolder(placement, quorum, isCandidate, isUsable); needed != "" {
+		return needed, obstacles
+	}
+	for offset, name := range usable {
+		if remaining := slices.Concat(usable[:offset], usable[offset+1:]); isCandidate(name) &&
+			!a.canElectLeader(remaining, quorum) {
+			return name, fmt.Sprintf("a link among stores %q is down", remaining)
+		}
+	}
+	return "", ""
+}
+
+// findCopyNeededForCommits is findNeededHolder for a shard with a stalled copy. Transactions are refused while the
+// majority of the running copies of a shard includes one that is behind.
+func (a Availability) findCopyNeededForCommits(
+	shard *clusterpb.Shard, isCandidate func(name string) bool,
+) (needed, obstacles string) {
+	isStalled := func(name string) bool { return a.isCopyStalled(name, shard) }
+	if !slices.ContainsFunc(topology.GetHolders(shard.Placement), isStalled) {
+		return "", ""
+	}
+	isCurrent := func(name string) bool { return a.isCopyCurrent(name, shard) }
+	return a.findNeededHolder(shard.Placement, topology.GetQuorum(a.Topology),
+		func(name string) bool { return isCandidate(name) && isCurrent(name) }, isCurrent)
 }
 
 // findNeededHolder returns a candidate without which fewer than minCount holders of placement are usable, and
@@ -139,6 +164,8 @@ func (a Availability) describeObstacle(name string) string {
 		return "shutting down"
 	case report.IsDiskFull:
 		return "out of disk space"
+	case isStorageBehind(report):
+		return "behind the log"
 	case IsWarming(report):
 		return "loading its cache"
 	default:

@@ -50,6 +50,24 @@ func TestCheckStop(t *testing.T) {
 			[]string{"b", "c"},
 		},
 		"one copy lost": {func(r map[string]*clusterpb.Report) { delete(r, "d") }, nil},
+		"link between two voters down": {
+			func(r map[string]*clusterpb.Report) { r["b"].UnreachableNames = []string{"c"} }, []string{"a"},
+		},
+		"link between two voters stalled": {
+			func(r map[string]*clusterpb.Report) { r["b"].StalledPeers = []string{"c"} }, []string{"a"},
+		},
+		"copy behind":         {func(r map[string]*clusterpb.Report) { r["d"].Lag = 10e6 }, []string{"b", "c"}},
+		"copy on a full disk": {func(r map[string]*clusterpb.Report) { r["d"].IsDiskFull = true }, []string{"b", "c"}},
+		"copy replaying":      {func(r map[string]*clusterpb.Report) { r["d"].Lag = LagReplaying }, nil},
+		"all copies on full disks": {
+			func(r map[string]*clusterpb.Report) {
+				r["b"].IsDiskFull, r["c"].IsDiskFull, r["d"].IsDiskFull = true, true, true
+			},
+			nil,
+		},
+		"last copy that keeps up": {
+			func(r map[string]*clusterpb.Report) { r["b"].Lag, r["c"].Extents = 10e6, nil }, []string{"d"},
+		},
 		"last warm copy": {
 			func(r map[string]*clusterpb.Report) {
 				r["b"].Readiness, r["c"].Readiness = clusterpb.Readiness_READINESS_WARMING, clusterpb.Readiness_READINESS_WARMING

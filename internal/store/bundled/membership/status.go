@@ -59,9 +59,8 @@ func (v *View) IsNeededForRebuild() bool {
 			if report == nil || report.IsStopping || report == v.Local {
 				return false
 			}
-			isComplete := topology.FindExtent(report.Extents, shard.Extent) != nil && report.Lag != LagReplaying
-			isBuilding = isBuilding || (!isComplete && topology.IsMember(shard.Placement, name))
-			return isComplete
+			isBuilding = isBuilding || (!hasRunningCopy(report, shard) && topology.IsMember(shard.Placement, name))
+			return v.GetAvailability().isCopyCurrent(name, shard)
 		}
 		if topology.FindExtent(v.Local.Extents, shard.Extent) != nil && v.Local.Lag != LagReplaying &&
 			!slices.ContainsFunc(topology.GetHolders(shard.Placement), isUsable) &&

@@ -34,3 +34,59 @@ func (a Availability) isVoterStalled(name string, partition uint32) bool {
 		return slices.Contains(topology.FindReplicaReport(a.Reports[holder], partition).GetUnusableMembers(), name)
 	})
 }
+
+// isVoterCurrent reports whether the process with name is staying, and its replica of partition keeps up.
+func (a Availability) isVoterCurrent(name string, partition uint32) bool {
+	return topology.FindReplicaReport(a.Reports[name], partition).GetIsCurrent() && !a.Reports[name].IsStopping &&
+		!a.isVoterStalled(name, partition)
+}
+
+// canElectLeader reports whether one of voters, which are live, has links in both directions with a quorum of them.
+func (a Availability) canElectLeader(voters []string, quorum int) bool {
+	isCut := func(from, to string) bool {
+		return slices.Contains(a.Reports[from].UnreachableNames, to) || slices.Contains(a.Reports[from].StalledPeers, to)
+	}
+	return slices.ContainsFunc(voters, func(leader string) bool {
+		count := 0
+		for _, voter := range voters {
+			if !isCut(leader, voter) && !isCut(voter, leader) {
+				count++
+			}
+		}
+		return count >= quorum
+	})
+}
+
+// hasRunningCopy reports whether the sender of report, which may be nil, is staying and has a copy of shard that has
+// caught up since its start.
+func hasRunningCopy(report *clusterpb.Report, shard *clusterpb.Shard) bool {
+	return topology.FindExtent(report.GetExtents(), shard.Extent) != nil && !report.IsStopping &&
+		report.Lag != LagReplaying
+}
+
+// isCopyStalled reports whether the process with name has a running copy of shard that is behind, or that is on a full
+// disk while a majority of the members has space. Without such a majority, no writes arrive to leave it behind.
+func (a Availability) isCopyStalled(name string, shard *clusterpb.Shard) bool {
+	report := a.Reports[name]
+	return hasRunningCopy(report, shard) && (isStorageBehind(report) || (report.IsDiskFull && a.hasDiskSpace(shard)))
+}
+
+func (a Availability) hasDiskSpace(shard *clusterpb.Shard) bool {
+	isFull := func(name string) bool { return a.Reports[name].GetIsDiskFull() }
+	return len(slices.DeleteFunc(slices.Clone(shard.Placement.Members), isFull)) >= topology.GetQuorum(a.Topology)
+}
+
+// isCopyCurrent reports whether the process with name has a copy of shard that keeps up.
+func (a Availability) isCopyCurrent(name string, shard *clusterpb.Shard) bool {
+	return hasRunningCopy(a.Reports[name], shard) && !a.isCopyStalled(name, shard)
+}
+
+// ListUnreachableNames returns the value of Report.UnreachableNames.
+func (v *View) ListUnreachableNames() (names []string) {
+	for _, process := range v.Topology.GetProcesses() {
+		if !v.IsLive(process.Name) {
+			names = append(names, process.Name)
+		}
+	}
+	return names
+}

@@ -22,6 +22,7 @@ func (s *Set) AddToReport(report *clusterpb.Report, layout *clusterpb.Topology, 
 	report.NeedsCheckpoint = s.needsCheckpoint.Load() ||
 		slices.ContainsFunc(report.Replicas, (*clusterpb.ReplicaReport).GetIsAbandoned)
 	report.IsLogIndexFull = s.isIndexFull.Load()
+	report.UnreachableNames = s.config.Cluster.GetView().ListUnreachableNames()
 	return firstProblem
 }
 
@@ -49,7 +50,7 @@ func (s *Set) reportReplica(
 		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
 		LogBytes: uint64(status.DiskBytes), EntryCount: local.entries.published.GetValue(),
 	}
-	replicaReport.AppliedIndex = local.applied.GetValue()
+	replicaReport.AppliedIndex, replicaReport.IsDiskStalled = local.applied.GetValue(), status.IsDiskStalled
 	local.addRecoveryToReport(replicaReport, now)
 	for _, member := range status.Members {
 		if member.IsUnusable {
