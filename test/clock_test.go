@@ -229,3 +229,36 @@ func TestOutageDelaysDeadlinesButNotCommitTimes(t *testing.T) {
 		})
 	}
 }
+
+// TestExpiryClockRunsOnWhileAnyStoreDoes restarts the stores in turn while nothing commits, and then starts a
+// sequencer on another machine.
+func TestExpiryClockRunsOnWhileAnyStoreDoes(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 4 * time.Second
+	for _, layout := range []string{"three-node", "postgres-node"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			client := cluster.Clients[3]
+			putRows(t, client.DB, "lock/", 1, nil, client.DB.NewID().Time()+time.Hour.Microseconds())
+			killAll(cluster.Nodes)
+			controlDirectory := t.TempDir()
+			require.NoError(t, faultfs.WriteSettings(controlDirectory, faultfs.Settings{BootCount: 1}))
+			for _, node := range cluster.Nodes {
+				node.Environment = append(node.Environment, faultfs.DirectoryVariable+"="+controlDirectory)
+			}
+			time.Sleep(outageDuration)
+			for _, store := range cluster.Stores {
+				store.Kill()
+				require.NoError(t, store.Start())
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					_, err := store.Fetch(ctx, "/readyz")
+					return err
+				}))
+			}
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			lag := getMetric(t, getStatus(t, cluster).sequencer, "seqkv_sequencer_commit_clock_lag_seconds")
+			require.Less(t, lag, outageDuration.Seconds()/2)
+		})
+	}
+}

@@ -189,7 +189,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
 	}
 	received := time.Since(c.start)
 	c.readLatency.Observe(received - sent)
-	c.observeTime(view.Time, sent, received)
+	c.observeTime(view, sent, received)
 	return view, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 )
 
@@ -14,14 +15,17 @@ type clockEstimate struct {
 	lastStep time.Duration
 }
 
-// observeTime corrects the estimate by clusterTime, which a store read between sent and received.
+// observeTime corrects the estimate by the time of view, which a store read between sent and received.
 // Cluster time can step backward when all stores restart, so the offset follows either bound.
-func (c *Client) observeTime(clusterTime int64, sent, received time.Duration) {
+func (c *Client) observeTime(view *pb.View, sent, received time.Duration) {
 	for {
 		previous := c.clock.Load()
 		next := *previous
-		next.offset = min(max(next.offset, clusterTime-received.Microseconds()), clusterTime-sent.Microseconds())
-		if next.offset-previous.offset > clustertime.MaxError.Microseconds() {
+		next.offset = min(max(next.offset, view.Time-received.Microseconds()), view.Time-sent.Microseconds())
+		if previous.offset == 0 {
+			// The store has measured the interval before the first estimate.
+			next.lastStep = received - time.Duration(view.SteadyDuration)*time.Microsecond
+		} else if next.offset-previous.offset > clustertime.MaxError.Microseconds() {
 			next.lastStep = received
 		}
 		if next == *previous || c.clock.CompareAndSwap(previous, &next) {

@@ -111,7 +111,7 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 	if roundTrip := time.Duration(t.readSendTime() - report.EchoTime); report.EchoTime != 0 && roundTrip >= 0 {
 		meter.addEcho(roundTrip)
 	}
-	t.config.Clock.Observe(report.Time)
+	t.config.Clock.ObservePeer(report.Time, report.SteadyDuration)
 	t.OfferState(report.State)
 	wasLive, previous := p.isLive(), p.report.Load()
 	p.SetReport(report)
