@@ -1813,7 +1813,9 @@ type ReplayReport struct {
 	// Absent until all members have pinned the same snapshot, and the sender has read it.
 	Digest *uint64 `protobuf:"fixed64,4,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	// The sender's storage is older than the retained log, or the log is complete.
-	PredatesLog   bool `protobuf:"varint,5,opt,name=predates_log,json=predatesLog,proto3" json:"predates_log,omitempty"`
+	PredatesLog bool `protobuf:"varint,5,opt,name=predates_log,json=predatesLog,proto3" json:"predates_log,omitempty"`
+	// The unexpired outcomes in the slots of the extent. Earlier releases leave it zero.
+	OutcomeCount  uint64 `protobuf:"varint,6,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1881,6 +1883,13 @@ func (x *ReplayReport) GetPredatesLog() bool {
 		return x.PredatesLog
 	}
 	return false
+}
+
+func (x *ReplayReport) GetOutcomeCount() uint64 {
+	if x != nil {
+		return x.OutcomeCount
+	}
+	return 0
 }
 
 type UsageRequest struct {
@@ -3346,13 +3355,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x12table_read_latency\x18\x8e\x01 \x01(\x03R\x10tableReadLatency\x12'\n" +
 	"\x0fhas_slow_tables\x18\x8f\x01 \x01(\bR\rhasSlowTables\x12I\n" +
 	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPositionB\x1a\n" +
-	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"\xc4\x01\n" +
+	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"\xe9\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x1b\n" +
 	"\x06digest\x18\x04 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12!\n" +
-	"\fpredates_log\x18\x05 \x01(\bR\vpredatesLogB\t\n" +
+	"\fpredates_log\x18\x05 \x01(\bR\vpredatesLog\x12#\n" +
+	"\routcome_count\x18\x06 \x01(\x04R\foutcomeCountB\t\n" +
 	"\a_digest\"/\n" +
 	"\fUsageRequest\x12\x1f\n" +
 	"\vsplit_bytes\x18\x01 \x01(\x04R\n" +

@@ -532,6 +532,7 @@ func (m *ReplayReport) CloneVT() *ReplayReport {
 	r.Sequence = m.Sequence
 	r.RowCount = m.RowCount
 	r.PredatesLog = m.PredatesLog
+	r.OutcomeCount = m.OutcomeCount
 	if rhs := m.Digest; rhs != nil {
 		tmpVal := *rhs
 		r.Digest = &tmpVal
@@ -1920,6 +1921,9 @@ func (this *ReplayReport) EqualVT(that *ReplayReport) bool {
 		return false
 	}
 	if this.PredatesLog != that.PredatesLog {
+		return false
+	}
+	if this.OutcomeCount != that.OutcomeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4223,6 +4227,11 @@ func (m *ReplayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PredatesLog {
 		i--
 		if m.PredatesLog {
@@ -6142,6 +6151,9 @@ func (m *ReplayReport) SizeVT() (n int) {
 	}
 	if m.PredatesLog {
 		n += 2
+	}
+	if m.OutcomeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutcomeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10629,6 +10641,25 @@ func (m *ReplayReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PredatesLog = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeCount", wireType)
+			}
+			m.OutcomeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17519,6 +17550,25 @@ func (m *ReplayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PredatesLog = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeCount", wireType)
+			}
+			m.OutcomeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
