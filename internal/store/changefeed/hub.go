@@ -103,6 +103,21 @@ func (h *Hub) Run(ctx context.Context) {
 	h.tasks.Wait()
 }
 
+// RestartCursorsBefore makes the watches of the cursors that are before version read the log anew. A cursor
+// may have records in memory that the log no longer retains.
+func (h *Hub) RestartCursorsBefore(version uint64) {
+	h.mutex.Lock()
+	defer h.unlockAndSend()
+	for _, c := range slices.Clone(h.cursors) {
+		if c.version < version {
+			for _, w := range h.stopCursor(c) {
+				h.waiting[w] = struct{}{}
+			}
+		}
+	}
+	h.assignWaiting()
+}
+
 // unlockAndSend releases h.mutex. The system calls follow that, and the frames are in order already.
 func (h *Hub) unlockAndSend() {
 	unsent := h.unsent

@@ -112,7 +112,13 @@ func (s *session) handlePurge(frame wire.Frame) error {
 	run := s.purge
 	select {
 	case <-run.idle:
-		s.tasks.Go(func() { run.results <- run.purge.Advance(s.conn.Context(), request.ReleasedSequence) })
+		s.tasks.Go(func() {
+			err := run.purge.Advance(s.conn.Context(), request.ReleasedSequence)
+			if err == nil {
+				s.server.hub.RestartCursorsBefore(request.Version)
+			}
+			run.results <- err
+		})
 	default:
 	}
 	return s.startCall(frame, func(context.Context) (wire.Message, error) {
