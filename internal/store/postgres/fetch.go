@@ -72,6 +72,7 @@ type lookup struct {
 	outcomes  []outcomeLookup
 	page      *page
 	expiries  *expiryPage
+	log       *logPage
 	// valueBytes is the size of the fetched values. Those beyond maxValueBytes are not stored.
 	valueBytes, maxValueBytes int
 	// hasTooManyOutcomeBytes says that outcomes were not fetched because of their size.
@@ -85,6 +86,9 @@ func (l *lookup) getCost() int {
 	}
 	if l.expiries != nil {
 		cost += scanCost
+	}
+	if l.log != nil {
+		cost += maxFetchCost
 	}
 	return cost
 }
@@ -184,6 +188,9 @@ func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables ta
 		}
 		if current.expiries != nil {
 			current.expiries.queueQuery(batch)
+		}
+		if current.log != nil {
+			current.log.queueQuery(batch)
 		}
 	}
 	batch.Queue(`SELECT sequence, target_sequence FROM checkpoint`).QueryRow(scanInto(&tables.flushed, &tables.target))

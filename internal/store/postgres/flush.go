@@ -25,6 +25,8 @@ const (
 	flushTimeout  = 30 * time.Second
 	// maxDeleteRows limits one transaction of a range delete or of outcome expiry.
 	maxDeleteRows = 10_000
+	// maxOverdueSegments is the backlog above which a faster gateway claims the checkpoint.
+	maxOverdueSegments = 2
 	// maxPackedOutcomeBytes keeps a row of the outcomes table within one page.
 	maxPackedOutcomeBytes = 7 << 10
 )
@@ -39,6 +41,16 @@ const mergeQuery = `MERGE INTO rows USING unnest($1::bytea[], $2::bytea[], $3::b
 const deleteRangeQuery = `WITH deleted AS (
 		DELETE FROM rows WHERE key = ANY(ARRAY(SELECT key FROM rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3)) RETURNING key)
 	SELECT (SELECT count(*) FROM deleted), (SELECT key FROM deleted ORDER BY key DESC LIMIT 1)`
+
+// outcomeFloorStatement creates what passes flusher.outcomeFloor to the next owner. It is a sequence for the same
+// reason as feed_marker. Earlier releases do not refer to it.
+const outcomeFloorStatement = `CREATE SEQUENCE IF NOT EXISTS outcome_floor MINVALUE 0;`
+
+// deleteOutcomesQuery deletes up to $3 rows from time $1 to before $2, and returns the time from which to continue.
+const deleteOutcomesQuery = `WITH deleted AS (
+		DELETE FROM outcomes WHERE ctid = ANY(ARRAY(
+			SELECT ctid FROM outcomes WHERE id_time >= $1 AND id_time < $2 ORDER BY id_time LIMIT $3)) RETURNING id_time)
+	SELECT CASE WHEN count(*) = $3 THEN max(id_time) ELSE greatest($1, $2) END FROM deleted`
 
 // terminateFlushesQuery ends the transactions of generation $1, for which a claim would wait. No
 // timeout of the server ends one whose gateway was paused while it sent a statement.
@@ -57,6 +69,9 @@ type flusher struct {
 	sessions [flushSessionCount]*session
 	// claimed is the checkpoint as this flusher left it. Its generation is 0 without ownership.
 	claimed checkpoint
+	// outcomeFloor is a time before which the outcomes table has no row. Without that bound, each flush would visit
+	// all deleted rows that an old snapshot retains.
+	outcomeFloor int64
 }
 
 func (g *Gateway) runFlusher() {
@@ -94,7 +109,7 @@ func (f *flusher) flushDueSegments(ctx context.Context) error {
 			f.release()
 		}
 		if f.claimed.generation == 0 {
-			if g.checkActive() != nil || !known.needsOwner(g.config.Name) {
+			if g.checkActive() != nil || (!known.needsOwner(g.config.Name) && !g.isOwnerTooSlow(known)) {
 				return nil
 			}
 			if err := f.claim(ctx, known.checkpoint.generation); err != nil || f.claimed.generation == 0 {
@@ -114,6 +129,13 @@ func (f *flusher) flushDueSegments(ctx context.Context) error {
 	}
 }
 
+// isOwnerTooSlow reports whether the flush is overdue on a gateway that is much slower than this one.
+func (g *Gateway) isOwnerTooSlow(known *membership) bool {
+	maxAge := g.config.timing.flushDelay + maxOverdueSegments*g.config.timing.segmentDuration
+	return known.isOwnerSlowerThan(g.config.Name) &&
+		g.replica.Load().overlay.getFlushable(known.checkpoint.state.Sequence, maxAge) != nil
+}
+
 func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 	var generation *int64
 	var current checkpoint
@@ -122,9 +144,11 @@ func (f *flusher) claim(ctx context.Context, expectedGeneration int64) error {
 		batch.Queue(`SELECT claim_checkpoint($1, $2)`, f.gateway.config.Name, expectedGeneration).QueryRow(
 			scanInto(&generation))
 		queueCheckpointQuery(batch, &current)
+		batch.Queue(`SELECT last_value FROM outcome_floor`).QueryRow(scanInto(&f.outcomeFloor))
 	})
 	if err == nil && generation != nil {
-		f.claimed = current
+		// In a pg_dump, a sequence is newer than the tables.
+		f.claimed, f.outcomeFloor = current, max(min(f.outcomeFloor, current.state.Horizon), 0)
 		wakeup.Notify(f.gateway.heartbeatRequested)
 		slog.Info("gateway owns the checkpoint", "generation", current.generation, "sequence", current.state.Sequence)
 	}
@@ -160,12 +184,23 @@ func (f *flusher) flushSegment(ctx context.Context, due *segment) error {
 	if err := f.deleteExpiries(ctx, last.ExpiredThrough); err != nil {
 		return err
 	}
+	return f.advanceCheckpoint(ctx, due)
+}
+
+// advanceCheckpoint stores the outcomes of due, deletes expired ones, and moves the checkpoint to the end of due.
+func (f *flusher) advanceCheckpoint(ctx context.Context, due *segment) error {
+	last := due.getLastState()
 	times, lists := packOutcomes(due, f.claimed.state.Sequence)
+	if len(times) > 0 {
+		f.outcomeFloor = min(f.outcomeFloor, times[0])
+	}
 	return f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
+		// A rollback does not undo setval, so it gets a floor that holds without this transaction.
+		batch.Queue(`SELECT setval('outcome_floor', $1)`, f.outcomeFloor)
 		batch.Queue(`INSERT INTO outcomes SELECT * FROM unnest($1::bigint[], $2::bytea[])`, times, lists)
 		// The limit exceeds the number of new rows, so that expiry keeps up with any load.
-		batch.Queue(`DELETE FROM outcomes WHERE ctid = ANY(ARRAY(
-			SELECT ctid FROM outcomes WHERE id_time < $1 LIMIT $2))`, last.Horizon, len(times)+maxDeleteRows)
+		batch.Queue(deleteOutcomesQuery, f.outcomeFloor, last.Horizon, len(times)+maxDeleteRows).
+			QueryRow(scanInto(&f.outcomeFloor))
 		batch.Queue(`UPDATE checkpoint SET sequence = $1, progress = $2`, last.Sequence, encodeProgress(last))
 	})
 }

@@ -112,10 +112,16 @@ type Gateway struct {
 	fetchQueue  chan *fetchJob
 	// leaseSession holds the session of Update while it is not in use.
 	leaseSession chan *session
+	// maintenanceSession does so for useMaintenanceSession.
+	maintenanceSession chan *session
+	// logReadSlots has an element for each fetch of old log records.
+	logReadSlots chan struct{}
 	backupCount  atomic.Int32
 	// feedCount counts the open change feeds. readLogBytes is the size of all records that rounds have read.
 	feedCount    atomic.Int32
 	readLogBytes atomic.Int64
+	// heartbeatLatency is this gateway's pb.Member.HeartbeatLatency.
+	heartbeatLatency atomic.Int64
 	// releasedPosition is the last record that an erasure has taken from the change feeds.
 	releasedPosition atomic.Int64
 
@@ -167,13 +173,15 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 		batches:    waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
 		rounds:     roundRequests{barrier: newBarrier(), wake: make(chan struct{}, 1)},
 		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1),
-		heartbeatRequested: make(chan struct{}, 1),
+		heartbeatRequested: make(chan struct{}, 1), maintenanceSession: make(chan *session, 1),
+		logReadSlots: make(chan struct{}, maxConcurrentLogReads),
 	}
 	if err := g.retryInitialize(ctx); err != nil {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.leaseSession <- g.database.newSession()
+	g.maintenanceSession <- g.database.newSession()
 	g.membership.Store(&membership{})
 	g.appendError.set(errNoAppend)
 	for _, run := range []func(){
@@ -290,9 +298,11 @@ func (g *Gateway) Close() error {
 	g.cancel(errors.New("closed"))
 	g.goroutines.Wait()
 	g.unconfirmed.failAll(g.getStopError())
-	s := <-g.leaseSession
-	s.close()
-	g.leaseSession <- s
+	for _, sessions := range []chan *session{g.leaseSession, g.maintenanceSession} {
+		s := <-sessions
+		s.close()
+		sessions <- s
+	}
 	return nil
 }
 

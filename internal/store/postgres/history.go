@@ -12,8 +12,12 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// maxHistoryReadBytes is the size after which a read of old log records ends.
-const maxHistoryReadBytes = 4 << 20
+const (
+	// maxHistoryReadBytes is the size after which a read of old log records ends. Reads of keys may share its round trip.
+	maxHistoryReadBytes = 1 << 20
+	// maxConcurrentLogReads leaves the other fetchers to the reads of keys.
+	maxConcurrentLogReads = fetchSessionCount / 2
+)
 
 // FollowChanges implements store.History. It reads from the log tables what the gateway's replica no
 // longer has.
@@ -72,43 +76,52 @@ func (r *replica) findSequence(version uint64) (uint64, bool) {
 	return r.batches[index].Sequence - 1, true
 }
 
-// logCursor reads confirmed records from the log tables. It connects on first use.
+// logCursor reads confirmed records from the log tables, on the connections of the fetchers.
 type logCursor struct {
 	gateway *Gateway
-	session *session
 	// replica has the records that were read but not expanded, or is nil. state is the state before them.
 	replica *replica
 	state   *pb.State
 }
 
 func (g *Gateway) newLogCursor() *logCursor {
-	return &logCursor{gateway: g, session: g.database.newSession()}
+	return &logCursor{gateway: g}
 }
 
-// close releases the connection and the records. The cursor stays usable.
-func (c *logCursor) close() {
-	c.session.close()
-	c.replica = nil
-}
+// close releases the records. The cursor stays usable.
+func (c *logCursor) close() { c.replica = nil }
 
 // readRecords returns confirmed records after position. The server that confirmed them, and every
 // later primary, has the same ones, so the read needs no confirmation of its own.
-func (c *logCursor) readRecords(ctx context.Context, position int64, maxBytes int) (records []*logRecord, err error) {
-	confirmed := c.gateway.head.Load().position
-	ctx, cancel := c.gateway.database.limitContext(ctx, fetchTimeout)
-	defer cancel()
-	if err := c.session.followPrimary(ctx); err != nil {
-		return nil, wrapUnavailable(err)
+func (c *logCursor) readRecords(ctx context.Context, position int64, maxBytes int) ([]*logRecord, error) {
+	g := c.gateway
+	select {
+	case g.logReadSlots <- struct{}{}:
+		defer func() { <-g.logReadSlots }()
+	case <-ctx.Done():
+		return nil, wrapUnavailable(ctx.Err())
 	}
-	batch := &pgx.Batch{}
+	result := &logPage{afterPosition: position, lastPosition: g.head.Load().position, maxBytes: maxBytes}
+	if _, err := g.fetch(ctx, &lookup{log: result}); err != nil {
+		return nil, err
+	}
+	return result.records, nil
+}
+
+// logPage is the records after afterPosition, through lastPosition or the one that exceeds maxBytes.
+type logPage struct {
+	afterPosition, lastPosition int64
+	maxBytes                    int
+	records                     []*logRecord
+}
+
+func (p *logPage) queueQuery(batch *pgx.Batch) {
 	const query = `SELECT * FROM read_log($1, $2) WHERE log_position <= $3`
-	batch.Queue(query, position, maxBytes, confirmed).Query(func(rows pgx.Rows) (err error) {
+	batch.Queue(query, p.afterPosition, p.maxBytes, p.lastPosition).Query(func(rows pgx.Rows) (err error) {
 		scan := func(row pgx.CollectableRow) (*logRecord, error) { return scanRecord(row) }
-		records, err = pgx.CollectRows(rows, scan)
+		p.records, err = pgx.CollectRows(rows, scan)
 		return err
 	})
-	err = c.session.send(ctx, batch)
-	return records, wrapUnavailable(err)
 }
 
 // findLastRecord bisects the log for the last record that satisfies matches, which holds for a prefix of

@@ -25,28 +25,44 @@ const (
 	upgradeRetryInterval = 2 * time.Second
 )
 
+// useMaintenanceSession passes use the session that the log cleaner, the table upgrade and purges share.
+func (g *Gateway) useMaintenanceSession(ctx context.Context, use func(*session) error) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case s := <-g.maintenanceSession:
+		defer func() { g.maintenanceSession <- s }()
+		if g.ctx.Err() != nil {
+			return g.ctx.Err()
+		}
+		err := use(s)
+		if err != nil || g.membership.Load().checkpoint.owner != g.config.Name {
+			s.close()
+		}
+		return err
+	}
+}
+
 // runLogCleaner reclaims the log while this gateway owns the checkpoint.
 //
 // It deletes and vacuums, because the replay of the exclusive lock of TRUNCATE cancels pg_dump on a
 // standby. It needs no fence: positions only grow, so a late statement matches no new record.
 func (g *Gateway) runLogCleaner() {
-	s := g.database.newSession()
-	defer s.close()
 	hold := feedHold{startTime: time.Now()}
 	for wakeup.Sleep(g.ctx, g.config.timing.rotationInterval) {
 		flushed := g.membership.Load().checkpoint
 		if flushed.owner != g.config.Name || g.checkActive() != nil {
 			hold.updateCutoff(g)
-			s.close()
 			continue
 		}
-		err := hold.syncMarker(g.ctx, s, g.config.FeedRetention)
-		if err == nil {
-			err = s.cleanLog(g.ctx, flushed, hold.updateCutoff(g))
-		}
+		err := g.useMaintenanceSession(g.ctx, func(s *session) error {
+			if err := hold.syncMarker(g.ctx, s, g.config.FeedRetention); err != nil {
+				return err
+			}
+			return s.cleanLog(g.ctx, flushed, hold.updateCutoff(g))
+		})
 		if err != nil {
 			g.logFailure("log cleanup failed", err)
-			s.close()
 		}
 	}
 }
@@ -142,17 +158,18 @@ func (s *session) execute(ctx context.Context, timeout time.Duration, statement 
 // runTableUpgrade applies tableOptionStatements to a schema that lacks them. They need locks that a
 // backup can hold for hours, so the gateway serves meanwhile.
 func (g *Gateway) runTableUpgrade() {
-	s := g.database.newSession()
 	for {
-		var isUpgraded bool
-		err := s.execute(g.ctx, roundTimeout,
-			`SELECT relreplident = 'f' FROM pg_class WHERE oid = 'control'::regclass`, &isUpgraded)
-		if err == nil && !isUpgraded {
-			err = s.execute(g.ctx, roundTimeout, fmt.Sprintf(
+		err := g.useMaintenanceSession(g.ctx, func(s *session) error {
+			var isUpgraded bool
+			err := s.execute(g.ctx, roundTimeout,
+				`SELECT relreplident = 'f' FROM pg_class WHERE oid = 'control'::regclass`, &isUpgraded)
+			if err != nil || isUpgraded {
+				return err
+			}
+			return s.execute(g.ctx, roundTimeout, fmt.Sprintf(
 				"SET LOCAL lock_timeout = %d; SET LOCAL synchronous_commit = local;\n%s",
 				upgradeLockTimeout.Milliseconds(), tableOptionStatements))
-		}
-		s.close()
+		})
 		if err == nil {
 			return
 		}

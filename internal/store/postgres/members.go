@@ -23,6 +23,11 @@ const (
 	memberRetention = 10 * time.Minute
 	healthReady     = "ready"
 	healthStarting  = "starting"
+	// latencySampleCount is the number of heartbeats whose median is pb.Member.HeartbeatLatency.
+	latencySampleCount = 5
+	// A gateway is slower than another if its latency exceeds the other's by this factor and margin.
+	slowLatencyFactor = 3
+	slowLatencyMargin = 20 * time.Millisecond
 )
 
 // membership is what the last confirmed heartbeat read. It is immutable.
@@ -47,12 +52,29 @@ func (m *membership) needsOwner(name string) bool {
 		}))
 }
 
+// getLatency returns the heartbeat latency of the gateway called name, or 0 if it is unknown.
+func (m *membership) getLatency(name string) time.Duration {
+	for _, member := range m.members {
+		if member.Name == name {
+			return time.Duration(member.HeartbeatLatency) * time.Microsecond
+		}
+	}
+	return 0
+}
+
+// isOwnerSlowerThan compares the owner of the checkpoint with the gateway called name. A slow server affects both.
+func (m *membership) isOwnerSlowerThan(name string) bool {
+	latency := m.getLatency(name)
+	return latency > 0 && m.getLatency(m.checkpoint.owner) > slowLatencyFactor*latency+slowLatencyMargin
+}
+
 func (g *Gateway) newMember(health string) *pb.Member {
 	return &pb.Member{
 		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
 		HasFeed:  g.feedCount.Load() > 0,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(),
 		MaxVersion: wire.MaxVersion, SteadyDuration: g.clock.Read().Steady.Microseconds(),
+		HeartbeatLatency: g.heartbeatLatency.Load(),
 	}
 }
 
@@ -67,10 +89,14 @@ func (g *Gateway) describeSelf() *pb.Member {
 func (g *Gateway) runHeartbeats() {
 	s := g.database.newSession()
 	defer s.close()
-	for g.ctx.Err() == nil {
+	var latencies [latencySampleCount]int64
+	for index := 0; g.ctx.Err() == nil; index++ {
 		// The round detects a failed server in an idle cluster, and covers a lost notification.
 		g.rounds.request()
+		startTime := time.Now()
 		err := g.sendHeartbeat(s)
+		latencies[index%latencySampleCount] = time.Since(startTime).Microseconds()
+		g.heartbeatLatency.Store(slices.Sorted(slices.Values(latencies[:]))[latencySampleCount/2])
 		if err != nil {
 			g.logFailure("heartbeat failed", err)
 		}

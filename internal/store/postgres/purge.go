@@ -2,12 +2,16 @@ package postgres
 
 import (
 	"context"
+	_ "embed"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
+
+//go:embed remove_log_samples.sql
+var removeLogSamplesStatement string
 
 // purge waits until neither a query nor this gateway's memory returns the rows of an erasure. The flusher and the log
 // cleaner do the work. PostgreSQL's dead row versions and its WAL are beyond their reach.
@@ -55,7 +59,13 @@ func (p *purge) Advance(ctx context.Context, releasedSequence uint64) error {
 		return store.ErrOldBackup
 	}
 	// The planner's statistics have samples of keys and values.
-	err := tables.session.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) { batch.Queue(`ANALYZE rows`) })
+	err := g.useMaintenanceSession(ctx, func(s *session) error {
+		return s.runConfirmed(ctx, flushTimeout, func(batch *pgx.Batch) {
+			batch.Queue(`ANALYZE rows`)
+			batch.Queue(`SELECT set_config('lock_timeout', $1, true)`, upgradeLockTimeout.String())
+			batch.Queue(removeLogSamplesStatement)
+		})
+	})
 	p.isComplete = err == nil
 	return err
 }

@@ -30,7 +30,7 @@ var schemaTemplate string
 var tableOptionStatements string
 
 // addedStatements create what a schema of an earlier release lacks.
-const addedStatements = feedMarkerStatement + expiryTableStatement
+const addedStatements = feedMarkerStatement + outcomeFloorStatement + expiryTableStatement
 
 // formatSchema returns the statements that create the tables and functions.
 func formatSchema() (string, error) {
