@@ -111,3 +111,24 @@ func TestDurableSequences(t *testing.T) {
 		)
 	}
 }
+
+func TestPendingCopyIsAwaitedAcrossASplitAndAMerge(t *testing.T) {
+	// The one member has a copy of the shards that start at completeKeys.
+	computeProgress := func(startKeys []string, completeKeys ...string) topology.Progress {
+		layout, report := &clusterpb.Topology{}, &clusterpb.Report{Name: "s0"}
+		for index, end := range append(slices.Clone(startKeys[1:]), "") {
+			extent := &clusterpb.Extent{Start: []byte(startKeys[index]), End: []byte(end)}
+			layout.Shards = append(layout.Shards,
+				&clusterpb.Shard{Extent: extent, Placement: &clusterpb.Placement{Members: []string{"s0"}}})
+			if slices.Contains(completeKeys, startKeys[index]) {
+				report.Extents = append(report.Extents, extent)
+			}
+		}
+		return topology.ComputeProgress(&clusterpb.Description{Topology: layout, Reports: []*clusterpb.Report{report}})
+	}
+	first := computeProgress([]string{"", "m"}, "m")
+	split := computeProgress([]string{"", "g", "m"}, "").Intersect(first)
+	require.Equal(t, []string{`shard "g": copying to "s0"`}, split.Pending)
+	merged := computeProgress([]string{"", "m"}).Intersect(split)
+	require.Equal(t, []string{`shard "": copying to "s0"`}, merged.Pending)
+}

@@ -22,15 +22,26 @@ type Progress struct {
 	// Pending has one line per partition or copy that is not where the topology assigns it.
 	Pending []string
 	// subjects has, for each line, the partition, shard or store that it is about.
-	subjects []string
+	subjects []progressSubject
 	// CopiedBytes is the size of the running copies so far.
 	CopiedBytes uint64
+}
+
+// progressSubject has either the name of a partition or a store, or the extent of a shard.
+type progressSubject struct {
+	name   string
+	extent *clusterpb.Extent
+}
+
+// overlaps compares shards by their keys, because they may have been split or merged.
+func (s progressSubject) overlaps(other progressSubject) bool {
+	return s.name == other.name && (s.extent == nil || GetRange(s.extent).Overlaps(GetRange(other.extent)))
 }
 
 // ComputeProgress requires that description has a topology.
 func ComputeProgress(description *clusterpb.Description) Progress {
 	var progress Progress
-	var subject string
+	var subject progressSubject
 	addPending := func(format string, arguments ...any) {
 		progress.Pending = append(progress.Pending, fmt.Sprintf(format, arguments...))
 		progress.subjects = append(progress.subjects, subject)
@@ -44,7 +55,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 		if IsRemoved(partition) {
 			continue
 		}
-		subject = fmt.Sprint("partition ", index)
+		subject = progressSubject{name: fmt.Sprint("partition ", index)}
 		isSettled := func(name string) bool {
 			return reports[name].GetTopologyVersion() == description.Topology.Version &&
 				FindReplicaReport(reports[name], uint32(index)).GetIsSettled()
@@ -55,7 +66,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 		}
 	}
 	for _, shard := range description.Topology.Shards {
-		subject = "shard " + string(shard.Extent.Start)
+		subject = progressSubject{extent: shard.Extent}
 		pendingCount := len(progress.Pending)
 		for _, name := range shard.Placement.Members {
 			if report := reports[name]; report == nil {
@@ -70,7 +81,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 	}
 	for _, process := range description.Topology.Processes {
 		if process.IsRemoving {
-			subject = "store " + process.Name
+			subject = progressSubject{name: "store " + process.Name}
 			addPending("store %q: being removed", process.Name)
 		}
 	}
@@ -82,7 +93,7 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 func (p Progress) Intersect(earlier Progress) Progress {
 	common := Progress{CopiedBytes: p.CopiedBytes}
 	for index, subject := range p.subjects {
-		if slices.Contains(earlier.subjects, subject) {
+		if slices.ContainsFunc(earlier.subjects, subject.overlaps) {
 			common.Pending, common.subjects = append(common.Pending, p.Pending[index]), append(common.subjects, subject)
 		}
 	}
