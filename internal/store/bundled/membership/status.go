@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 
@@ -45,8 +46,22 @@ func (v *View) GetWarnings() (warnings []string) {
 			warnings = append(warnings,
 				fmt.Sprintf("shard %d has %d of %d copies", index, count, v.Topology.ReplicaCount))
 		}
+		if names := v.findRecentReplayers(shard); count == 0 && len(names) > 0 {
+			warnings = append(warnings, fmt.Sprintf("the remaining rows of shard %d may be incomplete, because stores %q "+
+				"have no copy from before the retained log; if this lasts, restore an archive or a backup", index, names))
+		}
 	}
 	return append(warnings, topology.GetZoneWarnings(v.Topology, v.Reports)...)
+}
+
+// findRecentReplayers returns the holders of the unserved shard that have replayed the log into it, and that cannot
+// rule out that they lost its last complete copy with their storage.
+func (v *View) findRecentReplayers(shard *clusterpb.Shard) []string {
+	return slices.DeleteFunc(topology.GetHolders(shard.Placement), func(name string) bool {
+		return !slices.ContainsFunc(v.Reports[name].GetReplays(), func(replay *clusterpb.ReplayReport) bool {
+			return replay.Extent.EqualVT(shard.Extent) && replay.Digest != nil && !replay.PredatesLog
+		})
+	})
 }
 
 // IsNeededForRebuild reports whether this process has the only usable copy of a shard while a live

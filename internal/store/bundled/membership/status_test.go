@@ -37,3 +37,15 @@ func TestStatusHasVersionOfReconnectedPeer(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusNamesTheStoresThatKeepAShardUnserved(t *testing.T) {
+	a := newHealthyAvailability()
+	for name, report := range a.Reports {
+		report.Extents, report.Replays = nil, []*clusterpb.ReplayReport{
+			{Extent: a.Topology.Shards[0].Extent, Digest: new(uint64(1)), PredatesLog: name != "c"},
+		}
+	}
+	warnings := (&View{Topology: a.Topology, Reports: a.Reports}).GetWarnings()
+	require.Len(t, warnings, 2)
+	require.Contains(t, warnings[1], `stores ["c"] have no copy from before the retained log`)
+}

@@ -16,7 +16,8 @@ import (
 // The release with cluster version 4 can stop serving a shard on all of its members, after a merge and a split. The
 // rows stay in their storage, and the log is not truncated while a shard lacks copies. So each member applies the log
 // to those rows again. Nothing records whether a member's rows were complete, so it serves them only once the reports
-// of all members support that. See journal/shard-recovery.md.
+// of all members support that. A leaving process replays too, but only to give its evidence.
+// See journal/shard-recovery.md.
 
 // findUnservedShards returns the shards of this process of which no process has a copy, although all members are
 // current and a quorum of them was not added by a move.
@@ -24,7 +25,7 @@ func (d *Store) findUnservedShards() (unserved []*clusterpb.Shard) {
 	layout, view, served := d.config.Cluster.GetTopology(), d.config.Cluster.GetView(), d.GetExtents()
 	for _, shard := range layout.Shards {
 		members := shard.Placement.Members
-		if !topology.IsMember(shard.Placement, d.config.Name) || d.loss.Load() != nil ||
+		if !topology.IsHolder(shard.Placement, d.config.Name) || d.loss.Load() != nil ||
 			len(served.FindOverlapping(topology.GetRange(shard.Extent))) > 0 ||
 			len(members)-len(shard.Placement.Leaving) < topology.GetQuorum(layout) ||
 			!isInOrder(served.Merge(shard.Extent)) {

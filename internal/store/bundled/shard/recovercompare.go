@@ -51,17 +51,26 @@ func (d *Store) compareRows(comparisons []comparison) (agreed topology.ExtentSet
 		d.replays.Store(&replays)
 	}
 	for _, c := range comparisons {
-		if isAgreed(c.report, c.findOtherReplays(), c.shard.Placement, c.hasHistory) {
+		// A leaving process that has no more than this one cannot be the only one with a complete copy.
+		placement := c.shard.Placement.CloneVT()
+		placement.Leaving = slices.DeleteFunc(placement.Leaving, func(name string) bool {
+			return slices.ContainsFunc(c.findOtherReplays([]string{name}), func(other *clusterpb.ReplayReport) bool {
+				return hasEqualRows(c.report, other) && other.OutcomeCount <= c.report.OutcomeCount
+			})
+		})
+		if topology.IsMember(placement, d.config.Name) &&
+			isAgreed(c.report, c.findOtherReplays(placement.Members), placement, c.hasHistory) {
 			agreed = append(agreed, c.shard.Extent)
 		}
 	}
 	return agreed, nil
 }
 
-// findOtherReplays returns what the other members last reported of the shard. A digest stays true if its sender fails.
-func (c *comparison) findOtherReplays() (replays []*clusterpb.ReplayReport) {
+// findOtherReplays returns what the other processes in names last reported of the shard. A digest stays true if its
+// sender fails.
+func (c *comparison) findOtherReplays(names []string) (replays []*clusterpb.ReplayReport) {
 	reports := c.config.Cluster.GetView().LastReports
-	for _, member := range c.shard.Placement.Members {
+	for _, member := range names {
 		for _, replay := range reports[member].GetReplays() {
 			if member != c.config.Name && replay.Extent.EqualVT(c.shard.Extent) {
 				replays = append(replays, replay)
@@ -74,7 +83,7 @@ func (c *comparison) findOtherReplays() (replays []*clusterpb.ReplayReport) {
 // pinSnapshot makes sure that the reported sequence is not below that of another member.
 func (c *comparison) pinSnapshot() error {
 	sequence := c.minSequence
-	for _, other := range c.findOtherReplays() {
+	for _, other := range c.findOtherReplays(topology.GetHolders(c.shard.Placement)) {
 		sequence = max(sequence, other.Sequence)
 	}
 	if c.report != nil && c.report.Sequence >= sequence {
@@ -91,7 +100,6 @@ func (c *comparison) pinSnapshot() error {
 	if err != nil {
 		return err
 	}
-	snapshot.ReleaseOutcomes()
 	c.snapshot, c.report = snapshot, &clusterpb.ReplayReport{Extent: c.shard.Extent, Sequence: snapshot.Position.Sequence}
 	return nil
 }
@@ -105,7 +113,7 @@ func (c *comparison) closeSnapshot() {
 
 // computeDigest completes the report once all members have pinned its snapshot.
 func (c *comparison) computeDigest() error {
-	others := c.findOtherReplays()
+	others := c.findOtherReplays(c.shard.Placement.Members)
 	isElsewhere := func(other *clusterpb.ReplayReport) bool { return other.Sequence != c.report.Sequence }
 	if c.snapshot == nil || len(others)+1 < len(c.shard.Placement.Members) || slices.ContainsFunc(others, isElsewhere) {
 		return nil
@@ -114,7 +122,10 @@ func (c *comparison) computeDigest() error {
 	report, hash := c.report.CloneVT(), xxh3.New()
 	c.hasHistory = c.isLogComplete
 	var encoded []byte
-	selection := engine.Selection{Ranges: []txn.Range{topology.GetRange(c.shard.Extent)}}
+	selection := engine.Selection{
+		Ranges:         []txn.Range{topology.GetRange(c.shard.Extent)},
+		IncludeOutcome: func(id txn.ID) bool { return topology.ContainsSlot(c.shard.Extent, topology.GetSlot(id[:])) },
+	}
 	if err := c.snapshot.Emit(c.ctx, selection, func(dump *pb.Dump) error {
 		for _, row := range dump.Rows {
 			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], row.Version), uint64(len(row.Key)))
@@ -123,6 +134,7 @@ func (c *comparison) computeDigest() error {
 			c.hasHistory = c.hasHistory || row.Version <= c.startVersion
 		}
 		report.RowCount += uint64(len(dump.Rows))
+		report.OutcomeCount += uint64(len(dump.Outcomes))
 		return nil
 	}); err != nil {
 		return err
@@ -132,6 +144,13 @@ func (c *comparison) computeDigest() error {
 	slog.Info("computed the digest of an unserved shard", "start", string(c.shard.Extent.Start),
 		"sequence", report.Sequence, "row_count", report.RowCount, "digest", *report.Digest)
 	return nil
+}
+
+// hasEqualRows reports whether two replays of one shard differ at most in their outcomes.
+func hasEqualRows(first, second *clusterpb.ReplayReport) bool {
+	first = first.CloneVT()
+	first.OutcomeCount = second.OutcomeCount
+	return first.EqualVT(second)
 }
 
 // isAgreed reports whether own, compared with the replays of the other members of placement, has all rows of its shard.
@@ -148,9 +167,14 @@ func isAgreed(
 		if other.Sequence != own.Sequence || other.Digest == nil || other.RowCount > own.RowCount {
 			return false
 		}
-		if other.EqualVT(own) {
-			equalCount++
+		if !hasEqualRows(own, other) {
+			continue
 		}
+		// The log can give a process that never had the shard all its rows, but not the earlier outcomes.
+		if other.OutcomeCount > own.OutcomeCount {
+			return false
+		}
+		equalCount++
 	}
 	memberCount := len(placement.Members)
 	if hasHistory {
