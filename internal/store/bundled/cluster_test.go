@@ -146,7 +146,7 @@ func (c *testCluster) tryStart(process *testProcess) error {
 	if c.shape.wrapListener != nil {
 		listener = c.shape.wrapListener(process.config.Endpoint.Name, listener)
 	}
-	endpoint := &wire.Endpoint{Name: process.config.Endpoint.Name}
+	endpoint := &wire.Endpoint{Name: process.config.Endpoint.Name, Address: process.config.Address}
 	process.config.Endpoint, process.config.Peers = endpoint, c.addresses
 	if process.Backend, err = Open(process.config); err != nil {
 		return errors.Join(err, listener.Close())
