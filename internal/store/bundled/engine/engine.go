@@ -125,6 +125,8 @@ type Engine struct {
 	deadlineMutex sync.Mutex
 	// stagedFileCount names the files for ingestion.
 	stagedFileCount atomic.Int64
+	// undeletedTables has the paths of the staged and obsolete tables whose removal has failed. No path is used twice.
+	undeletedTables sync.Map
 
 	evictionSignal, checkpointSignal, metricsSignal, compactionSignal, cacheListSignal chan struct{}
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"syscall"
 
@@ -76,7 +77,13 @@ func (f *pacedFS) Remove(name string) error {
 			// A manifest of an earlier release has none. One that remains becomes an obsolete manifest at the next start.
 			_ = f.FS.Remove(mirrorPath)
 		}
-		return f.FS.Remove(name)
+		err := f.FS.Remove(name)
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			f.engine.undeletedTables.Delete(name)
+		} else if strings.HasSuffix(name, tableFileSuffix) {
+			f.engine.undeletedTables.Store(name, nil)
+		}
+		return err
 	})
 }
 

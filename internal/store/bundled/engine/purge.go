@@ -63,6 +63,8 @@ func (e *Engine) PurgeFiles(ctx context.Context, erasure store.Erasure) error {
 	// From here on, no new file can get an erased row.
 	if err := e.purgeSavedRows(ctx, erasure); err != nil {
 		return err
+	} else if err := e.repeatRemovals(); err != nil {
+		return err
 	} else if err := e.checkObsoleteTables(ctx, erasure); err != nil {
 		return err
 	}
@@ -210,6 +212,17 @@ func (e *Engine) purgeSavedRows(ctx context.Context, erasure store.Erasure) erro
 		}
 	}
 	return nil
+}
+
+// repeatRemovals removes e.undeletedTables, which would otherwise remain until the engine reopens.
+func (e *Engine) repeatRemovals() error {
+	for path := range e.undeletedTables.Range {
+		if err := e.fs.Remove(path.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	// A power loss must not bring a staged table back.
+	return dirsync.Sync(e.options.FS, e.getStagingDirectory())
 }
 
 // checkObsoleteTables returns an error while a file that Pebble is about to delete has a row of erasure.

@@ -3,11 +3,13 @@ package engine
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -142,5 +144,32 @@ func TestPurgeOfManyRanges(t *testing.T) {
 	for _, write := range writes {
 		version, _ := readKey(t, e, write.Key, nil)
 		require.Equal(t, string(write.Value) == erasedValue, version == 0, "key %s", write.Key)
+	}
+}
+
+func TestPurgeRepeatsFailedRemovals(t *testing.T) {
+	for _, directory := range []string{"storage", "storage/staging"} {
+		t.Run(directory, func(t *testing.T) {
+			var isHealthy atomic.Bool
+			disk := vfs.NewMem()
+			var failureCount atomic.Int32
+			e := openEngine(t, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind != errorfs.OpRemove || disk.PathDir(operation.Path) != directory || isHealthy.Load() ||
+					len(findErasedValue(t, disk, operation.Path)) == 0 {
+					return nil
+				}
+				failureCount.Add(1)
+				return errorfs.ErrInjected
+			}))})
+			applyWrites(t, e, makePut([]byte("key"), []byte(erasedValue)))
+			makeCheckpoint(t, e)
+			erasure := deleteForErasure(t, e, txn.PrefixRange([]byte("key")))
+			waitUntil(t, func() bool {
+				require.Error(t, e.PurgeFiles(t.Context(), erasure))
+				return failureCount.Load() > 0
+			})
+			isHealthy.Store(true)
+			requirePurge(t, e, erasure)
+		})
 	}
 }

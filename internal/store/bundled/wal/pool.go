@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,8 @@ type filePool struct {
 	fileCounts map[uint64]int
 	// spares is a stack, so that surplus files stay at its bottom and age.
 	spares []spareFile
+	// undeleted are closed files whose deletion has failed.
+	undeleted []*segmentFile
 }
 
 // openFilePool locks the directory and opens its files as spares.
@@ -131,12 +134,36 @@ func (p *filePool) createFile() (*segmentFile, error) {
 }
 
 func (p *filePool) deleteFile(file *segmentFile) error {
-	err := errors.Join(file.close(), p.fs.Remove(file.path))
+	return errors.Join(file.close(), p.deleteClosedFile(file))
+}
+
+// deleteClosedFile adds file to p.undeleted if it fails.
+func (p *filePool) deleteClosedFile(file *segmentFile) error {
+	err := p.fs.Remove(file.path)
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
 	if err == nil && p.isRetired(file) {
 		err = dirsync.Sync(p.fs, p.path)
 	}
 	if err == nil {
 		p.forgetFile(file)
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.undeleted = append(p.undeleted, file)
+	return err
+}
+
+// repeatDeletions makes one attempt for each file of p.undeleted. An erasure may be waiting for them.
+func (p *filePool) repeatDeletions() (err error) {
+	p.mutex.Lock()
+	files := p.undeleted
+	p.undeleted = nil
+	p.mutex.Unlock()
+	for _, file := range files {
+		err = errors.Join(err, p.deleteClosedFile(file))
 	}
 	return err
 }

@@ -3,10 +3,12 @@ package wal
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,5 +34,34 @@ func TestRetiredFilesAreDeletedWithoutLoss(t *testing.T) {
 		}
 		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
 		require.False(t, slices.ContainsFunc(readFiles(t, crashed, testDirectory), hasMarker), "seed %d", seed)
+	}
+}
+
+func TestFailedDeletionOfRetiredFileIsRepeated(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []errorfs.OpKind{errorfs.OpRemove, errorfs.OpOpenDir} {
+		isFailing, memory := false, vfs.NewCrashableMem()
+		f := openDiskFixture(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing && operation.Kind == kind {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), rand.New(rand.NewPCG(0, 0)))
+		f.writeSyncedBatch()
+		retiredPath := f.disk.segments[0].file.path
+		generation := f.disk.RetireFiles()
+		for f.disk.pool.isRetired(f.disk.segments[0].file) {
+			f.writeSyncedBatch()
+		}
+		spareCount := len(f.disk.pool.spares)
+		require.NotZero(t, spareCount)
+		for _, isFailing = range []bool{true, false} {
+			for range spareCount {
+				require.Equal(t, isFailing, f.disk.MaintainSpares(t.Context(), true) != nil)
+			}
+			require.Equal(t, isFailing, f.disk.HasFilesBefore(generation))
+		}
+		_, err := memory.CrashClone(vfs.CrashCloneCfg{}).Stat(retiredPath)
+		require.ErrorIs(t, err, os.ErrNotExist)
 	}
 }

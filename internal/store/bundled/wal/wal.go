@@ -71,7 +71,7 @@ func (w *WAL) GetLiveBytes() int64 { return w.liveBytes.Load() }
 // IsDiskFull reports whether the free space is below the reserve.
 func (w *WAL) IsDiskFull() bool { return w.pool.isDiskFull() }
 
-// MaintainSpares deletes one surplus file, or prepares a spare one if there is none.
+// MaintainSpares repeats failed deletions. It then deletes one surplus file, or prepares a spare one if there is none.
 func (w *WAL) MaintainSpares(ctx context.Context, isDiskFull bool) error {
-	return w.pool.maintainSpares(ctx, isDiskFull)
+	return errors.Join(w.pool.repeatDeletions(), w.pool.maintainSpares(ctx, isDiskFull))
 }
