@@ -132,6 +132,12 @@ func (c *clusterCommand) newChangeCommand(
 		if err != nil {
 			return err
 		}
+		if request.HasDefaultPartitionCount {
+			// An older leader would ignore the field.
+			if err := operator.CheckUpgraded(command.Context()); err != nil {
+				return err
+			}
+		}
 		start := time.Now()
 		version, err := operator.Change(command.Context(), request)
 		if err != nil {

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -51,4 +53,12 @@ func TestEveryFlagIsReadAsWrittenOrRefused(t *testing.T) {
 		testedCount++
 	})
 	require.Greater(t, testedCount, 50)
+}
+
+func TestUnknownOrMissingSubcommandIsAUsageError(t *testing.T) {
+	for _, line := range []string{"cluster can_stop store-1", "upgrade finalze", "clock advanc", "cluster"} {
+		exitCode := RunCommand(t.Context(), Environment{}, strings.Fields(line), nil, io.Discard, io.Discard)
+		assert.Equal(t, exitUsage, exitCode, line)
+	}
+	require.Zero(t, RunCommand(t.Context(), Environment{}, []string{"cluster", "--help"}, nil, io.Discard, io.Discard))
 }

@@ -144,6 +144,14 @@ The exception is the flags with which 'dev' and 'bench' select a cluster.`,
 
 // configureInput applies the rules for arguments to command and its subcommands.
 func configureInput(command *cobra.Command) {
+	if command.HasParent() && !command.Runnable() {
+		// cobra would print the help and succeed.
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error {
+			_ = command.Help()
+			return newUsageError("expected a subcommand")
+		}
+	}
 	addQuotedFlag(command)
 	checkFlagValues(command)
 	for _, subcommand := range command.Commands() {

@@ -34,6 +34,11 @@ func Finalize(ctx context.Context, source *client.Client) (uint32, error) {
 		if err != nil {
 			return 0, err
 		}
+		// A store may have been rolled back meanwhile.
+		if status, err = waitForUpgradedStores(ctx, source.GetStatus); err != nil {
+			return 0, err
+		}
+		blockers = append(blockers, listStoreBlockers(status)...)
 	}
 	if len(blockers) > 0 {
 		return 0, txn.ErrIncompatible.Withf("cannot finalize cluster version %d: %s", wire.MaxVersion,
@@ -90,8 +95,8 @@ func listNodeBlockers(ctx context.Context, source *client.Client) (blockers []st
 	versions, err := verdict.FetchNodeVersions(ctx, source.GetEndpoint(), source.GetView())
 	for _, version := range versions {
 		if version.MaxVersion < wire.MaxVersion {
-			blockers = append(blockers, fmt.Sprintf("%d nodes of build %q speak up to version %d", version.NodeCount,
-				version.Build, version.MaxVersion))
+			blockers = append(blockers, fmt.Sprintf("%d nodes of build %q speak up to version %d, archivers included",
+				version.NodeCount, version.Build, version.MaxVersion))
 		}
 	}
 	return blockers, err

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -46,6 +47,10 @@ func fetchRelayReport(ctx context.Context, endpoint *wire.Endpoint, address stri
 		return nil, err
 	}
 	defer conn.Close()
+	// The status of another store can be older than a rollback.
+	if conn.Version < wire.MaxVersion {
+		return nil, txn.ErrIncompatible.Withf("store %q speaks up to version %d", conn.Peer.Name, conn.Version)
+	}
 	report := &pb.RelayReport{}
 	return report, wire.NewCaller(conn, nil).Call(ctx, store.TypeAnnounce, &pb.Announcement{Origin: origin}, report)
 }

@@ -71,8 +71,15 @@ func (e *Endpoint) GetClusterID() string {
 	return ""
 }
 
-// SetClusterVersion makes handshakes refuse peers whose highest version is below version.
-func (e *Endpoint) SetClusterVersion(version uint32) { e.clusterVersion.Store(version) }
+// SetClusterVersion makes handshakes refuse peers whose highest version is below version, and closes their connections.
+func (e *Endpoint) SetClusterVersion(version uint32) {
+	e.clusterVersion.Store(version)
+	for _, conn := range e.conns.listConns("") {
+		if uint32(conn.Version) < version {
+			conn.Close()
+		}
+	}
+}
 
 // GetClusterVersion returns the value given to SetClusterVersion, or 0.
 func (e *Endpoint) GetClusterVersion() uint32 { return e.clusterVersion.Load() }

@@ -125,3 +125,14 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestRaisedClusterVersionClosesOlderConnections(t *testing.T) {
+	client := &Endpoint{}
+	conn, err := client.Dial(t.Context(), startEndpoint(t, &Endpoint{}, echoFrames), "test")
+	require.NoError(t, err)
+	defer conn.Close()
+	client.SetClusterVersion(MaxVersion)
+	require.NoError(t, conn.Context().Err())
+	client.SetClusterVersion(MaxVersion + 1)
+	require.Error(t, conn.Context().Err())
+}

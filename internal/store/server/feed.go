@@ -16,6 +16,7 @@ func (s *session) handleChanges(frame wire.Frame) error {
 	if err := s.conn.AuthorizeAction("archive", "after_sequence", request.AfterSequence); err != nil {
 		return err
 	}
+	s.isArchiver.Store(true)
 	return startStream(s, frame, func(ctx context.Context, emit func(*pb.ChangeBatch) error) error {
 		return store.StreamChangeBatches(ctx, s.server.backend, request.AfterSequence, emit)
 	})

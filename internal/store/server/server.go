@@ -206,6 +206,12 @@ func (s *Server) countNodeVersions() []*pb.SequencerStatus_Version {
 			connections = append(connections, subscriber.conn)
 		}
 	}
+	// A finalization would cut off an older archiver like an older node.
+	for session := range s.sessions {
+		if session.isArchiver.Load() && session.conn.Version < wire.MaxVersion {
+			connections = append(connections, session.conn)
+		}
+	}
 	return verdict.CountVersions(connections)
 }
 
@@ -252,11 +258,6 @@ func (s *Server) broadcastView() {
 	}
 	for _, subscriber := range subscribers {
 		subscriber.conn.Send(wire.Frame{Type: store.TypeView}, view)
-	}
-	for session := range s.sessions {
-		if uint32(session.conn.Version) < view.State.ClusterVersion {
-			session.conn.Close()
-		}
 	}
 }
 

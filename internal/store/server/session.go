@@ -55,6 +55,9 @@ type session struct {
 	// enqueueCount belongs to that goroutine too.
 	enqueueCount uint64
 
+	// isArchiver says that the connection has requested the change feed.
+	isArchiver atomic.Bool
+
 	slotMutex sync.Mutex
 	// slot is the lease slot as this connection last wrote it.
 	slot *pb.Slot

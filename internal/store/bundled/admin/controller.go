@@ -162,6 +162,11 @@ func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.
 	}
 	local := c.config.Replicas.GetReplica(0)
 	if existing == nil && local != nil {
+		for _, address := range request.Addresses {
+			if err := NewOperator(c.config.Endpoint, []string{address}).CheckUpgraded(ctx); err != nil {
+				return err
+			}
+		}
 		snapshot := codec.Encode(
 			&clusterpb.Snapshot{Topology: layout, State: &pb.State{ClusterVersion: wire.MaxVersion}})
 		if err := local.Log.Bootstrap(
