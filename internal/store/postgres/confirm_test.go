@@ -33,6 +33,13 @@ func startWithoutStandbys(t *testing.T, settings ...string) *pgcluster.Cluster {
 	return servers
 }
 
+// newPrimaryConfig is newConfig without the standbys, because a new schema needs an answer from every host.
+func newPrimaryConfig(servers *pgcluster.Cluster) Config {
+	config := newConfig(servers)
+	config.URL = servers.GetPrimary().GetURL()
+	return config
+}
+
 func setStandbyNames(t *testing.T, server *pgcluster.Server, names string) {
 	require.NoError(t, server.SetSetting(t.Context(), standbySetting, names))
 	waitForCondition(t, server, fmt.Sprintf("SELECT current_setting('%s') = '%s'", standbySetting, names))
@@ -71,7 +78,7 @@ func TestAsynchronousStandbyAttachedLaterIsRefused(t *testing.T) {
 		t.Run(fmt.Sprint("privileged=", isPrivileged), func(t *testing.T) {
 			t.Parallel()
 			servers := startWithoutStandbys(t)
-			primary, standby, config := servers.GetPrimary(), servers.GetStandbys()[0], newConfig(servers)
+			primary, standby, config := servers.GetPrimary(), servers.GetStandbys()[0], newPrimaryConfig(servers)
 			if !isPrivileged {
 				config = createRole(t, primary, config)
 			}
@@ -111,7 +118,7 @@ func TestCommitThatDidNotWaitIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t)
 	primary := servers.GetPrimary()
-	d := storetest.NewDriver(t, openGateways(t, newConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
 	var pid int
 	const query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 	require.NoError(t, primary.Query(t.Context(), query, &pid))
@@ -131,7 +138,7 @@ func TestLogicalSubscriberConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t, "wal_level=logical")
 	primary := servers.GetPrimary()
-	d := storetest.NewDriver(t, openGateways(t, newConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
 	execute(t, primary, "CREATE PUBLICATION everything FOR ALL TABLES")
 	execute(t, primary, "SELECT pg_create_logical_replication_slot('subscriber', 'pgoutput')")
 	subscriber := newProgram(t, primary, "pg_recvlogical", "--slot=subscriber", "--start", "--fsync-interval=1",
@@ -152,7 +159,7 @@ func TestWALArchiverConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t)
 	primary, standby := servers.GetPrimary(), servers.GetStandbys()[0]
-	d := storetest.NewDriver(t, openGateways(t, newConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
 	receiver := newProgram(t, primary, "pg_receivewal", "--directory", t.TempDir(), "--synchronous")
 	receiver.Env = append(receiver.Environ(), "PGAPPNAME=receiver")
 	require.NoError(t, receiver.Start())
@@ -218,7 +225,7 @@ func TestBackupToolWithOwnNameIsNoStandby(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t)
 	primary := servers.GetPrimary()
-	config := createRole(t, primary, newConfig(servers))
+	config := createRole(t, primary, newPrimaryConfig(servers))
 	d := storetest.NewDriver(t, openGateways(t, config, 1))
 	startProgram := func(name string, arguments ...string) {
 		program := newProgram(t, primary, name, arguments...)

@@ -223,6 +223,9 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
 	defer cancel()
+	if err := s.checkOtherHosts(ctx); err != nil {
+		return err
+	}
 	if err := s.checkServer(ctx); err != nil {
 		return err
 	}

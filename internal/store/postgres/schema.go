@@ -82,14 +82,55 @@ func (s *session) changeSchema(ctx context.Context, change func(pgx.Tx) error) e
 	})
 }
 
+// hasTablesQuery reports whether the schema $1 has the tables of a cluster.
+const hasTablesQuery = `SELECT EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`
+
+// checkOtherHosts returns nil if the server of s has the cluster's tables, or if every other host has shown that it
+// lacks them too. A server that has lost its disk must not start a second cluster.
+func (s *session) checkOtherHosts(ctx context.Context) error {
+	d := s.database
+	var hasTables bool
+	if err := s.connection.QueryRow(ctx, hasTablesQuery, d.schema).Scan(&hasTables); err != nil || hasTables {
+		return err
+	}
+	for index, host := range d.hosts {
+		if index == s.server.hostIndex {
+			continue
+		}
+		if err := d.checkHostIsEmpty(ctx, host); err != nil {
+			// The cause is not wrapped, because no error of another host is final.
+			return fmt.Errorf("schema %q is absent, and is created only if all hosts of the URL answer and lack it; "+
+				"host %s, port %d: %s", d.schema, host.Host, host.Port, err.Error())
+		}
+	}
+	return nil
+}
+
+// checkHostIsEmpty returns nil if host, which may be a standby, lacks the cluster's tables.
+func (d *database) checkHostIsEmpty(ctx context.Context, host *pgx.ConnConfig) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	host = host.Copy()
+	host.ValidateConnect = nil
+	connection, err := pgx.ConnectConfig(ctx, host)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	var hasTables bool
+	if err := connection.QueryRow(ctx, hasTablesQuery, d.schema).Scan(&hasTables); err != nil || !hasTables {
+		return err
+	}
+	return errors.New("it has the schema")
+}
+
 // createSchema creates the tables of a new cluster, unless they exist.
 func (s *session) createSchema(ctx context.Context) error {
 	d := s.database
 	return s.changeSchema(ctx, func(transaction pgx.Tx) error {
 		var hasSchema, hasTables bool
-		err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
-			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`, d.schema).Scan(&hasSchema,
-			&hasTables)
+		err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1), (`+
+			hasTablesQuery+`)`, d.schema).Scan(&hasSchema, &hasTables)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,35 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+)
+
+func TestEmptyServerStartsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	primary, empty, config := servers.GetPrimary(), pgtest.StartCluster(t).GetPrimary(), newConfig(servers)
+	const createRole = "CREATE ROLE game LOGIN SUPERUSER PASSWORD 'secret'"
+	execute(t, primary, createRole)
+	execute(t, empty, createRole)
+	expected := openGateway(t, config, "first").GetClusterID()
+	config.URL = fmt.Sprintf("postgres://game:secret@%s,%s/postgres", empty.Address, primary.Address)
+	require.Equal(t, expected, openGateway(t, config, "second").GetClusterID())
+
+	primary.Kill()
+	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := Open(ctx, config)
+	require.Error(t, err)
+	var hasSchema bool
+	require.NoError(t,
+		empty.Query(t.Context(), fmt.Sprintf("SELECT to_regnamespace('%s') IS NOT NULL", config.Schema), &hasSchema))
+	require.False(t, hasSchema)
+}
