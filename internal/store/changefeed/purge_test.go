@@ -19,6 +19,8 @@ type logTruncator struct {
 	store.Backend
 	log      *generatedLog
 	sequence uint64
+	// isStalled is closed once the first reader has checked log.truncated.
+	isStalled <-chan struct{}
 }
 
 func (p *logTruncator) NewPurge(erasure store.Erasure) store.Purge {
@@ -27,6 +29,7 @@ func (p *logTruncator) NewPurge(erasure store.Erasure) store.Purge {
 }
 
 func (p *logTruncator) Advance(context.Context, uint64) error {
+	<-p.isStalled
 	p.log.truncated = p.sequence
 	return nil
 }
@@ -42,7 +45,7 @@ func TestWatchAfterPurgeJoinsNoOldCursor(t *testing.T) {
 		}
 		return nil
 	}}
-	log.Backend = &logTruncator{log: log}
+	log.Backend = &logTruncator{log: log, isStalled: isStalled}
 	address := serveLog(t, log, 2*erasedVersion)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
