@@ -6,6 +6,7 @@
 |---|---|---|
 | A shutdown panicked while the manifest waited for space, or hung if storage was being opened | Pebble takes a failed write of its manifest for fatal. | Fixed. The closing engine abandons its directory: that write and all later changes report success without an effect, and no checkpoint counts as durable. `TestShutdownEndsTheWaitOfTheManifestForSpace`. |
 | A store exited when a table vanished during a repair | The error was neither damage nor a full disk. | Fixed. The repair starts again and takes the table for missing. `TestTableThatVanishesDuringARepairIsRepairedToo`. |
+| `ENOSPC` from a sync of the manifest, or from a rename at a start, panicked (found by an independent model-run test of the core) | Only writes waited for space. A failed `pebble.Open` leaves its compaction running. | Fixed. Both wait, and a sync first writes its data again. `TestSyncOfTheManifestAndRenameWaitForSpace`. Another error at that point of a start can still panic. |
 | A read error during a repair's excise panics | Pebble 2.1 ignores that error and would drop the rest of the table. | Unchanged. The table was verified a moment earlier, and the panic precedes the change of the manifest. If the error persists, the next start [treats the file as unreadable](unreadable-files-at-start.md). |
 
-These were tested with injected file errors, not on separate processes. **Cost:** none.
+All were tested with injected file errors, and only the `ENOSPC` panics also on separate processes. **Cost:** none.

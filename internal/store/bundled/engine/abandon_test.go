@@ -83,3 +83,20 @@ func TestDropIsAtomicWhenAnyFileOperationFails(t *testing.T) {
 	}
 	require.Len(t, states, 2)
 }
+
+func TestSyncOfTheManifestAndRenameWaitForSpace(t *testing.T) {
+	for kind, namePart := range map[errorfs.OpKind]string{errorfs.OpFileSync: "MANIFEST", errorfs.OpRename: ""} {
+		var operationCount atomic.Int64
+		disk := vfs.NewCrashableMem()
+		e := openEngine(t, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == kind && strings.Contains(operation.Path, namePart) && operationCount.Add(1)%2 == 1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))})
+		applyWrites(t, e, makePuts(0, 10, 1)...)
+		makeCheckpoint(t, e)
+		require.Positive(t, operationCount.Load())
+		require.Equal(t, 10, countRows(openEngine(t, Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})))
+	}
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -63,7 +64,7 @@ func (f *pacedFS) waitForSpace(err error) bool {
 	return true
 }
 
-// changeUnlessAbandoned runs change, which renames or removes a file.
+// changeUnlessAbandoned runs change, which writes, renames or removes a file.
 func (f *pacedFS) changeUnlessAbandoned(change func() error) error {
 	if f.engine.isAbandoned.Load() {
 		return nil
@@ -88,7 +89,12 @@ func (f *pacedFS) Remove(name string) error {
 }
 
 func (f *pacedFS) Rename(source, target string) error {
-	return f.changeUnlessAbandoned(func() error { return f.FS.Rename(source, target) })
+	for {
+		// If pebble.Open failed at its rename, a compaction that it has started would panic.
+		if err := f.changeUnlessAbandoned(func() error { return f.FS.Rename(source, target) }); !f.waitForSpace(err) {
+			return err
+		}
+	}
 }
 
 // createMetadataFile creates a manifest, a marker or another file that is not a table.
@@ -108,9 +114,28 @@ func (f *pacedFS) createMetadataFile(name string, category vfs.DiskWriteCategory
 type metadataFile struct {
 	vfs.File
 	fs *pacedFS
+	// unsynced was written after the first syncedBytes.
+	unsynced    []byte
+	syncedBytes int64
+}
+
+// Sync writes the data again after a failure, which may have left its pages marked as clean.
+func (f *metadataFile) Sync() error {
+	err := f.File.Sync()
+	for f.fs.waitForSpace(err) {
+		err = f.fs.changeUnlessAbandoned(func() error {
+			if _, err := f.WriteAt(slices.Clone(f.unsynced), f.syncedBytes); err != nil {
+				return err
+			}
+			return f.File.Sync()
+		})
+	}
+	f.syncedBytes, f.unsynced = f.syncedBytes+int64(len(f.unsynced)), nil
+	return err
 }
 
 func (f *metadataFile) Write(data []byte) (int, error) {
+	f.unsynced = append(f.unsynced, data...)
 	for writtenBytes := 0; !f.fs.engine.isAbandoned.Load(); {
 		length, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += length
