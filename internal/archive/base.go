@@ -30,8 +30,9 @@ var errPartFull = errors.New("part is full")
 
 // newManifest returns a base that has read nothing. Its directory sorts by start, and then by time.
 func newManifest(start Position, now int64) *manifest {
+	directory := fmt.Sprintf("%s/%020d-%d", baseDirectory, start.Sequence, now)
 	return &manifest{
-		Directory: fmt.Sprintf("%s/%020d-%d", baseDirectory, start.Sequence, now), Start: start, End: start,
+		Directory: directory, Start: start, End: start, name: path.Join(directory, manifestName),
 		Pending: []*pb.PageRequest{{}, {HasOutcomes: true}},
 	}
 }
@@ -53,11 +54,14 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	if err := a.writeParts(ctx, base); err != nil {
 		return err
 	}
-	base.End.Time, base.ExpiryClockLag = a.cluster.Now(), new(a.cluster.GetExpiryClockLag())
+	// A write that failed may have published the manifest, so a repetition keeps its end.
+	if base.ExpiryClockLag == nil {
+		base.End.Time, base.ExpiryClockLag = a.cluster.Now(), new(a.cluster.GetExpiryClockLag())
+	}
 	if err := a.waitUntilArchived(ctx, base.End.Sequence); err != nil {
 		return err
 	}
-	if err := a.putJSON(ctx, path.Join(base.Directory, manifestName), base); err != nil {
+	if err := a.putJSON(ctx, base.name, base); err != nil {
 		return err
 	}
 	slog.Info("base is complete", "directory", base.Directory, "parts", len(base.Parts), "restorable_from", base.End,

@@ -3,11 +3,14 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -24,7 +27,8 @@ const (
 	logDirectory     = "log"
 	// headName has a position that the log has reached, which reveals the loss of its last segments.
 	headName = "head"
-	// A base has progressName until it is complete, and then manifestName.
+	// A base has progressName until it is complete, and then manifestName. An archiver that has resumed it adds a
+	// random suffix to that, because the first one may still run, and a replaced manifest could have an earlier End.
 	manifestName = "manifest"
 	progressName = "progress"
 	partPrefix   = "range-"
@@ -32,6 +36,12 @@ const (
 	segmentPrefixFormat = logDirectory + "/%020d"
 	segmentNameFormat   = segmentPrefixFormat + "-%d-%d-%d-%d-%d"
 )
+
+// baseObjectPattern matches the names that archivers write in baseDirectory.
+var baseObjectPattern = regexp.MustCompile(fmt.Sprintf(`^%s/\d{20}-\d+/(%s(-[A-Z2-7]+)?|%s|%s[A-Z2-7]+)$`,
+	baseDirectory, manifestName, progressName, partPrefix))
+
+func isManifest(name string) bool { return strings.HasPrefix(path.Base(name), manifestName) }
 
 // Position is the state after one batch.
 type Position struct {
@@ -73,6 +83,13 @@ type manifest struct {
 	Parts []string
 	// Pending are the ranges that no part covers yet.
 	Pending []*pb.PageRequest `json:",omitempty"`
+
+	// name is the object that has this manifest once the base is complete.
+	name string
+}
+
+func compareEnds(a, b *manifest) int {
+	return cmp.Or(cmp.Compare(a.End.Sequence, b.End.Sequence), cmp.Compare(a.End.Time, b.End.Time))
 }
 
 // catalog is the content of an archive at one time.
@@ -80,7 +97,7 @@ type catalog struct {
 	// segments are ordered by their end.
 	segments []segment
 	// bases are the complete ones that have all of their parts, and unfinished the others that have. Both
-	// are ordered by their start.
+	// are ordered by their start, and the manifests of one base by their end.
 	bases, unfinished []*manifest
 	// baseObjects has the names of the objects of each base directory.
 	baseObjects map[string][]string
@@ -139,6 +156,7 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !baseObjectPattern.MatchString(name) })
 	slices.Sort(names)
 	hasObject := func(name string) bool {
 		_, isFound := slices.BinarySearch(names, name)
@@ -147,10 +165,11 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 	for _, name := range names {
 		directory, file := path.Dir(name), path.Base(name)
 		c.baseObjects[directory] = append(c.baseObjects[directory], name)
-		if file != manifestName && (file != progressName || hasObject(path.Join(directory, manifestName))) {
+		// Manifests sort first in their directory.
+		if !isManifest(name) && (file != progressName || isManifest(c.baseObjects[directory][0])) {
 			continue
 		}
-		base := &manifest{}
+		base := &manifest{name: name}
 		err := r.getJSON(ctx, name, base)
 		if index := slices.IndexFunc(base.Parts, func(part string) bool { return !hasObject(part) }); index >= 0 {
 			err = newDamageError(base.Parts[index], fs.ErrNotExist)
@@ -160,13 +179,17 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 			c.damage = errors.Join(c.damage, err)
 		case err != nil:
 			return err
-		case file == manifestName:
+		case isManifest(name):
 			c.bases = append(c.bases, base)
 			c.raiseHead(base.End)
 		default:
+			base.name = path.Join(directory, manifestName+"-"+rand.Text())
 			c.unfinished = append(c.unfinished, base)
 		}
 	}
+	slices.SortFunc(c.bases, func(a, b *manifest) int {
+		return cmp.Or(cmp.Compare(a.Directory, b.Directory), compareEnds(a, b))
+	})
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"path"
 	"slices"
 	"time"
 
@@ -99,7 +98,7 @@ func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
 	next.probedNames = []string{a.getMarkerName()}
 	if base := next.base; base != nil {
 		next.probedNames = append(next.probedNames, base.Parts[:min(len(base.Parts), 1)]...)
-		next.probedNames = append(next.probedNames, path.Join(base.Directory, manifestName))
+		next.probedNames = append(next.probedNames, base.name)
 		if chain, _ := c.findChain(base.Start); len(chain) > 0 {
 			next.probedNames = append(next.probedNames, chain[0].getName())
 		}
