@@ -28,7 +28,7 @@ func ReadHistory(
 	ctx context.Context, objects objectstore.Store, query HistoryQuery,
 	onStart func(Position), visit func(*txn.Event) error,
 ) error {
-	r, err := openRepository(ctx, objects)
+	r, err := openRepository(ctx, mediaCheckingStore{objects})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -42,16 +43,13 @@ type Plan struct {
 func PlanRestore(
 	ctx context.Context, objects objectstore.Store, point RestorePoint, progressOutput io.Writer,
 ) (*Plan, error) {
-	r, err := openRepository(ctx, objects)
+	r, err := openRepository(ctx, mediaCheckingStore{objects})
 	if err != nil {
 		return nil, err
 	}
 	c, err := r.loadCatalog(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if point.Time == nil && point.Version == nil {
-		point.Version = &c.head.Version
 	}
 	failure := c.damage
 	var last, first *Position
@@ -67,6 +65,9 @@ func PlanRestore(
 		}
 		isRestorable, err := plan.verify(ctx, c, point, progressOutput)
 		if err == nil {
+			if failure != nil {
+				slog.Warn("the restore point is intact, but the archive has a damaged base", "error", failure)
+			}
 			return plan, nil
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
@@ -111,9 +112,15 @@ func (p *Plan) verify(
 	}
 	p.Target, p.expiryClockLag = p.base.Start, *cmp.Or(p.base.ExpiryClockLag, new(int64))
 	errReached := errors.New("restore point is reached")
-	isReached := func() bool { return point.Version != nil && p.Target.Version >= *point.Version }
+	isReached := func() bool {
+		if point == (RestorePoint{}) {
+			// Batches after the last commit have outcomes and the lag of the expiry clock.
+			return p.Target.Sequence >= c.head.Sequence
+		}
+		return point.Version != nil && p.Target.Version >= *point.Version
+	}
 	if !isReached() {
-		err = visitInOrder(ctx, chain, p.repository.loadSegment, func(s segment, batches []*pb.ChangeBatch) error {
+		err = p.repository.visitChain(ctx, c, p.base.Start, func(s segment, batches []*pb.ChangeBatch) error {
 			advance(1)
 			p.segments = append(p.segments, s)
 			for _, batch := range batches {
@@ -128,7 +135,7 @@ func (p *Plan) verify(
 				p.Target, p.horizon = getPositionAfter(batch), batch.Horizon
 				p.expiryClockLag = batch.GetExpiryClockLag()
 				if isReached() {
-					p.Target.Version = *point.Version
+					p.Target.Version = *cmp.Or(point.Version, &batch.LastVersion)
 					return errReached
 				}
 			}
@@ -144,4 +151,29 @@ func (p *Plan) verify(
 			ErrDamaged, p.Target.Sequence)
 	}
 	return p.Target.Version >= p.base.End.Version, err
+}
+
+// visitChain passes visit the segments that continue start. It removes a damaged one from c, and continues if
+// other segments have its batches.
+func (r *repository) visitChain(
+	ctx context.Context, c *catalog, start Position, visit func(segment, []*pb.ChangeBatch) error,
+) error {
+	chain, _ := c.findChain(start)
+	var damage error
+	for damagedEnd := uint64(0); ; {
+		var visitErr error
+		err := visitInOrder(ctx, chain, r.loadSegment, func(s segment, batches []*pb.ChangeBatch) error {
+			start, chain, visitErr = s.end, chain[1:], visit(s, batches)
+			return visitErr
+		})
+		if err == nil && start.Sequence < damagedEnd {
+			return damage
+		} else if visitErr != nil || !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		slog.Warn("the archive has a damaged segment", "error", err)
+		damage, damagedEnd = err, max(damagedEnd, chain[0].end.Sequence)
+		c.segments = slices.DeleteFunc(c.segments, func(s segment) bool { return s == chain[0] })
+		chain, _ = c.findChain(start)
+	}
 }

@@ -2,15 +2,12 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
@@ -20,31 +17,29 @@ import (
 // maxRestoreOutage is how long a restore repeats the read of an object.
 const maxRestoreOutage = 10 * time.Minute
 
-// retryingStore repeats reads whatever their error. The plan has shown that its objects are readable,
-// and a restore that is interrupted must start again with a new cluster.
-type retryingStore struct{ objectstore.Store }
-
-func (s retryingStore) Get(ctx context.Context, name string) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, maxRestoreOutage)
-	defer cancel()
-	_ = retry(ctx, "read "+name, func() error {
-		if data, err = s.Store.Get(ctx, name); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
-	return data, err
+// retryLoad returns a function that repeats load whatever its error. The plan has shown that its objects exist and are
+// intact, and a restore that is interrupted must start again with a new cluster.
+func retryLoad[Key, Value any](
+	load func(context.Context, Key) (Value, error),
+) func(context.Context, Key) (Value, error) {
+	return func(ctx context.Context, key Key) (value Value, err error) {
+		ctx, cancel := context.WithTimeout(ctx, maxRestoreOutage)
+		defer cancel()
+		_ = retry(ctx, "read the archive", func() error {
+			value, err = load(ctx, key)
+			return err
+		})
+		return value, err
+	}
 }
 
 // Restore writes the state of p into the new cluster behind log, like the function Restore. It folds
 // the log in two buffers of about foldBytes, so that it writes a key once for many changes.
 // The cluster must have version 4, below which stores ignore Dump.Deletions.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
-	retrying := *p
-	retrying.repository = &repository{objects: retryingStore{p.repository.objects}, clusterID: p.ClusterID}
 	source := Summary{Version: p.head.Version, Time: p.head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
 	return runRestore(ctx, log, source, func(r *restorer) error {
-		return retrying.replay(ctx, foldBytes, progressOutput, r.addChunk)
+		return p.replay(ctx, foldBytes, progressOutput, r.addChunk)
 	})
 }
 
@@ -86,7 +81,7 @@ func (p *Plan) emitBase(ctx context.Context, writes *fold, progressOutput io.Wri
 	advance, finish := progress.Start(progressOutput, "restore base", int64(len(p.base.Parts)), "objects")
 	defer finish()
 	load := func(ctx context.Context, name string) ([]*pb.Dump, error) {
-		pages, err := p.repository.loadPart(ctx, name)
+		pages, err := retryLoad(p.repository.loadPart)(ctx, name)
 		for index, page := range pages {
 			pages[index] = &pb.Dump{Rows: writes.mergeRows(page.Rows), Outcomes: p.selectOutcomes(page.Outcomes, false)}
 		}
@@ -120,7 +115,8 @@ func (p *Plan) foldLog(
 			return ctx.Err()
 		}
 	}
-	err := visitInOrder(ctx, p.segments, p.repository.loadSegment, func(_ segment, batches []*pb.ChangeBatch) error {
+	load := retryLoad(p.repository.loadSegment)
+	err := visitInOrder(ctx, p.segments, load, func(_ segment, batches []*pb.ChangeBatch) error {
 		var events, outcomes [][]byte
 		for _, batch := range batches {
 			if batch.Sequence <= sequence || batch.Sequence > p.Target.Sequence {

@@ -73,11 +73,15 @@ nothing until the restore is complete. Its versions continue above any that the 
 		case point != archive.RestorePoint{}:
 			return newUsageError("--until-version and --until-time require --from")
 		default:
-			input, err := openBackup(command, arguments[0])
-			if err != nil {
-				return err
+			input := command.InOrStdin()
+			if arguments[0] != "-" {
+				file, err := os.Open(arguments[0])
+				if err != nil {
+					return newUsageError("%w", err)
+				}
+				defer file.Close()
+				input = file
 			}
-			defer input.Close()
 			verify = func() (*restoreSource, error) { return verifyBackup(command, input, arguments[0], *isVerifyOnly) }
 		}
 		var target *client.Client
@@ -144,17 +148,6 @@ func verifyArchive(command *cobra.Command, from *locationFlags, point archive.Re
 	}, nil
 }
 
-func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(command.InOrStdin()), nil
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return file, nil
-}
-
 // verifyBackup checks input. A pipe can be read only once, so it is checked while it is restored.
 func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerifyOnly bool) (*restoreSource, error) {
 	ctx, progressOutput, source := command.Context(), command.ErrOrStderr(), &restoreSource{}
@@ -162,14 +155,16 @@ func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerify
 		source.clusterID, source.result, source.description = summary.ClusterID, newBackupJSON(summary),
 			formatBackup(summary)
 	}
-	var byteCount int64
+	var offset, byteCount int64
 	file, isFile := input.(*os.File)
 	if isFile {
 		info, err := file.Stat()
 		if err != nil || info.IsDir() {
 			return nil, newUsageError("%q is not a backup file; use --from for an archive", path)
 		}
-		isFile, byteCount = info.Mode().IsRegular(), info.Size()
+		// Standard input may be a file whose start another program has read.
+		offset, err = file.Seek(0, io.SeekCurrent)
+		isFile, byteCount = err == nil && info.Mode().IsRegular(), info.Size()-offset
 	}
 	if !isFile && !isVerifyOnly {
 		source.restore = func(log store.Log) (uint64, error) {
@@ -185,7 +180,7 @@ func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerify
 	}
 	describe(summary)
 	source.restore = func(log store.Log) (uint64, error) {
-		return archive.Restore(ctx, log, io.NewSectionReader(file, 0, byteCount), summary, progressOutput)
+		return archive.Restore(ctx, log, io.NewSectionReader(file, offset, byteCount), summary, progressOutput)
 	}
 	return source, nil
 }

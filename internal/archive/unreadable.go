@@ -1,0 +1,23 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+)
+
+// mediaCheckingStore reports an object as damaged if its reads keep failing with EIO, as on a bad sector. A reader can
+// then use another object instead.
+type mediaCheckingStore struct{ objectstore.Store }
+
+func (s mediaCheckingStore) Get(ctx context.Context, name string) (data []byte, err error) {
+	for range maxReadAttempts {
+		if data, err = s.Store.Get(ctx, name); !errors.Is(err, syscall.EIO) {
+			return data, err
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+}
