@@ -93,6 +93,11 @@ type Archiver struct {
 	hadBase bool
 	// minRetainedSequence is a batch before which the stores are known to have no log.
 	minRetainedSequence uint64
+	// knownGaps are those of the last listing.
+	knownGaps []versionRange
+
+	// holdTimes has the time at which enforceRetention first saw each hold.
+	holdTimes map[string]time.Time
 }
 
 // NewArchiver returns an Archiver that does nothing until Run.

@@ -101,6 +101,8 @@ type catalog struct {
 	bases, unfinished []*manifest
 	// baseObjects has the names of the objects of each base directory.
 	baseObjects map[string][]string
+	// startVersions are the recorded starts in ascending order.
+	startVersions []uint64
 	// head is the highest position that the archive has claimed to have.
 	head Position
 	// damage has an error for each base that is unusable.
@@ -121,6 +123,10 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 		return nil, err
 	} else if len(c.segments) > 0 {
 		c.raiseHead(c.segments[len(c.segments)-1].end)
+	}
+	// The retention raises the start before it deletes, so that is read last.
+	if c.startVersions, err = r.listStartVersions(ctx); err != nil {
+		return nil, err
 	}
 	return c, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	minListingInterval    = 5 * time.Second
 	maxListingInterval    = 10 * time.Minute
 	listingDelayPerObject = 2 * time.Millisecond
+	// earlierLogTimeout limits one attempt to rewrite log that precedes the newest base. The stores cannot tell whether they
+	// still have it while one of them is down.
+	earlierLogTimeout = 10 * time.Second
 )
 
 var (
@@ -91,9 +95,13 @@ func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
 	}
 	next.base, next.unfinished = c.findNewest(c.bases, archived), c.findNewest(c.unfinished, archived)
 	if next.base == nil && len(c.bases) > 0 {
-		if err := a.rewriteMissingLog(ctx, c, archived); err != nil {
+		_, start := c.findChain(c.bases[len(c.bases)-1].Start)
+		if err := a.rewriteMissingLog(ctx, c, start, archived, func(Position) {}); err != nil {
 			return nil, err
 		}
+	}
+	if err := a.checkEarlierVersions(ctx, c, next.base); err != nil {
+		return nil, err
 	}
 	next.probedNames = []string{a.getMarkerName()}
 	if base := next.base; base != nil {
@@ -121,10 +129,62 @@ func (c *catalog) findNewest(bases []*manifest, sequence uint64) *manifest {
 	return nil
 }
 
-// rewriteMissingLog fills the first gap after the newest base of c. It returns nil only if c is still
+// checkEarlierVersions repairs or reports each new gap between the start of the archive and newest, which is the base
+// that restores the present, or nil. It returns nil only if c is still current.
+func (a *Archiver) checkEarlierVersions(ctx context.Context, c *catalog, newest *manifest) error {
+	if len(c.bases) > 0 && len(c.startVersions) == 0 {
+		// A failure must not stop the retention, which frees a destination that is full.
+		if err := a.raiseStart(ctx, c, c.getStartVersion()); err != nil && ctx.Err() == nil {
+			slog.Warn("will try again to record the start of the archive", "error", err)
+		}
+	}
+	gaps, nextVersion := c.findListedGaps()
+	for _, gap := range gaps {
+		if oldest := a.findOldestRetained(c); oldest != nil {
+			gap.first = max(gap.first, oldest.End.Version)
+		}
+		containsGap := func(known versionRange) bool { return known.first <= gap.first && gap.last <= known.last }
+		if gap.first > gap.last || slices.ContainsFunc(a.knownGaps, containsGap) {
+			continue
+		} else if err := a.rewriteEarlierLog(ctx, c, gap); err != nil {
+			return err
+		}
+		a.knownGaps = append(a.knownGaps, gap)
+		gapCount.Inc()
+		slog.Error("THE ARCHIVE HAS A GAP: some versions before its newest base cannot be restored",
+			"first_version", gap.first, "last_version", gap.last, "cause", c.damage)
+	}
+	if newest == nil {
+		// reportGap covers the gap that the next base will end.
+		gaps = append(gaps, versionRange{nextVersion, math.MaxUint64})
+	}
+	a.knownGaps = gaps
+	return nil
+}
+
+// rewriteEarlierLog is rewriteMissingLog for the log that ends at gap. An attempt that times out without progress counts as
+// one whose batches the stores no longer have.
+func (a *Archiver) rewriteEarlierLog(ctx context.Context, c *catalog, gap versionRange) error {
+	for _, base := range slices.Backward(c.bases) {
+		if _, start := c.findChain(base.Start); start.Version < gap.last {
+			attemptContext, cancel := context.WithTimeout(ctx, earlierLogTimeout)
+			hasProgress := false
+			err := a.rewriteMissingLog(attemptContext, c, start, c.head.Sequence, func(Position) { hasProgress = true })
+			cancel()
+			if !hasProgress && errors.Is(err, context.DeadlineExceeded) {
+				return ctx.Err()
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteMissingLog fills the gap in the log of c that follows start. It returns nil only if c is still
 // current, because there is no such gap or the stores no longer have its batches.
-func (a *Archiver) rewriteMissingLog(ctx context.Context, c *catalog, archived uint64) error {
-	_, start := c.findChain(c.bases[len(c.bases)-1].Start)
+func (a *Archiver) rewriteMissingLog(
+	ctx context.Context, c *catalog, start Position, archived uint64, onWritten func(Position),
+) error {
 	if start.Sequence < a.minRetainedSequence || start.Sequence >= archived {
 		return nil
 	}
@@ -136,7 +196,7 @@ func (a *Archiver) rewriteMissingLog(ctx context.Context, c *catalog, archived u
 	}
 	missing := fmt.Errorf("the archive had lost batches %d to %d", start.Sequence+1, lastSequence)
 	a.listingError.Store(&missing)
-	err := a.archiveLog(ctx, start, lastSequence, func(Position) {})
+	err := a.archiveLog(ctx, start, lastSequence, onWritten)
 	if errors.Is(err, txn.ErrHistoryTruncated) {
 		a.minRetainedSequence = start.Sequence + 1
 		return nil

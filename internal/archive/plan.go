@@ -31,7 +31,7 @@ type Plan struct {
 	repository *repository
 	base       *manifest
 	segments   []segment
-	head       Position
+	catalog    *catalog
 	// horizon is the time before which IDs had expired at Target.
 	horizon int64
 	// expiryClockLag is that at Target.
@@ -59,7 +59,7 @@ func PlanRestore(
 			first = &base.End
 			continue
 		}
-		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, head: c.head}
+		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, catalog: c}
 		if _, end := c.findChain(base.Start); last != nil && end.Version <= last.Version {
 			continue
 		}

@@ -37,7 +37,8 @@ func retryLoad[Key, Value any](
 // the log in two buffers of about foldBytes, so that it writes a key once for many changes.
 // The cluster must have version 4, below which stores ignore Dump.Deletions.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
-	source := Summary{Version: p.head.Version, Time: p.head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
+	head := p.catalog.head
+	source := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
 	return runRestore(ctx, log, source, func(r *restorer) error {
 		return p.replay(ctx, foldBytes, progressOutput, r.addChunk)
 	})

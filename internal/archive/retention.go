@@ -1,15 +1,22 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// deletionRetryDelay follows a failure to delete, which may be a policy of the destination.
-const deletionRetryDelay = 10 * time.Second
+const (
+	// deletionRetryDelay follows a failure to delete, which may be a policy of the destination.
+	deletionRetryDelay = 10 * time.Second
+	// maxDeletionFailures in a row end one attempt to delete a base or the log.
+	maxDeletionFailures = 100
+)
 
 // maintainBases takes a base whenever one is due. Listings that fail or stall do not stop it.
 func (a *Archiver) maintainBases(ctx context.Context) error {
@@ -55,35 +62,75 @@ func (a *Archiver) enforceRetention(ctx context.Context) error {
 	}
 }
 
-// deleteExpired keeps the last base that can restore the start of the retention period, and all that follows it.
-func (a *Archiver) deleteExpired(ctx context.Context, c *catalog) error {
-	var oldest *manifest
+// findOldestRetained returns the last base that can restore the start of the retention period, or nil.
+func (a *Archiver) findOldestRetained(c *catalog) (oldest *manifest) {
 	for _, base := range c.bases {
 		age := a.cluster.Now() - base.End.Time
 		if age >= a.config.Retention.Microseconds() && c.reaches(base, base.End.Sequence) {
 			oldest = base
 		}
 	}
+	return oldest
+}
+
+// deleteExpired deletes what precedes the oldest retained base.
+func (a *Archiver) deleteExpired(ctx context.Context, c *catalog) error {
+	if isHeld, err := a.checkHolds(ctx); isHeld || err != nil {
+		return err
+	}
+	oldest := a.findOldestRetained(c)
 	if oldest == nil {
 		return nil
 	}
-	var names []string
-	for directory, objects := range c.baseObjects {
-		if directory < oldest.Directory {
-			// The manifest sorts before the parts, so an interrupted deletion leaves no damaged base.
-			names = append(names, objects...)
+	// A destination that is full refuses this write until something is deleted.
+	startErr := a.raiseStart(ctx, c, oldest.End.Version)
+	failure := startErr
+	// Manifests go first, so that an interrupted deletion leaves no damaged base, and no later restore selects one.
+	var groups [][]string
+	for directory, names := range c.baseObjects {
+		if directory >= oldest.Directory {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(names), isManifest)
+		if err := a.deleteObjects(ctx, names[:len(names)-len(others)]); err != nil {
+			failure = cmp.Or(failure, err)
+		} else {
+			groups = append(groups, others)
 		}
 	}
+	// A restore that has selected one of these bases since the first check wrote its hold before that.
+	if isHeld, err := a.checkHolds(ctx); isHeld || err != nil {
+		return errors.Join(failure, err)
+	}
+	var segmentNames, startNames []string
 	for _, s := range c.segments {
 		// The last segment tells a restarted archiver where to continue.
 		if s.end.Sequence < oldest.Start.Sequence {
-			names = append(names, s.getName())
+			segmentNames = append(segmentNames, s.getName())
 		}
 	}
+	for _, version := range c.startVersions {
+		if version < oldest.End.Version && startErr == nil {
+			startNames = append(startNames, getStartName(version))
+		}
+	}
+	for _, names := range append(groups, segmentNames, startNames) {
+		failure = cmp.Or(failure, a.deleteObjects(ctx, names))
+	}
+	return failure
+}
+
+// deleteObjects continues after an object that it cannot delete, and returns the first error.
+func (a *Archiver) deleteObjects(ctx context.Context, names []string) (failure error) {
+	failureCount := 0
 	for _, name := range names {
-		if err := a.objects.Delete(ctx, name); err != nil {
-			return err
+		if ctx.Err() != nil || failureCount == maxDeletionFailures {
+			break
+		} else if err := a.objects.Delete(ctx, name); err != nil {
+			failure, failureCount = cmp.Or(failure, err), failureCount+1
+		} else {
+			failureCount = 0
 		}
 	}
-	return nil
+	return cmp.Or(failure, ctx.Err())
 }

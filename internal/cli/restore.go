@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -67,7 +68,20 @@ nothing until the restore is complete. Its versions continue above any that the 
 		var verify func() (*restoreSource, error)
 		switch {
 		case from.location != "" && len(arguments) == 0:
-			verify = func() (*restoreSource, error) { return verifyArchive(command, from, point) }
+			objects, err := from.openStore()
+			if err != nil {
+				return err
+			}
+			if !*isVerifyOnly {
+				release, err := archive.SuspendRetention(command.Context(), objects)
+				if err != nil {
+					return fmt.Errorf("%s: %w", from.location, err)
+				}
+				defer release()
+			}
+			verify = func() (*restoreSource, error) {
+				return verifyArchive(command, objects, from.location, point, *isVerifyOnly)
+			}
 		case from.location != "" || len(arguments) != 1:
 			return newUsageError("expected one backup file, as --input or as the argument, or else --from")
 		case point != archive.RestorePoint{}:
@@ -126,14 +140,15 @@ func restoreInto(command *cobra.Command, target *client.Client, source *restoreS
 	return source.restore(log)
 }
 
-func verifyArchive(command *cobra.Command, from *locationFlags, point archive.RestorePoint) (*restoreSource, error) {
-	objects, err := from.openStore()
-	if err != nil {
-		return nil, err
-	}
+func verifyArchive(
+	command *cobra.Command, objects objectstore.Store, location string, point archive.RestorePoint, isVerifyOnly bool,
+) (*restoreSource, error) {
 	plan, err := archive.PlanRestore(command.Context(), objects, point, command.ErrOrStderr())
+	if err == nil && isVerifyOnly && point == (archive.RestorePoint{}) {
+		err = plan.VerifyEarlierVersions(command.Context(), command.ErrOrStderr())
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", from.location, err)
+		return nil, fmt.Errorf("%s: %w", location, err)
 	}
 	return &restoreSource{
 		clusterID: plan.ClusterID, minClusterVersion: wire.ClusterVersion4,
