@@ -67,8 +67,8 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport,
-		MaxRetries: clientAttempts,
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region,
+		Transport: checkingTransport{transport}, MaxRetries: clientAttempts,
 	})
 	prefix = strings.Trim(prefix, "/")
 	if prefix != "" {

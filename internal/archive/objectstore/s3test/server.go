@@ -37,6 +37,10 @@ const (
 	Unavailable
 	// Deny responds with status 403.
 	Deny
+	// ProxyPage responds with status 200 and an HTML page, and does not apply the request.
+	ProxyPage
+	// ProxyNotFound responds with status 404 and plain text.
+	ProxyNotFound
 )
 
 // MethodList stands for a GET of the bucket.
@@ -99,6 +103,10 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	case fault == Deny:
 		writer.WriteHeader(http.StatusForbidden)
+	case fault == ProxyPage:
+		writeResponse(writer, request, None, http.StatusOK, []byte("<html><body>Maintenance</body></html>"))
+	case fault == ProxyNotFound:
+		http.NotFound(writer, request)
 	case fault == Stall:
 		<-request.Context().Done()
 	default:
