@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,9 +45,9 @@ func (a *steppedArchiver) extendLog() {
 
 func (a *steppedArchiver) completeBase(base *manifest) {
 	ctx, cancel := context.WithCancel(a.t.Context())
-	result := make(chan error, 1)
-	go func() { result <- a.archiveLog(ctx, *a.archived.Load(), 1<<62, a.setArchived) }()
-	defer func() { cancel(); <-result }()
+	var task sync.WaitGroup
+	task.Go(func() { _ = a.archiveLog(ctx, *a.archived.Load(), math.MaxUint64, a.setArchived) })
+	defer func() { cancel(); task.Wait() }()
 	require.NoError(a.t, a.takeBase(ctx, base))
 }
 

@@ -1,0 +1,15 @@
+# The retention deleted the input of a running restore
+
+data-23. Found by an independent model-run test of operations.
+
+**Symptom.** A restore that had passed its check failed with a missing segment, and its version was gone.
+
+**Cause.** The retention knew of no readers.
+
+**Fix.** A restore writes a hold before it lists the archive, and renews it under a new name every minute. The retention looks for holds before it starts, and again between the manifests and the other objects. A restore that has read a manifest wrote its hold before that manifest was deleted, so the second check sees it. An archiver deletes a hold that it has seen for an hour of monotonic time. Holds are in `cluster/`, because an archiver could not list a directory that a restore by root had created.
+
+**Limit.** A restore with read access alone cannot signal the archiver. It warns and goes on, because refusing would prevent restores from read-only media. Archivers of earlier releases ignore holds.
+
+**Test.** `TestRetentionWaitsForRestore`, `TestRestoreThatStartsDuringRetentionKeepsItsObjects` and `TestOnlyRenewedHoldOutlastsTimeout`.
+
+**Cost.** The archive grows during a restore, and for an hour after one is killed.
