@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,9 +75,7 @@ func loadPods(t *testing.T) (pods []*localPod) {
 				ports:             map[string]*devcluster.Port{},
 			}
 			for _, port := range pod.Ports {
-				pod.ports[port.Name], err = devcluster.ReservePort(0)
-				require.NoError(t, err)
-				t.Cleanup(pod.ports[port.Name].Release)
+				pod.ports[port.Name] = reservePortOnAllAddresses(t)
 			}
 			pods = append(pods, pod)
 		}
@@ -184,4 +184,19 @@ func TestKubernetesProbes(t *testing.T) {
 	}), "the archive must have both commits")
 	runCommand(stores[0].getEnvironment(directory, stores),
 		"cluster", "can-stop", stores[1].name, "--wait", "45s", "--stores", strings.Join(addresses, ","))
+}
+
+// reservePortOnAllAddresses skips the ports that are in use on any address, because a pod listens on all of them.
+func reservePortOnAllAddresses(t *testing.T) *devcluster.Port {
+	for {
+		port, err := devcluster.ReservePort(0)
+		require.NoError(t, err)
+		t.Cleanup(port.Release)
+		listener, err := net.Listen("tcp", ":"+strconv.Itoa(port.Number))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			require.NoError(t, listener.Close())
+			return port
+		}
+	}
 }

@@ -27,16 +27,17 @@ type cursor struct {
 	index   watchIndex
 	// idleSince is when a watch last left.
 	idleSince time.Time
-	// matches, exhausted and encoded are reused memory.
+	// matches, changes, exhausted and encoded are reused memory.
 	matches   []match
+	changes   []txn.Change
 	exhausted []*watch
 	encoded   []byte
 }
 
-// match has the changes of one transaction within the range of one watch.
+// match has the indexes of the first and the last change of one transaction within the range of one watch.
 type match struct {
-	watch   *watch
-	changes []txn.Change
+	watch                 *watch
+	firstIndex, lastIndex int
 }
 
 func (c *cursor) attach(w *watch) {
@@ -134,25 +135,19 @@ func (c *cursor) processBatch(changes *store.Changes) error {
 // matchEvent fills c.matches for event.
 func (c *cursor) matchEvent(event *txn.Event) {
 	c.matches = c.matches[:0]
-	var change *txn.Change
+	var index int
 	addMatch := func(w *watch) {
 		if w.version >= event.Version {
 			return
 		}
 		if w.matchIndex >= len(c.matches) || c.matches[w.matchIndex].watch != w {
 			w.matchIndex = len(c.matches)
-			if w.matchIndex == cap(c.matches) {
-				c.matches = append(c.matches, match{})
-			}
-			c.matches = c.matches[:w.matchIndex+1]
-			c.matches[w.matchIndex].watch = w
+			c.matches = append(c.matches, match{watch: w, firstIndex: index})
 		}
-		if clipped, ok := change.Clip(w.keyRange); ok {
-			c.matches[w.matchIndex].changes = append(c.matches[w.matchIndex].changes, clipped)
-		}
+		c.matches[w.matchIndex].lastIndex = index
 	}
-	for index := range event.Changes {
-		change = &event.Changes[index]
+	for index = range event.Changes {
+		change := &event.Changes[index]
 		if change.Kind == txn.MutationDeleteRange {
 			c.index.visitRange(txn.Range{Start: change.Key, End: change.End}, addMatch)
 		} else {
@@ -164,16 +159,15 @@ func (c *cursor) matchEvent(event *txn.Event) {
 // sendEvent buffers the part of event that each watch needs.
 func (c *cursor) sendEvent(event *txn.Event) {
 	c.matchEvent(event)
-	for index, matched := range c.matches {
+	for _, matched := range c.matches {
 		w, part := matched.watch, *event
-		switch part.Changes = matched.changes; {
-		case len(part.Changes) == 0:
-		case w.credit <= -maxOverdraftBytes || w.subscriber.isCongested():
+		if w.credit <= -maxOverdraftBytes || w.subscriber.isCongested() {
 			w.version = event.Version - 1
 			c.detach(w)
 			w.subscriber.blockWatch(w)
-		default:
+		} else if part.Changes = c.clipChanges(event, matched); len(part.Changes) > 0 {
 			c.encoded = txn.AppendEvent(c.encoded[:0], &part)
+			clear(part.Changes)
 			w.subscriber.addEvent(w, event.Version, c.encoded)
 			hadCredit := w.credit > 0
 			w.credit -= int64(len(c.encoded))
@@ -181,7 +175,17 @@ func (c *cursor) sendEvent(event *txn.Event) {
 				c.exhausted = append(c.exhausted, w)
 			}
 		}
-		clear(matched.changes)
-		c.matches[index] = match{changes: matched.changes[:0]}
 	}
+	clear(c.matches)
+}
+
+// clipChanges returns the changes of event for matched.watch. They are valid until the next call.
+func (c *cursor) clipChanges(event *txn.Event, matched match) []txn.Change {
+	c.changes = c.changes[:0]
+	for _, change := range event.Changes[matched.firstIndex : matched.lastIndex+1] {
+		if clipped, ok := change.Clip(matched.watch.keyRange); ok {
+			c.changes = append(c.changes, clipped)
+		}
+	}
+	return c.changes
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,6 +31,8 @@ type generatedLog struct {
 	store.Backend
 	batchSize  uint64
 	valueBytes int
+	// repeatCount is the number of further copies of each put.
+	repeatCount int
 	// The batches through truncated are gone, and those through restored belong to a restore.
 	truncated, restored uint64
 	head                atomic.Uint64
@@ -87,7 +91,7 @@ func (l *generatedLog) FollowChanges(ctx context.Context, sequence uint64, emit 
 		changes := &store.Changes{Batch: batch}
 		for version := batch.FirstVersion; version <= batch.LastVersion; version++ {
 			write := store.Write{Kind: txn.MutationPut, Key: formatKey(version), Value: value, Version: version}
-			changes.Writes = append(changes.Writes, write)
+			changes.Writes = append(changes.Writes, slices.Repeat([]store.Write{write}, 1+l.repeatCount)...)
 		}
 		if l.onBatch != nil {
 			if err := l.onBatch(); err != nil {
@@ -301,4 +305,31 @@ func TestWatchLeavesStoreThatCannotReadTheLog(t *testing.T) {
 	ctx, c := connect(t, stalled, batchCount)
 	require.NoError(t, checkWatch(ctx, c, "key/", 0, batchCount))
 	require.Greater(t, stalledBatchCount.Load(), int32(batchCount/2))
+}
+
+func TestLargeEventIsNotCopiedForEveryWatch(t *testing.T) {
+	const watchCount = 300
+	log := &generatedLog{batchSize: 1, repeatCount: txn.MaxOperations - 1}
+	ctx, c := connect(t, log, 0)
+	var watchers []txn.Watcher
+	for range watchCount {
+		watcher, err := c.Watch(ctx, txn.WatchRequest{})
+		require.NoError(t, err)
+		watchers = append(watchers, watcher)
+	}
+	getLiveMebibytes := func() int {
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc >> 20)
+	}
+	initialMebibytes := getLiveMebibytes()
+	log.head.Store(1)
+	for event := new(txn.Event); len(event.Changes) < txn.MaxOperations; {
+		var err error
+		event, err = watchers[0].Next(ctx)
+		require.NoError(t, err)
+	}
+	// The encoded events of all watches have 24 MB.
+	require.Less(t, getLiveMebibytes()-initialMebibytes, 100)
 }

@@ -77,8 +77,8 @@ func BenchmarkMatchTrade(b *testing.B) {
 	}
 	for index := 0; b.Loop(); index++ {
 		c.matchEvent(&events[index%len(events)])
-		for index := range c.matches {
-			c.matches[index] = match{changes: c.matches[index].changes[:0]}
+		for _, matched := range c.matches {
+			c.clipChanges(&events[index%len(events)], matched)
 		}
 	}
 }
