@@ -27,7 +27,7 @@
 
 **Cost.**
 
-- A forced recovery waits 2 s for reports unless all stores run. Ten recoveries under load took 2.6 to 3.4 s.
+- A forced recovery waits 2 s for reports unless all stores run. Sixteen recoveries under load took 2.6 to 3.4 s.
 - The record has a new kind. A new history needs this release on all running stores, and an earlier release cannot replay a log that has the record.
 - Storage does not record the latest deadline or the expiry clock. If the history continues beyond the log, the cluster acts as if a key had a distant deadline, and the expiry clock counts the outage.
 - Storage starts up to one report interval (100 ms) later. Commits and reads get a few comparisons; not measured.

@@ -8,6 +8,8 @@
 
 **Fix.** Once `--rebuild-delay` has given the copy of the lost member to another store, the partition, which has no entry, is removed and another is opened. The code is that which replaces an [abandoned partition](forced-recovery-queue.md). Without a spare store it waits for the lost one or its replacement, because a new group would do so too.
 
-**Test.** `TestPartitionThatLosesMemberDuringCreationIsReplaced` fails without the fix.
+**Failed attempt.** The first version also removed a partition whose group did not exist yet, although its new members could have formed it. That wasted an index, and the reproduction then waited for it in vain in three of six runs.
+
+**Tests.** `TestPartitionThatLosesMemberDuringCreationIsReplaced` fails without the fix. `TestUncreatedPartitionIsReplacedOnlyIfItsGroupExists` covers that case.
 
 **Cost.** Each case uses one of a cluster's 64 partitions. It needs cluster version 5.

@@ -127,7 +127,7 @@ func selectLastPosition(logStart uint64, state *pb.State, view *membership.View)
 	if len(ahead) == 0 {
 		return selected, nil
 	}
-	remedy := "to give those commits up, stop these stores and empty their directories"
+	remedy := "stop these stores and empty their directories, which discards those commits"
 	isKept := func(position *clusterpb.StoredPosition) bool { return position.Sequence <= selected.Sequence }
 	if findShardWithout(isKept, view.Topology.Shards) >= 0 {
 		remedy = "restore a backup"

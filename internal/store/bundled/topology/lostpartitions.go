@@ -8,6 +8,9 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
 
+// uninitializedRole is consensus.RoleUninitialized, whose package this one must not import.
+const uninitializedRole = "uninitialized"
+
 // PartitionReplacer replaces the queue partitions that can never take entries again. The zero value is ready to use.
 type PartitionReplacer struct {
 	// firstStates has, by partition, the first state seen with its current cursor. No later batch has its entries.
@@ -31,7 +34,12 @@ func (r *PartitionReplacer) ReplaceLostPartitions(
 			return FindReplicaReport(reports[name], uint32(index)).GetIsAbandoned()
 		})
 		// A new group awaits all its members. A lost one is leaving only if enough stores for another group are running.
-		isStuck := !partition.IsCreated && slices.ContainsFunc(partition.Placement.Leaving, isLost)
+		// Members that have no log yet can form one under the same index.
+		isStuck := !partition.IsCreated && slices.ContainsFunc(partition.Placement.Leaving, isLost) &&
+			slices.ContainsFunc(partition.Placement.Members, func(name string) bool {
+				replica := FindReplicaReport(reports[name], uint32(index))
+				return replica != nil && replica.Role != uninitializedRole
+			})
 		if !isStuck && (!isAbandoned || !isStored(topology, reports, first.Sequence)) {
 			continue
 		}

@@ -26,6 +26,18 @@ func newQueueTopology() (*clusterpb.Topology, map[string]*clusterpb.Report) {
 	}, reports
 }
 
+func TestUncreatedPartitionIsReplacedOnlyIfItsGroupExists(t *testing.T) {
+	layout, reports := newQueueTopology()
+	partition, replica := layout.Partitions[1], &clusterpb.ReplicaReport{Partition: 1}
+	partition.IsCreated, partition.Placement.Leaving = false, []string{"g"}
+	reports["f"] = &clusterpb.Report{Replicas: []*clusterpb.ReplicaReport{replica}}
+	for _, replica.Role = range []string{uninitializedRole, "recovering"} {
+		new(PartitionReplacer).ReplaceLostPartitions(layout, reports, &pb.State{},
+			func(name string) bool { return name == "g" })
+		require.Equal(t, replica.Role != uninitializedRole, IsRemoved(partition), replica.Role)
+	}
+}
+
 func TestAbandonedPartitionStaysUntilItsEntriesAreStored(t *testing.T) {
 	layout, reports := newQueueTopology()
 	var replacer PartitionReplacer
