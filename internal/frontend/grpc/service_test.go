@@ -294,3 +294,10 @@ func FuzzDecodeCommit(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptySnapshotIDIsRefused(t *testing.T) {
+	server := startServer(t, security.Policy{}, &frontendtest.Database{})
+	for _, method := range []string{"Read", "Scan"} {
+		require.Equal(t, "INVALID_ARGUMENT", server.postJSON(t, method, `{"snapshotId": ""}`).header.Get("Seqkv-Reason"))
+	}
+}

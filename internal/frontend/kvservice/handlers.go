@@ -70,6 +70,9 @@ func (c *Call) serveSimpleRead(ctx context.Context, request *txn.ReadRequest) (w
 }
 
 func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (convert.Message, error) {
+	if err := call.checkSnapshotID(request.SnapshotId); err != nil {
+		return nil, err
+	}
 	response, err := call.readKeys(ctx, convert.DecodeReadRequest(request))
 	if err != nil {
 		return nil, err
@@ -78,6 +81,9 @@ func serveRead(ctx context.Context, call *Call, request *seqkvv1.ReadRequest) (c
 }
 
 func serveScan(ctx context.Context, call *Call, request *seqkvv1.ScanRequest) (convert.Message, error) {
+	if err := call.checkSnapshotID(request.SnapshotId); err != nil {
+		return nil, err
+	}
 	response, err := call.session.Scan(ctx, convert.DecodeScanRequest(request))
 	if err != nil {
 		return nil, err

@@ -22,3 +22,11 @@ func serveReleaseSnapshot(
 	}
 	return &seqkvv1.ReleaseSnapshotResponse{}, call.session.ReleaseSnapshot(ctx, id)
 }
+
+// checkSnapshotID refuses an id that is present but empty, which would read the current state.
+func (c *Call) checkSnapshotID(id *string) error {
+	if id != nil && *id == "" {
+		return c.method.CountError(txn.ErrInvalidArgument.Withf("snapshot_id is empty, expected that of CreateSnapshot"))
+	}
+	return nil
+}
