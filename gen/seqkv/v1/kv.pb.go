@@ -37,7 +37,8 @@ const (
 	Status_STATUS_CONDITION_FAILED Status = 3
 	// The idempotency key was committed before.
 	Status_STATUS_DUPLICATE Status = 4
-	// GetOutcome came first, or the transaction waited more than 4 s in the queue.
+	// GetOutcome came first, the transaction waited more than 4 s in the queue, or the sequencer could not check
+	// its keys and ranges in time.
 	Status_STATUS_ABORTED Status = 5
 )
 
@@ -948,7 +949,7 @@ type Put struct {
 	// The key expires this long after the commit: 1 ms to 100 years. A put without ttl and expire_time
 	// removes the deadline of its key.
 	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	// The key expires at this cluster time. Excludes ttl.
+	// The key expires when the expiry clock, which normally equals cluster time, reaches this. Excludes ttl.
 	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
