@@ -104,6 +104,7 @@ func TestExportSucceedsOnlyWithOneVersion(t *testing.T) {
 			require.Equal(t, 10, failed.exitCode, failed.stderr)
 			require.Equal(t, pageCount-1, strings.Count(failed.stdout, "\n"))
 			require.Contains(t, failed.stderr, "--allow-inconsistent")
+			require.Contains(t, failed.stderr, `run: seqkv export --quoted --start '"1\x00"'`)
 			require.Equal(t, 10, cli.runProgram(os.Args[0], "scan").exitCode)
 
 			allowed := cli.runProgram(os.Args[0], "export", "--allow-inconsistent")

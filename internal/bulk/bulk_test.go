@@ -153,6 +153,8 @@ func TestInvalidLinesAreNamed(t *testing.T) {
 		strings.Repeat("x", 3<<20):                     "no line feed",
 
 		`{"key":"a","value":"` + strings.Repeat("v", seqkv.MaxValueBytes+1) + `"}`: "value has 262145 bytes",
+		`{"key":"a","value":"","expire_time":"9999-12-31 23:59:59-08:00"}`:         "limit is the end of the year 9999",
+		`{"key":"a","value":"","expiry_clock_lag_microseconds":-1}`:                "expiry_clock_lag_microseconds is -1",
 	} {
 		_, err := runImport(t, nil, "{\"key\":\"a\",\"value\":\"\"}\r\n \n"+line, 0)
 		require.ErrorContains(t, err, "line 3: ")

@@ -17,7 +17,8 @@ import (
 const (
 	// A chunk ends after the line with which it reaches chunkBytes or chunkLines.
 	chunkBytes = 512 << 10
-	chunkLines = seqkv.MaxOperations
+	// One operation is left for the read of commitPuts.
+	chunkLines = seqkv.MaxOperations - 1
 	// maxLineBytes has room for the largest key and value with every byte escaped.
 	maxLineBytes = 2 << 20
 )
@@ -40,7 +41,7 @@ type chunk struct {
 
 	// parsed is closed when puts and the bounds of their keys are set.
 	parsed             chan struct{}
-	puts               []seqkv.Mutation
+	puts               []importedPut
 	lowKey, highKey    []byte
 	byteCount          int64
 	getSortedKeyHashes func() []uint64
@@ -94,7 +95,7 @@ func (r *chunkReader) readChunk() *chunk {
 // parse ends c before its first invalid line.
 func (c *chunk) parse() {
 	defer close(c.parsed)
-	c.puts, c.getSortedKeyHashes = make([]seqkv.Mutation, 0, c.lineCount), sync.OnceValue(c.sortKeyHashes)
+	c.puts, c.getSortedKeyHashes = make([]importedPut, 0, c.lineCount), sync.OnceValue(c.sortKeyHashes)
 	number := c.firstLine - 1
 	for line := range bytes.Lines(c.text) {
 		number++

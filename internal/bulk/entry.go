@@ -10,6 +10,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/timestamp"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // entry is one line, in the form of an entry of 'seqkv scan --json'.
@@ -19,15 +20,23 @@ type entry struct {
 	Value       *string `json:"value"`
 	ValueBase64 *[]byte `json:"value_base64"`
 	ExpireTime  *string `json:"expire_time"`
-	Exists      *bool   `json:"exists"`
+	// ExpiryClockLag is that of the exported cluster, in which the key outlasts ExpireTime by so many microseconds.
+	ExpiryClockLag int64 `json:"expiry_clock_lag_microseconds"`
+	Exists         *bool `json:"exists"`
 	// Version is ignored: an imported key gets the version of its transaction.
 	Version uint64 `json:"version"`
 }
 
 var strictOptions = json.RejectUnknownMembers(true)
 
+// importedPut is the put of one line, with the lag of the expiry clock that its deadline refers to.
+type importedPut struct {
+	seqkv.Mutation
+	expiryClockLag int64
+}
+
 // parseEntry returns the put that line describes.
-func parseEntry(line []byte) (put seqkv.Mutation, err error) {
+func parseEntry(line []byte) (put importedPut, err error) {
 	var e entry
 	if err := json.Unmarshal(line, &e, strictOptions); err != nil {
 		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
@@ -35,7 +44,7 @@ func parseEntry(line []byte) (put seqkv.Mutation, err error) {
 		}
 		return put, describeJSONError(err)
 	}
-	put.Kind = seqkv.MutationPut
+	put.Kind, put.expiryClockLag = seqkv.MutationPut, e.ExpiryClockLag
 	if put.Key, err = selectBytes("key", e.Key, e.KeyBase64, seqkv.MaxKeyBytes); err != nil {
 		return put, err
 	}
@@ -47,6 +56,9 @@ func parseEntry(line []byte) (put seqkv.Mutation, err error) {
 		return put, errors.New("key is empty")
 	case e.Exists != nil && !*e.Exists:
 		return put, errors.New("exists is false; an import cannot delete keys")
+	case e.ExpiryClockLag < 0 || e.ExpiryClockLag > txn.MaxExpireTime:
+		return put, fmt.Errorf("expiry_clock_lag_microseconds is %d, expected 0 to %d",
+			e.ExpiryClockLag, int64(txn.MaxExpireTime))
 	case e.ExpireTime != nil:
 		expireTime, err := timestamp.Parse(*e.ExpireTime)
 		if err != nil {
@@ -54,6 +66,9 @@ func parseEntry(line []byte) (put seqkv.Mutation, err error) {
 		}
 		if put.ExpireTime = expireTime.UnixMicro(); put.ExpireTime <= 0 {
 			return put, fmt.Errorf("expire_time is %s, expected a time after 1970", expireTime.Format(time.RFC3339))
+		} else if put.ExpireTime > txn.MaxExpireTime {
+			return put, fmt.Errorf("expire_time is %s, limit is the end of the year 9999 in UTC",
+				expireTime.Format(time.RFC3339))
 		}
 	}
 	return put, nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,13 @@ import (
 
 // maxPendingPages limits the pages that are read but not written.
 const maxPendingPages = 16
+
+// A scan that fails after slowScanDuration divides the rows of a page by pageShrinkFactor, because the page may be too
+// large to arrive before the timeout. One that succeeds sooner doubles them.
+const (
+	slowScanDuration = time.Second
+	pageShrinkFactor = 4
+)
 
 // ExportOptions configures Export.
 type ExportOptions struct {
@@ -57,6 +65,8 @@ type exporter struct {
 	pages chan page
 	// scanCount is the number of goroutines that scan.
 	scanCount atomic.Int32
+	// pageRows limits the rows of a scan.
+	pageRows atomic.Int64
 	// version is the snapshot that scans read for as long as it lasts.
 	version atomic.Uint64
 	// snapshot is the long snapshot of version, or nil if there is none or it has expired.
@@ -69,6 +79,7 @@ func Export(ctx context.Context, db Database, output io.Writer, options ExportOp
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := &exporter{ExportOptions: options, db: db, pages: make(chan page, min(runtime.GOMAXPROCS(0), maxPendingPages))}
+	e.pageRows.Store(seqkv.MaxScanRows)
 	request := seqkv.ScanRequest{Start: options.Range.Start, End: options.Range.End, Limit: seqkv.MaxScanRows}
 	first, err := e.scanPage(ctx, request, false)
 	if err != nil {
@@ -117,7 +128,7 @@ func (e *exporter) scanPage(
 			request.ReadVersion, request.SnapshotID = snapshot.GetID().Version, snapshot.GetID().String()
 		}
 	}
-	response, err := RetryTransient(ctx, func() (*seqkv.ScanResponse, error) { return e.db.Scan(ctx, request) })
+	response, err := RetryTransient(ctx, func() (*seqkv.ScanResponse, error) { return e.attemptScan(ctx, request) })
 	switch isExpired := errors.Is(err, seqkv.ErrSnapshotExpired); {
 	case isExpired && request.SnapshotID != "":
 		// The version is still readable without the long snapshot if no commit has superseded it.
@@ -127,6 +138,19 @@ func (e *exporter) scanPage(
 		return e.scanPage(ctx, request, false)
 	case err == nil && !hasVersion:
 		e.version.Store(response.ReadVersion)
+	}
+	return response, err
+}
+
+// attemptScan scans at most e.pageRows, and adapts those to the speed of the link.
+func (e *exporter) attemptScan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error) {
+	pageRows, startTime := e.pageRows.Load(), time.Now()
+	request.Limit = min(request.Limit, int(pageRows))
+	response, err := e.db.Scan(ctx, request)
+	if isSlow := time.Since(startTime) >= slowScanDuration; err != nil && isSlow {
+		e.pageRows.CompareAndSwap(pageRows, max(pageRows/pageShrinkFactor, 1))
+	} else if err == nil && !isSlow && request.Limit == int(pageRows) {
+		e.pageRows.CompareAndSwap(pageRows, min(pageRows*2, seqkv.MaxScanRows))
 	}
 	return response, err
 }

@@ -8,7 +8,11 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/txn"
 )
+
+// maxChunkConflicts limits the attempts of one chunk that can conflict, so that no other writer starves an import.
+const maxChunkConflicts = 4
 
 // ImportOptions configures Import.
 type ImportOptions struct {
@@ -116,32 +120,50 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 			}
 		}
 	}
-	puts, err := c.selectUnexpired(ctx, db)
-	if len(puts) > 0 {
-		err = CommitMutations(ctx, db, puts)
-	}
-	c.commitErr = err
+	c.commitErr = c.commitPuts(ctx, db)
 }
 
-// selectUnexpired returns the puts whose deadline has not passed. Any other would delete the existing key.
-func (c *chunk) selectUnexpired(ctx context.Context, db Database) (puts []seqkv.Mutation, err error) {
-	if !slices.ContainsFunc(c.puts, func(put seqkv.Mutation) bool { return put.HasExpiry() }) {
-		return c.puts, nil
+// commitPuts declares a read of one of the keys that it writes. A request that is delayed until a resumed import has
+// written c again then conflicts, instead of overwriting later lines.
+func (c *chunk) commitPuts(ctx context.Context, db Database) error {
+	for conflictCount := 0; ; conflictCount++ {
+		response, err := RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
+			return db.Read(ctx, seqkv.ReadRequest{})
+		})
+		if err != nil {
+			return err
+		}
+		puts := c.selectUnexpired(response)
+		if len(puts) == 0 {
+			return nil
+		} else if conflictCount == maxChunkConflicts {
+			return CommitMutations(ctx, db, puts)
+		}
+		err = commitTransaction(ctx, db, seqkv.Transaction{
+			ReadVersion: response.ReadVersion, HasReadVersion: true, Mutations: puts,
+			ReadKeys: [][]byte{puts[conflictCount*len(puts)/maxChunkConflicts].Key},
+		})
+		if !errors.Is(err, seqkv.ErrConflict) {
+			return err
+		}
 	}
-	response, err := RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
-		return db.Read(ctx, seqkv.ReadRequest{})
-	})
-	if err != nil {
-		return nil, err
-	}
-	expiryClock := response.GetExpiryClock()
+}
+
+// selectUnexpired returns the puts whose deadline has not passed at response. Any other would delete the existing key.
+func (c *chunk) selectUnexpired(response *seqkv.ReadResponse) []seqkv.Mutation {
+	puts, expiryClock := make([]seqkv.Mutation, 0, len(c.puts)), response.GetExpiryClock()
+	c.expiredKeyCount, c.expiredBytes = 0, 0
 	for _, put := range c.puts {
+		if put.HasExpiry() && put.expiryClockLag > 0 {
+			// An expiry clock that lags less than the exported one must not shorten the remaining TTL.
+			put.ExpireTime = min(put.ExpireTime+max(put.expiryClockLag-response.ExpiryClockLag, 0), txn.MaxExpireTime)
+		}
 		if put.HasExpiry() && put.ExpireTime <= expiryClock {
 			c.expiredKeyCount++
 			c.expiredBytes += int64(len(put.Key) + len(put.Value))
 		} else {
-			puts = append(puts, put)
+			puts = append(puts, put.Mutation)
 		}
 	}
-	return puts, nil
+	return puts
 }

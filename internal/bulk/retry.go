@@ -27,11 +27,20 @@ type Database interface {
 
 // CommitMutations commits mutations once. It takes a new ID only after a final outcome without effect.
 func CommitMutations(ctx context.Context, db Database, mutations []seqkv.Mutation) error {
-	transaction := &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
+	return commitTransaction(ctx, db, seqkv.Transaction{Mutations: mutations})
+}
+
+// commitTransaction is CommitMutations for any transaction, whose ID it ignores.
+func commitTransaction(ctx context.Context, db Database, template seqkv.Transaction) error {
+	newTransaction := func() *seqkv.Transaction {
+		template.ID = db.NewID()
+		return new(template)
+	}
+	transaction := newTransaction()
 	_, err := RetryTransient(ctx, func() (*seqkv.Outcome, error) {
 		outcome, err := db.Commit(ctx, transaction)
 		if err == nil && outcome.Status != seqkv.StatusCommitted {
-			transaction = &seqkv.Transaction{ID: db.NewID(), Mutations: mutations}
+			transaction = newTransaction()
 			err = &seqkv.OutcomeError{Outcome: outcome}
 		}
 		return outcome, err

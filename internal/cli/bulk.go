@@ -144,7 +144,7 @@ They are from one snapshot. The export fails if that expires, unless --allow-inc
 	}
 	flags := command.Flags()
 	client := app.addConnectionFlags(flags)
-	options := bulk.ExportOptions{FormatItem: func(item seqkv.Item) string { return formatJSON(newItemJSON(item)) }}
+	var options bulk.ExportOptions
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; only 1 keeps the key order")
 	flags.BoolVar(&options.AllowInconsistent, "allow-inconsistent", false,
 		"continue at a newer snapshot when one expires, so that a transaction may appear in part")
@@ -169,14 +169,28 @@ They are from one snapshot. The export fails if that expires, unless --allow-inc
 }
 
 func (s *session) exportLines(ctx context.Context, options bulk.ExportOptions) error {
+	response, err := bulk.RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
+		return s.db.Read(ctx, seqkv.ReadRequest{})
+	})
+	if err != nil {
+		return err
+	}
+	options.FormatItem = func(item seqkv.Item) string {
+		object := newItemJSON(item)
+		if item.ExpireTime != 0 && response.ExpiryClockLag > 0 {
+			object["expiry_clock_lag_microseconds"] = response.ExpiryClockLag
+		}
+		return formatJSON(object)
+	}
 	advance, finish := progress.Start(s.stderr, "exported", 0, "keys")
 	options.OnProgress, options.OpenSnapshot = advance, s.openSnapshot
 	summary, err := bulk.Export(ctx, s.db, s.stdout, options)
 	finish()
-	switch {
-	case errors.Is(err, seqkv.ErrSnapshotExpired):
-		return fmt.Errorf("%w\nThe export is incomplete after %d keys. Run it again, take a backup instead, "+
+	if errors.Is(err, seqkv.ErrSnapshotExpired) {
+		err = fmt.Errorf("%w\nThe export is incomplete after %d keys. Run it again, take a backup instead, "+
 			"or add --allow-inconsistent to continue at newer snapshots", err, summary.KeyCount)
+	}
+	switch {
 	case err != nil && summary.KeyCount > 0 && options.Concurrency == 1:
 		rest := seqkv.ScanRequest{Start: slices.Concat(summary.LastKey, []byte{0}), End: options.Range.End}
 		return fmt.Errorf("%w\nThe first %d lines are complete. To write the rest, from a newer snapshot, "+

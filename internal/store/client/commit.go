@@ -14,6 +14,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// maxRestoreTimeoutDoublings limits the timeout for one batch of a restore, which may cross a slow link.
+const maxRestoreTimeoutDoublings = 5
+
 type pendingCommit struct {
 	batch *pb.Batch
 	done  func(error)
@@ -27,7 +30,9 @@ type commitQueue struct {
 	link *link
 	// lastProgress is when the oldest pending batch became the oldest, or was sent again.
 	lastProgress time.Time
-	isClosed     bool
+	// restoreStallCount is the number of times that a batch of a restore has timed out.
+	restoreStallCount int
+	isClosed          bool
 }
 
 // Commit implements store.Log. It retransmits until the batch is committed, fenced or found
@@ -87,11 +92,17 @@ func (q *commitQueue) attachLink(commitLink *link) {
 	}
 }
 
+// isStalled reports whether the oldest batch has timed out. For a restore, that doubles the timeout.
 func (q *commitQueue) isStalled() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// The batches then go to another store process. Repeating one is harmless: see store.ApplyBatch.
-	return len(q.pending) > 0 && time.Since(q.lastProgress) > timing.AttemptTimeout
+	timeout := timing.AttemptTimeout << min(q.restoreStallCount, maxRestoreTimeoutDoublings)
+	isStalled := len(q.pending) > 0 && time.Since(q.lastProgress) > timeout
+	if isStalled && q.pending[0].batch.Restore != nil {
+		q.restoreStallCount++
+	}
+	return isStalled
 }
 
 func (l *Log) maintainCommitLink() {

@@ -1,0 +1,92 @@
+package bulk_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/bulk"
+	"github.com/seqkv/seqkv/seqkvtest"
+)
+
+// commitHookDatabase calls beforeCommit before each commit, which its error prevents.
+type commitHookDatabase struct {
+	bulk.Database
+	beforeCommit func(*seqkv.Transaction) error
+}
+
+func (d commitHookDatabase) Commit(ctx context.Context, transaction *seqkv.Transaction) (*seqkv.Outcome, error) {
+	if err := d.beforeCommit(transaction); err != nil {
+		return nil, err
+	}
+	return d.Database.Commit(ctx, transaction)
+}
+
+func requireValue(t *testing.T, db bulk.Database, key, expected string) {
+	response, err := db.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte(key)}})
+	require.NoError(t, err)
+	require.Equal(t, expected, string(response.Entries[0].Value))
+}
+
+func TestDelayedChunkDoesNotOverwriteResumedImport(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	// The blank lines end the first chunk.
+	text := `{"key":"a","value":"old"}` + strings.Repeat("\n", seqkv.MaxOperations) + `{"key":"a","value":"new"}`
+	var delayed *seqkv.Transaction
+	summary, err := runImport(t, commitHookDatabase{db, func(transaction *seqkv.Transaction) error {
+		delayed = transaction
+		return context.Canceled
+	}}, text, 0)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = runImport(t, db, text, summary.LineCount)
+	require.NoError(t, err)
+	_, err = db.Commit(t.Context(), delayed)
+	require.NoError(t, err)
+	requireValue(t, db, "a", "new")
+}
+
+func TestImportOverwritesKeyThatKeepsChanging(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	_, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error {
+		return bulk.CommitMutations(t.Context(), db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("a")}})
+	}}, strings.Repeat(`{"key":"a","value":"imported"}`+"\n", seqkv.MaxOperations), 0)
+	require.NoError(t, err)
+	requireValue(t, db, "a", "imported")
+}
+
+// slowLinkDatabase times out on a page of more than 10 rows.
+type slowLinkDatabase struct{ *fakeDatabase }
+
+func (d slowLinkDatabase) Scan(ctx context.Context, request seqkv.ScanRequest) (*seqkv.ScanResponse, error) {
+	response, err := d.fakeDatabase.Scan(ctx, request)
+	if err == nil && len(response.Entries) > 10 {
+		time.Sleep(5 * time.Second)
+		return nil, seqkv.ErrDeadlineExceeded
+	}
+	return response, err
+}
+
+func TestExportShrinksPagesThatTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := slowLinkDatabase{newFakeDatabase()}
+		for index := range 100 {
+			db.rows[fmt.Sprint(index)] = ""
+		}
+		summary, err := bulk.Export(t.Context(), db, io.Discard, bulk.ExportOptions{
+			Concurrency: 1, OnProgress: func(int) {},
+			OpenSnapshot: func(context.Context) *seqkv.Snapshot { return nil },
+			FormatItem:   func(item seqkv.Item) string { return string(item.Key) },
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 100, summary.KeyCount)
+	})
+}
