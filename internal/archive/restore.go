@@ -70,7 +70,7 @@ func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks f
 	}
 	r := &restorer{
 		ctx: ctx, log: log, state: state.CloneVT(), expiryClockLag: summary.ExpiryClockLag,
-		baseVersion: store.ChooseBaseVersion(summary.Version, summary.Time, log.Now()),
+		baseVersion: store.ChooseRestoredVersion(summary.Version, summary.Time, log.Now()),
 		horizon:     min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
 	}
 	if err = addChunks(r); err == nil {

@@ -29,3 +29,17 @@ func ChooseBaseVersion(sourceVersion uint64, sourceTime, now int64) uint64 {
 		"data_time", time.UnixMicro(sourceTime).UTC(), "cluster_time", time.UnixMicro(now).UTC())
 	return max(uint64(max(now, sourceTime))*versionsPerMicrosecond, sourceVersion) + versionMargin
 }
+
+// ChooseRestoredVersion is ChooseBaseVersion for data that may be restored more than once. Its result grows with now
+// also if that is behind sourceTime, or sourceVersion is ahead of it, so that a repetition uses other versions.
+func ChooseRestoredVersion(sourceVersion uint64, sourceTime, now int64) uint64 {
+	switch {
+	case now < sourceTime:
+		return ChooseBaseVersion(sourceVersion, sourceTime, now) + uint64(now)*versionsPerMicrosecond%versionMargin
+	case sourceVersion > uint64(sourceTime)*versionsPerMicrosecond:
+		// The source was itself restored under a clock that was behind.
+		return sourceVersion + versionMargin + uint64(now-sourceTime)*versionsPerMicrosecond
+	default:
+		return ChooseBaseVersion(sourceVersion, sourceTime, now)
+	}
+}
