@@ -16,4 +16,6 @@
 
 **Tests.** `TestForcedRecoveryThatLosesCommitsStartsNewHistory` and the stopped store of `TestStoreWithDiscardedCommitsStopsOnReturn` fail without the fix. No test forces the restarted import or the check in reads.
 
+`TestRecoverFromOneIntactDisk` required gap-free versions after the loss of two disks. Its survivor is the leader, but a leader cannot prove that the lost replicas had not deposed it. The test now requires exactly one jump, between two versions that it reads, and checks every other rule as before.
+
 **Cost.** Versions jump whenever commits can have been lost, also if none was.

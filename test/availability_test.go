@@ -171,12 +171,14 @@ func TestRecoverAfterLossOfVoterDuringPromotion(t *testing.T) {
 	checkHistory(t, cluster, withFaults)
 }
 
-// TestRecoverFromOneIntactDisk has no store missing, and status must still print the command.
+// TestRecoverFromOneIntactDisk has no store missing, and status must still print the command. Nothing is lost, but the
+// stores cannot prove that, so the versions jump once.
 func TestRecoverFromOneIntactDisk(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
 	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
 	leader, followers := getFollowers(t, cluster)
+	cluster.VersionJump.From = read(t, cluster.Clients[0], "key").Version
 	killAll(followers)
 	for _, erased := range followers {
 		require.NoError(t, errors.Join(os.RemoveAll(erased.DataDirectory), erased.Start()))
@@ -184,6 +186,8 @@ func TestRecoverFromOneIntactDisk(t *testing.T) {
 	_, err := cluster.RunCommand(newTimeoutContext(t, harness.RecoveryTimeout),
 		findRemedy(t, cluster, leader, "empty directories")...)
 	require.NoError(t, err)
+	cluster.VersionJump.To = read(t, cluster.Clients[0], "key").Version
+	require.Greater(t, cluster.VersionJump.To, cluster.VersionJump.From)
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	checkHistory(t, cluster, withFaults)
 }

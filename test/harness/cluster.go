@@ -57,6 +57,8 @@ type Cluster struct {
 	Clients []*workload.Client
 	// TenantCount is the number of tenants that LoadTenants wrote.
 	TenantCount int
+	// VersionJump is passed to the checker.
+	VersionJump history.VersionJump
 
 	options Options
 	// advertised has the proxy address of each process.
@@ -281,8 +283,10 @@ func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.
 	ctx, cancel := context.WithTimeout(ctx, completeTimeout)
 	defer cancel()
 	err := workload.Complete(ctx, c.Clients, history.Range{})
-	report := history.Check(c.Recorder.GetOperations(),
-		history.Options{MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps})
+	report := history.Check(c.Recorder.GetOperations(), history.Options{
+		MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps,
+		VersionJump: c.VersionJump,
+	})
 	for _, process := range c.GetProcesses() {
 		if content, _ := os.ReadFile(process.LogPath); bytes.Contains(content, []byte("WARNING: DATA RACE")) {
 			err = errors.Join(err, fmt.Errorf("%s reports a data race", process.LogPath))

@@ -77,7 +77,12 @@ type Options struct {
 	ClockSteps []Interval
 	// Pauses has, by node, the intervals in which it was stopped. They do not count as call duration.
 	Pauses map[string][]Interval
+	// VersionJump is that of a forced recovery that could have lost commits, but must not have.
+	VersionJump VersionJump
 }
+
+// VersionJump is the only gap that a history may have: the commit with version To+1 follows that with version From.
+type VersionJump struct{ From, To uint64 }
 
 // Interval is a period on the clock of the operations.
 type Interval struct{ Start, End time.Duration }
@@ -200,7 +205,9 @@ func (c *checker) orderCommits(ids []string) {
 	previous := &Outcome{}
 	hasGap := false
 	for _, commit := range commits {
-		if step := commit.outcome.Version - previous.Version; step == 0 || (step > 1 && !c.options.HasOtherWriters) {
+		mayJump := c.options.HasOtherWriters ||
+			c.options.VersionJump == VersionJump{From: previous.Version, To: commit.outcome.Version - 1}
+		if step := commit.outcome.Version - previous.Version; step == 0 || (step > 1 && !mayJump) {
 			c.reportViolation(RuleGapFree, "commit %v follows commit %v", commit.outcome, previous)
 			hasGap = true
 		}

@@ -229,6 +229,16 @@ func TestOtherWritersExplainOnlyGaps(t *testing.T) {
 	}
 }
 
+func TestVersionJumpJustifiesOnlyItsOwnGap(t *testing.T) {
+	operations := []Operation{
+		setInterval(newCommit(newPut("a", ""), newWinner("1", 1)), 0, 5),
+		setInterval(newCommit(newPut("b", ""), newWinner("2", 101)), 10, 15),
+	}
+	for jump, expectedCount := range map[VersionJump]int{{1, 100}: 0, {2, 100}: 1, {1, 99}: 1, {}: 1} {
+		require.Equal(t, expectedCount, Check(operations, Options{VersionJump: jump}).ViolationCounts[RuleGapFree], jump)
+	}
+}
+
 func TestClockStepJustifiesOnlyConcurrentAborts(t *testing.T) {
 	operations := []Operation{setInterval(newCommit(newPut("a", ""), Outcome{ID: "1", Status: Aborted}), 10, 20)}
 	require.Empty(t, Check(operations, Options{ClockSteps: []Interval{{15, 30}}}).Violations)
