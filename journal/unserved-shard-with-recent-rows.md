@@ -19,6 +19,7 @@ Replays now report the number of outcomes, and a member with fewer than another 
 
 **Still open.** The shard stays unserved if a holder has no copy of any shard from before the log: after an emptied disk, or if
 the rebuild chose a store that was empty. Both cases of the original test are of this kind. Restore an archive or a backup.
+`TestKnownIssueUnservedShardNeedsOldStorageOnEveryHolder` shows both.
 
 | Option | Verdict |
 |---|---|

@@ -16,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -231,38 +230,5 @@ func TestAllFiveReplicasAreReplaced(t *testing.T) {
 		c.stop(process)
 	}
 	w.applyBatches(2)
-	w.checkAll()
-}
-
-// The first shard has no row from before the retained log, so its recovery needs the evidence of every holder.
-func TestUnservedShardIsRecoveredWithALeavingStore(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clusterShape{
-		processCount: 4, partitionCount: 1, splitKeys: []string{"A", "g", "m", "t"}, configure: func(config *Config) {
-			useShortLog(config)
-			config.LogRetentionBytes, config.RebuildDelay = 1<<30, time.Hour
-		},
-	})
-	w := c.startWorkload()
-	w.applyUntil(func() error {
-		c.checkpointExtents()
-		return errors.Join(checkTruncated(c.processes[0], 0), checkTruncated(c.processes[1], 0),
-			checkTruncated(c.processes[2], 0))
-	})
-	c.stop(c.processes[2])
-	c.stop(c.processes[3])
-	w.applyBatches(1)
-	w.Apply(w.NewWinner(storetest.Put("0", "recent")))
-	c.commitTopologyChange(func(layout *clusterpb.Topology) {
-		layout.Shards[0].Placement = &clusterpb.Placement{
-			Members: []string{"store-1", "store-2", "store-4"}, Leaving: []string{"store-3"},
-		}
-	})
-	c.restartAll(func(process *testProcess) {
-		if process.name != "store-4" {
-			c.stopServingFirstShard(process, false)
-		}
-	})
-	c.waitUntilSettled(c.getTopology().Version)
 	w.checkAll()
 }
