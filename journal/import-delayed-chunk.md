@@ -8,7 +8,7 @@ Part of suspect-8. Found by a model-run review of the code.
 
 **Fix.** A chunk declares a read of one of its keys at a fresh version. The resumed import writes that key before any later line that shares a key with the chunk, so the delayed request conflicts. After a conflict the import tries another key.
 
-**Limit.** After four conflicts a chunk is written blindly, so that other writers cannot starve the import. Only that attempt can still commit late.
+**Limit.** After four conflicts a chunk is written blindly, so that other writers cannot starve the import. Only that attempt can still commit late. `TestKnownIssueDelayedChunkCommitsAfterRepeatedConflicts` shows it.
 
 **Test.** `TestDelayedChunkDoesNotOverwriteResumedImport` and `TestImportOverwritesKeyThatKeepsChanging`.
 

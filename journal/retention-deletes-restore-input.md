@@ -8,7 +8,7 @@ data-23. Found by an independent model-run test of operations.
 
 **Fix.** A restore writes a hold before it lists the archive, and renews it under a new name every minute. The retention looks for holds before it starts, and again between the manifests and the other objects. A restore that has read a manifest wrote its hold before that manifest was deleted, so the second check sees it. An archiver deletes a hold that it has seen for an hour of monotonic time. Holds are in `cluster/`, because an archiver could not list a directory that a restore by root had created.
 
-**Limit.** A restore with read access alone cannot signal the archiver. It warns and goes on, because refusing would prevent restores from read-only media. Archivers of earlier releases ignore holds.
+**Limit.** A restore with read access alone cannot signal the archiver. It warns and goes on, because refusing would prevent restores from read-only media. Archivers of earlier releases ignore holds. `TestKnownIssueRetentionIgnoresReadOnlyRestore` shows the former.
 
 **Test.** `TestRetentionWaitsForRestore`, `TestRestoreThatStartsDuringRetentionKeepsItsObjects` and `TestOnlyRenewedHoldOutlastsTimeout`.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 // deletionHookStore calls beforeDelete before each deletion, which its error prevents.
@@ -125,4 +126,21 @@ func TestRetentionContinuesAfterUndeletableObject(t *testing.T) {
 	require.ErrorIs(t, a.expireOlderBases(), fs.ErrPermission)
 	require.ErrorIs(t, a.objects.CheckExists(t.Context(), segmentName), fs.ErrNotExist)
 	require.Equal(t, base.Parts[:1], a.listCatalog().baseObjects[base.Directory])
+}
+
+func TestKnownIssueRetentionIgnoresReadOnlyRestore(t *testing.T) {
+	t.Parallel()
+	a := archiveTwoBases(t)
+	readOnly := &failingStore{Store: a.objects}
+	readOnly.isFailing.Store(true)
+	release, err := SuspendRetention(t.Context(), readOnly)
+	require.NoError(t, err)
+	defer release()
+	plan, err := PlanRestore(t.Context(), readOnly, RestorePoint{Version: new(uint64(2))}, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, a.expireOlderBases())
+	if err = readOnly.CheckExists(t.Context(), plan.base.Parts[0]); err != nil {
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+	knownissue.ExpectFailure(t, "retention-ignores-read-only-restore", err)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bulk"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -89,4 +90,29 @@ func TestExportShrinksPagesThatTimeOut(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 100, summary.KeyCount)
 	})
+}
+
+func TestKnownIssueDelayedChunkCommitsAfterRepeatedConflicts(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	const text = `{"key":"a","value":"imported"}`
+	var delayed *seqkv.Transaction
+	attemptCount := 0
+	_, err := runImport(t, commitHookDatabase{db, func(transaction *seqkv.Transaction) error {
+		if attemptCount++; attemptCount == 5 {
+			delayed = transaction
+			return context.Canceled
+		}
+		return bulk.CommitMutations(t.Context(), db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("a")}})
+	}}, text, 0)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = runImport(t, db, text, 0)
+	require.NoError(t, err)
+	outcome, err := db.Commit(t.Context(), delayed)
+	require.NoError(t, err)
+	var symptom error
+	if outcome.Status == seqkv.StatusCommitted {
+		symptom = fmt.Errorf("a delayed chunk committed at version %d, after the resumed import", outcome.Version)
+	}
+	knownissue.ExpectFailure(t, "import-delayed-contended-chunk", symptom)
 }
