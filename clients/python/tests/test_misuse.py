@@ -2,13 +2,16 @@
 
 import asyncio
 import os
+import pickle
+import signal
 import socket
 import subprocess
 import sys
 import threading
 import unittest
 from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
+from enum import Enum
 from typing import Any
 from unittest import mock
 
@@ -124,6 +127,69 @@ class MisuseTest(unittest.TestCase):
                     self.client.run_transaction(increment)
                 finally:
                     patch.stop()
+
+    def test_timeout_error_of_a_signal_handler_ends_a_commit(self) -> None:
+        def raise_timeout(*_: object) -> None:
+            raise TimeoutError("request deadline")
+
+        def read_reply(_: Connection) -> None:
+            patch.stop()
+            signal.raise_signal(signal.SIGALRM)
+
+        def increment(tx: seqkv.Transaction) -> None:
+            tx.add(tx.get("counter").key, 1)
+            patch.start()
+
+        patch = mock.patch.object(Connection, "read_reply", read_reply)
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, raise_timeout))
+        with self.assertRaisesRegex(seqkv.OutcomeUnknownError, "request deadline"):
+            self.client.run_transaction(increment)
+
+    def test_watch_has_the_commit_that_precedes_its_first_iteration(self) -> None:
+        events = self.client.watch("mail/")
+        version = self.client.run_transaction(lambda tx: tx.put("mail/1", "hello")).version
+        self.assertEqual([], next(events).changes)
+        self.assertEqual(1, len(next(event for event in events if event.version >= version).changes))
+
+    def test_enum_members_are_written_as_their_values(self) -> None:
+        class Text(str, Enum):
+            KEY = "enum/key"
+            VALUE = "40"
+
+        class Number(int, Enum):
+            TWO = 2
+
+        self.client.run_transaction(lambda tx: tx.put(Text.KEY, Text.VALUE))
+        self.assertEqual(b"40", self.get_value("enum/key"))
+        self.client.run_transaction(lambda tx: tx.add(Text.KEY, Number.TWO))
+        self.assertEqual(b"42", self.get_value("enum/key"))
+
+    def test_errors_can_be_pickled(self) -> None:
+        with self.assertRaises(seqkv.OutcomeError) as failure:
+            self.client.run_transaction(lambda tx: tx.require_exists("absent"))
+        with self.assertRaises(seqkv.Error) as refusal:
+            self.put_own_name("")
+        for error in (failure.exception, refusal.exception, seqkv.OutcomeUnknownError("id", RuntimeError("cause"))):
+            with self.subTest(error=error):
+                copy = pickle.loads(pickle.dumps(error))
+                self.assertEqual((type(error), str(error), vars(error)), (type(copy), str(copy), vars(copy)))
+
+    def test_overlapping_reads_commit_nothing(self) -> None:
+        def read_twice(tx: seqkv.Transaction) -> None:
+            def read_reply(connection: Connection) -> Any:
+                patch.stop()
+                with ThreadPoolExecutor() as pool:
+                    pool.submit(tx.get, "second")
+                return connection.read_reply()
+
+            patch = mock.patch.object(Connection, "read_reply", read_reply)
+            patch.start()
+            tx.get("first")
+            tx.put("overlap", "1")
+
+        with self.assertRaisesRegex(seqkv.Error, "INVALID_ARGUMENT: another read"):
+            self.client.run_transaction(read_twice)
+        self.assertIsNone(self.get_value("overlap"))
 
     def test_unfinished_function_commits_nothing(self) -> None:
         async def run_coroutine(tx: seqkv.Transaction) -> None:

@@ -9,7 +9,7 @@ from ._nodes import Node, NodeSet
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._types import Outcome, OutcomeError, Status, decode_outcome
-from ._watch import Event, poll_events
+from ._watch import Event, start_watch
 
 # These are retried at once, because the sequencer orders the retries of conflicting transactions.
 RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
@@ -101,7 +101,8 @@ class Client:
         """Yields each transaction that changes a prefix or a range exactly once, in version order, for ever.
 
         It yields a progress mark after at most 1.5 s without a transaction, and resumes by itself after failures.
-        Without `after_version`, the first event is a mark with the current version. It raises `Error` with the
-        reason HISTORY_TRUNCATED if the next changes are no longer retained. Each watch has its own connection.
+        Without `after_version`, it waits for the current version, which is its first mark, and has every commit
+        that begins after it returns. It raises `Error` with the reason HISTORY_TRUNCATED if the next changes are no
+        longer retained. Each watch has its own connection.
         """
-        return poll_events(self._create_nodes(), ["PREFIX", prefix, "RANGE", start, end], after_version)
+        return start_watch(self._create_nodes(), ["PREFIX", prefix, "RANGE", start, end], after_version)

@@ -5,14 +5,16 @@ import os
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
-from contextlib import suppress
 from typing import Any
 
 from ._types import Error
 
 Argument = bytes | str | int
+# A socket's timeout can seem to expire this many seconds early, because of the resolution of clocks.
+TIMEOUT_TOLERANCE = 0.05
 
 
 class ReplyError(Error):
@@ -22,14 +24,24 @@ class ReplyError(Error):
 def encode_argument(argument: Argument) -> bytes:
     if isinstance(argument, bytes):
         return argument
-    if isinstance(argument, str | int):
-        return str(argument).encode()
+    # str() of an enum member is its name, not its value.
+    if isinstance(argument, str):
+        return argument.encode()
+    if isinstance(argument, int):
+        return b"%d" % argument
     raise TypeError(f"argument has type {type(argument).__name__}, expected bytes or str")
 
 
 def encode_command(arguments: Sequence[Argument]) -> bytes:
     parts = [b"$%d\r\n%b\r\n" % (len(data), data) for data in map(encode_argument, arguments)]
     return b"*%d\r\n%b" % (len(parts), b"".join(parts))
+
+
+def is_interruption(error: OSError, earliest_timeout_time: float) -> bool:
+    """Reports whether `error` is a `TimeoutError` of the caller, such as a signal handler's, and not of a socket."""
+    if not isinstance(error, TimeoutError) or error.errno is not None:
+        return False
+    return not str(error).endswith("timed out") or time.monotonic() < earliest_timeout_time - TIMEOUT_TOLERANCE
 
 
 def connect_socket(host: str, port: int, timeout: float) -> socket.socket:
@@ -49,11 +61,15 @@ def connect_socket(host: str, port: int, timeout: float) -> socket.socket:
     else:
         resolve()
     if not wait([lookup], timeout).done:
-        raise TimeoutError(f"DNS lookup of {host} took more than {timeout:.1f} s")
+        raise TimeoutError(f"DNS lookup of {host} timed out")
     *first_addresses, last_address = (fields[4][:2] for fields in lookup.result())
     for address in first_addresses:
-        with suppress(OSError):
+        timeout_time = time.monotonic() + timeout
+        try:
             return socket.create_connection(address, timeout)
+        except OSError as error:
+            if is_interruption(error, timeout_time):
+                raise
     return socket.create_connection(last_address, timeout)
 
 

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import Any
 
-from ._connection import Argument, Connection, ReplyError, encode_command
+from ._connection import Argument, Connection, ReplyError, encode_command, is_interruption
 from ._types import Error
 
 CALL_TIMEOUT = 5.0
@@ -138,10 +138,13 @@ class NodeSet:
         for attempt in itertools.count():
             index = (first_index + attempt) % len(self.nodes)
             node, connection = self.nodes[index], None
+            timeout_time = time.monotonic() + attempt_timeout
             try:
                 connection = node.take_connection(attempt_timeout)
                 return node.call(connection, command, attempt_timeout)
             except OSError as cause:
+                if is_interruption(cause, timeout_time):
+                    raise
                 node.close_idle_connections()
                 # The deadline shortens the last attempt, whose timeout says less than an earlier error.
                 if attempt == 0 or not isinstance(cause, TimeoutError):
@@ -154,7 +157,8 @@ class NodeSet:
                 break
             if index == 0:
                 self._next_probe_time = time.monotonic() + PROBE_INTERVAL
-            if self.preferred_index == index:
+            # An attempt that the deadline has shortened can time out on a healthy node.
+            if self.preferred_index == index and attempt_timeout >= FIRST_ATTEMPT_TIMEOUT:
                 self.preferred_index = (index + 1) % len(self.nodes)
             if (attempt + 1) % len(self.nodes) == 0:
                 time.sleep(random.uniform(0, MAX_ROUND_DELAY))

@@ -1,5 +1,6 @@
 """One attempt of a transaction."""
 
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
@@ -50,7 +51,7 @@ class Transaction:
         self._deletes_range = False
         self._has_add = False
         self._error: Error | None = None
-        self._is_reading = False
+        self._read_lock = threading.Lock()
         self._has_returned = False
 
     def get(self, key: bytes | str) -> Item:
@@ -158,26 +159,29 @@ class Transaction:
         self._check_running()
         if self._error is not None:
             raise self._error
-        command += self._idempotency if self.read_version is None else ("READ-VERSION", self.read_version)
-        self._is_reading = True
+        if not self._read_lock.acquire(blocking=False):
+            # Two first reads would each take a snapshot, and the commit would validate only one.
+            self._error = Error("INVALID_ARGUMENT", "another read of the transaction is in progress; use get_many")
+            raise self._error
         try:
+            command += self._idempotency if self.read_version is None else ("READ-VERSION", self.read_version)
             reply = self._nodes.call(command + self._mutations if sees_own_writes else command)
             if not isinstance(reply[0], int):
                 raise OutcomeError(decode_outcome(reply))
+            if self.read_version is None:
+                self.read_version, self.id = reply[0], reply[1].decode()
         except Error as error:
             self._error = error
             raise
         finally:
-            self._is_reading = False
-        if self.read_version is None:
-            self.read_version, self.id = reply[0], reply[1].decode()
+            self._read_lock.release()
         return reply
 
     def _run(self, function: Callable[["Transaction"], object]) -> Outcome | Error:
         """Runs `function` and commits. A failed read takes precedence over what `function` did about it."""
         try:
             check_finished(function(self))
-            if self._is_reading:
+            if self._read_lock.locked():
                 raise RuntimeError("transaction function returned while another thread was reading")
         except Exception:
             if self._error is None:

@@ -100,6 +100,15 @@ class Error(Exception):
         """Stable and machine-readable, such as "OVERLOADED"."""
         self.message = message
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Makes the error picklable, which a process pool needs in order to return it from a worker."""
+        return restore_error, (type(self), self.args), self.__dict__
+
+
+def restore_error(error_type: type[Error], arguments: tuple[Any, ...]) -> Error:
+    """Skips `__init__`, whose parameters differ from `args`."""
+    return error_type.__new__(error_type, *arguments)
+
 
 class OutcomeError(Error):
     """A final outcome without effect. `reason` is the name of its status."""

@@ -58,3 +58,15 @@ def poll_events(nodes: NodeSet, range_options: list[Argument], after_version: in
     finally:
         for node in nodes.nodes:
             node.close_idle_connections()
+
+
+def prepend_mark(mark: Event, events: Iterator[Event]) -> Iterator[Event]:
+    """Unlike `itertools.chain`, this is a generator, which the caller can close."""
+    yield mark
+    yield from events
+
+
+def start_watch(nodes: NodeSet, range_options: list[Argument], after_version: int | None) -> Iterator[Event]:
+    """Is like `poll_events`, but without `after_version` it gets the current version before it returns."""
+    events = poll_events(nodes, range_options, after_version)
+    return prepend_mark(next(events), events) if after_version is None else events
