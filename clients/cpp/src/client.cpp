@@ -38,8 +38,10 @@ class Run : public std::enable_shared_from_this<Run> {
         attempt_count_ == options_.max_attempts) {
       return on_result_(std::move(result));
     }
-    if (attempt_count_ == 1) deadline_ = Clock::now() + options_.retry_timeout;
-    if (Clock::now() >= deadline_) return on_result_(std::move(result));
+    if (attempt_count_ == 1) first_loss_time_ = Clock::now();
+    // A large retry_timeout would overflow in the unit of Clock.
+    auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now() - first_loss_time_);
+    if (elapsed >= options_.retry_timeout) return on_result_(std::move(result));
     // There is no backoff, because the sequencer orders the retries of conflicting transactions.
     StartAttempt();
   }
@@ -49,7 +51,7 @@ class Run : public std::enable_shared_from_this<Run> {
   TransactionOptions options_;
   Client::ResultCallback on_result_;
   int attempt_count_ = 0;
-  Clock::time_point deadline_;
+  Clock::time_point first_loss_time_;
 };
 
 void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_result) {

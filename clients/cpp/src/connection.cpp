@@ -1,7 +1,6 @@
 #include "connection.h"
 
 #include <array>
-#include <asio/connect.hpp>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -24,6 +23,10 @@ using Addresses = tcp::resolver::results_type;
 
 // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
 constexpr std::chrono::seconds kSilenceTimeout{3};
+// The time after which the next address of a host is also tried.
+constexpr std::chrono::milliseconds kNextAddressDelay{250};
+// The longest pause of the client's thread in place of a timer that cannot be created.
+constexpr Clock::duration kMaxBlockingDelay = std::chrono::milliseconds(1);
 constexpr std::size_t kReadBufferBytes = 64 << 10;
 
 struct Endpoint {
@@ -108,7 +111,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  public:
   Connection(asio::io_context& context, Endpoint endpoint, std::string token)
-      : context_(context), endpoint_(std::move(endpoint)), token_(std::move(token)), socket_(context) {}
+      : context_(context),
+        endpoint_(std::move(endpoint)),
+        token_(std::move(token)),
+        socket_(context),
+        address_timer_(context) {}
 
   void Connect(asio::ssl::context* tls) {
     if (tls != nullptr) {
@@ -117,8 +124,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (!endpoint_.is_ip_address) SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.host.c_str());
     }
     auto on_addresses = Continue<Addresses>([this](const Addresses& addresses) {
-      asio::async_connect(socket_, addresses,
-                          Continue<tcp::endpoint>([this](const tcp::endpoint&) { StartSession(); }));
+      for (const auto& entry : addresses) untried_addresses_.push_back(entry.endpoint());
+      ConnectNextAddress();
     });
     lookup_ = Lookup::Start(context_, endpoint_, on_addresses);
   }
@@ -128,7 +135,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Send(const Command& command, Clock::duration timeout, Clock::time_point deadline, ResponseCallback on_response) {
     std::int64_t tag = ++last_tag_;
     command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
-    calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline});
+    calls_.emplace(tag,
+                   Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline, GetCallKind(command)});
     StartTimer(tag, Clock::now() + timeout);
     if (is_ready_ && !std::exchange(is_writing_, true)) {
       // The commands of the other ready handlers share this write.
@@ -140,25 +148,70 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_closed_ = true;
     asio::error_code ignored;
     lookup_->Cancel();
+    StopConnecting();
     socket_.close(ignored);
     while (!calls_.empty()) Finish(calls_.begin()->first, {{}, error, is_ready_});
   }
 
  private:
+  // A node that is cut off from the stores answers only kNewId and kWatch.
+  enum class CallKind : std::uint8_t { kStore, kNewId, kWatch };
+
   struct Call {
     ResponseCallback on_response;
     asio::steady_timer timer;
     Clock::duration timeout;
     Clock::time_point deadline;
+    CallKind kind;
   };
+
+  static CallKind GetCallKind(const Command& command) {
+    std::string_view name = command.GetName();
+    return name == "SEQKV.NEWID" ? CallKind::kNewId : name == "SEQKV.WATCH" ? CallKind::kWatch : CallKind::kStore;
+  }
+
+  Clock::time_point GetExpiry(const Call& call) const {
+    Clock::time_point answer_time = call.kind == CallKind::kStore ? last_store_answer_time_ : last_answer_time_;
+    Clock::time_point transfer_expiry = last_partial_input_time_ + call.timeout;
+    Clock::time_point expiry = std::min(std::max(answer_time + call.timeout, transfer_expiry), call.deadline);
+    return call.kind == CallKind::kWatch ? std::max(expiry, transfer_expiry) : expiry;
+  }
+
+  // Earlier attempts go on, and the first one that succeeds becomes socket_.
+  void ConnectNextAddress() {
+    if (untried_addresses_.empty()) return;
+    auto candidate = candidates_.emplace(candidates_.end(), context_);
+    candidate->async_connect(untried_addresses_.front(),
+                             [this, self = shared_from_this(), candidate](asio::error_code error) {
+                               if (candidates_.empty()) return;  // StopConnecting has destroyed candidate.
+                               if (!error) {
+                                 socket_ = std::move(*candidate);
+                                 StopConnecting();
+                                 return StartSession();
+                               }
+                               candidates_.erase(candidate);
+                               ConnectNextAddress();
+                               if (candidates_.empty()) Close(NewError("UNAVAILABLE", error.message()));
+                             });
+    untried_addresses_.pop_front();
+    address_timer_.expires_after(kNextAddressDelay);
+    address_timer_.async_wait([self = shared_from_this()](asio::error_code error) {
+      if (!error) self->ConnectNextAddress();
+    });
+  }
+
+  void StopConnecting() {
+    untried_addresses_.clear();
+    candidates_.clear();
+    address_timer_.cancel();
+  }
 
   void StartTimer(std::int64_t tag, Clock::time_point expiry) {
     asio::steady_timer& timer = calls_.at(tag).timer;
     timer.expires_at(expiry);
     timer.async_wait([this, self = shared_from_this(), tag](asio::error_code error) {
       if (error || calls_.count(tag) == 0) return;
-      const Call& call = calls_.at(tag);
-      Clock::time_point next_expiry = std::min(last_answer_time_ + call.timeout, call.deadline);
+      Clock::time_point next_expiry = GetExpiry(calls_.at(tag));
       if (next_expiry > Clock::now()) return StartTimer(tag, next_expiry);
       if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
       // A command that waits for the connection will still be sent.
@@ -203,7 +256,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     auto handler = Continue<std::size_t>([this](std::size_t count) {
       last_input_time_ = Clock::now();
       parser_.Append({input_.data(), count});
-      while (std::optional<Reply> reply = TakeReply()) HandleReply(std::move(*reply));
+      std::optional<Reply> reply = TakeReply();
+      if (!reply) last_partial_input_time_ = last_input_time_;
+      for (; reply; reply = TakeReply()) HandleReply(std::move(*reply));
       ReadInput();
     });
     if (tls_) return tls_->async_read_some(asio::buffer(input_), handler);
@@ -227,14 +282,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (!is_writing_) WritePending();
       return;
     }
+    std::int64_t tag = std::strtoll(reply.elements[0].text.c_str(), nullptr, 10);
     Response response{std::move(reply.elements[1]), {}, false};
     if (response.reply.marker == '-') {
       response.error = DecodeError(response.reply);
       response.may_have_run = response.error->IsOutcomeUnknown() || response.error->reason == "ID_EXPIRED";
     } else {
       last_answer_time_ = last_input_time_;
+      // A reply that comes after its timeout shows that the node is only slow.
+      auto call = calls_.find(tag);
+      if (call == calls_.end() || call->second.kind == CallKind::kStore) last_store_answer_time_ = last_input_time_;
     }
-    Finish(std::strtoll(reply.elements[0].text.c_str(), nullptr, 10), std::move(response));
+    Finish(tag, std::move(response));
   }
 
   void Finish(std::int64_t tag, Response response) {
@@ -246,6 +305,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string token_;
   std::shared_ptr<Lookup> lookup_;
   tcp::socket socket_;
+  std::list<tcp::endpoint> untried_addresses_;
+  // The sockets that are connecting.
+  std::list<tcp::socket> candidates_;
+  asio::steady_timer address_timer_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   // is_ready_ is set once commands may be sent.
   bool is_ready_ = false, is_writing_ = false, is_closed_ = false;
@@ -254,6 +317,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ReplyParser parser_;
   // An error counts as input, but not as an answer.
   Clock::time_point last_input_time_ = Clock::now(), last_answer_time_ = last_input_time_;
+  // Partial input completes no reply.
+  Clock::time_point last_store_answer_time_ = last_input_time_, last_partial_input_time_ = last_input_time_;
   std::unordered_map<std::int64_t, Call> calls_;
   std::int64_t last_tag_ = 0;
 };
@@ -282,7 +347,14 @@ class AsioTransport final : public Transport {
 
   void PostAfter(Clock::duration delay, std::function<void()> task) override {
     if (is_stopped_) return Post(std::move(task));
-    auto timer = timers_.emplace(timers_.end(), context_, delay);
+    auto timer = timers_.end();
+    try {
+      timer = timers_.emplace(timers_.end(), context_, delay);
+    } catch (const std::system_error&) {
+      // As in Send. No connection exists yet that the pause could delay.
+      std::this_thread::sleep_for(std::min(delay, kMaxBlockingDelay));
+      return Post(std::move(task));
+    }
     timer->async_wait([this, timer, task = std::move(task)](asio::error_code) {
       timers_.erase(timer);
       task();
@@ -294,8 +366,14 @@ class AsioTransport final : public Transport {
     if (is_stopped_) return on_response({{}, closed_error_, false});
     std::shared_ptr<Connection>& connection = connections_[endpoint_index];
     if (!connection || connection->IsClosed()) {
-      connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
-      connection->Connect(tls_ ? &*tls_ : nullptr);
+      try {
+        connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
+        connection->Connect(tls_ ? &*tls_ : nullptr);
+      } catch (const std::system_error& error) {
+        // The first socket or timer makes Asio open its own file descriptors, and it throws if none is free.
+        connection.reset();
+        return on_response({{}, Error{"UNAVAILABLE", error.what(), {}}, false});
+      }
     }
     connection->Send(command, timeout, deadline, std::move(on_response));
   }

@@ -74,6 +74,25 @@ void NodeSet::CallThroughOutage(Command command, ResponseCallback on_response) {
   Start(std::move(command), true, kFirstAttemptTimeout, std::move(on_response));
 }
 
+void NodeSet::CallCommit(Command command, ResponseCallback on_response) {
+  if (std::optional<Error> error = CheckProcess()) return on_response({{}, error, false});
+  transport_->Post([this, command = std::move(command), on_response = std::move(on_response)]() mutable {
+    if (watch_starts_.empty()) return Call(std::move(command), std::move(on_response));
+    Call(EncodeRead({}), [this, starts = watch_starts_, command, on_response](Response response) {
+      if (!response.error && response.reply.elements.empty()) response.error = {"MALFORMED", "read has no version", {}};
+      if (response.error) return on_response({{}, response.error, false});
+      for (const WatchStart& start : starts) {
+        if (watch_starts_.erase(start) > 0) *start = response.reply.elements[0].number;
+      }
+      Call(command, on_response);
+    });
+  });
+}
+
+void NodeSet::AddWatchStart(const WatchStart& start) {
+  if (!CheckProcess()) transport_->Post([this, start] { watch_starts_.insert(start); });
+}
+
 Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
   return Clock::duration(std::uniform_int_distribution<Clock::rep>(0, limit.count())(random_));
 }
@@ -116,7 +135,10 @@ void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response r
   request->last_error = response.error;
   std::size_t next_index = (request->node_index + 1) % node_count_;
   if (request->node_index == 0) next_probe_time_ = Clock::now() + kProbeInterval;
-  if (preferred_index_ == request->node_index) preferred_index_ = next_index;
+  // An attempt that the deadline has shortened can time out on a healthy node.
+  if (preferred_index_ == request->node_index && request->attempt_timeout >= kFirstAttemptTimeout) {
+    preferred_index_ = next_index;
+  }
   request->node_index = next_index;
   Clock::duration delay =
       ++request->attempt_count % node_count_ == 0 ? GetRandomDelay(kMaxRoundDelay) : Clock::duration();

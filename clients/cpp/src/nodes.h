@@ -2,10 +2,14 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "connection.h"
 
 namespace seqkv::internal {
+
+// For a watch without after_version: a version that precedes the client's later commits, if it has sent one.
+using WatchStart = std::shared_ptr<std::optional<std::int64_t>>;
 
 // Sends each command to the first node. It moves on while a node fails, and returns once the first serves.
 class NodeSet {
@@ -21,6 +25,12 @@ class NodeSet {
   void CallThroughOutage(Command command, ResponseCallback on_response);
   // Is like Call for a command that a healthy node can take 1.5 s to answer.
   void CallSlowCommand(Command command, ResponseCallback on_response);
+  // Is like Call, but first sets each added WatchStart, because the commit could overtake the first poll of its watch.
+  void CallCommit(Command command, ResponseCallback on_response);
+  // Any thread may call it.
+  void AddWatchStart(const WatchStart& start);
+  // Only the transport's thread may call it.
+  void RemoveWatchStart(const WatchStart& start) { watch_starts_.erase(start); }
 
  private:
   struct Request;
@@ -33,6 +43,7 @@ class NodeSet {
 
   std::unique_ptr<Transport> transport_;
   std::optional<Error> options_error_;
+  std::set<WatchStart> watch_starts_;
   std::int64_t owner_process_id_;
   std::size_t node_count_, preferred_index_ = 0;
   Clock::time_point next_probe_time_;

@@ -37,6 +37,11 @@ void Command::AddArgument(const Command& other) {
   count_ += other.count_;
 }
 
+std::string_view Command::GetName() const {
+  std::string_view arguments = std::string_view(data_).substr(data_.find('\n') + 1);
+  return arguments.substr(0, arguments.find('\r'));
+}
+
 void Command::Encode(const Command& prefix, std::string& output) const {
   output.append("*").append(std::to_string(prefix.count_ + count_)).append("\r\n").append(prefix.data_).append(data_);
 }

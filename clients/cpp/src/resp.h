@@ -15,6 +15,8 @@ class Command {
   }
 
   bool IsEmpty() const { return count_ == 0; }
+  // Returns the first argument.
+  std::string_view GetName() const;
   // Appends the command, with its header and after the arguments of prefix, to output.
   void Encode(const Command& prefix, std::string& output) const;
 

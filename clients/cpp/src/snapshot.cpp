@@ -6,9 +6,6 @@ namespace seqkv {
 namespace internal {
 namespace {
 
-// A snapshot expires after 5 minutes without a read, so several renewals can fail.
-constexpr std::chrono::minutes kRenewalInterval{1};
-
 // Returns what decode makes of the elements of the reply, or passes an error to on_error.
 template <typename Decode>
 auto DecodeResponse(Response& response, const Client::ErrorCallback& on_error, Decode decode)
@@ -82,10 +79,12 @@ void SnapshotSet::Open(std::function<void(Snapshot)> on_snapshot, Client::ErrorC
 }
 
 void SnapshotSet::ScheduleRenewal(const std::string& id) {
-  nodes_->GetTransport().PostAfter(kRenewalInterval, [this, id] {
+  nodes_->GetTransport().PostAfter(renewal_interval_, [this, id] {
     if (open_ids_.count(id) == 0) return;
     nodes_->Call(EncodeRead({}).Add("SNAPSHOT", id), [this, id](const Response& response) {
-      if (!response.error || IsRetryable(response.error->reason, true)) ScheduleRenewal(id);
+      if (response.error && (response.error->reason == "SNAPSHOT_EXPIRED" || response.error->reason == "CLOSED"))
+        return;
+      ScheduleRenewal(id);
     });
   });
 }

@@ -23,6 +23,8 @@ void Attempt::RunGuarded(const std::function<void()>& function) {
     function();
   } catch (const std::exception& error) {
     End({{}, Error{"FUNCTION_FAILED", error.what(), {}}});
+  } catch (...) {
+    End({{}, Error{"FUNCTION_FAILED", "transaction function threw a type that is not an std::exception", {}}});
   }
 }
 
@@ -74,7 +76,7 @@ Command Attempt::BuildCommit() const {
 }
 
 void Attempt::SendCommit() {
-  nodes_->Call(BuildCommit(), [this, self = shared_from_this()](const Response& response) {
+  nodes_->CallCommit(BuildCommit(), [this, self = shared_from_this()](const Response& response) {
     Result result = DecodeResult(response);
     if (result.outcome || (response.error && !response.may_have_run)) return on_end_(std::move(result));
     ResolveOutcome(Command().Add("SEQKV.GETOUTCOME", id_), false);

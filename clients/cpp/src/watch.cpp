@@ -1,4 +1,5 @@
 #include <stdexcept>
+#include <utility>
 
 #include "nodes.h"
 
@@ -38,6 +39,8 @@ struct Poller : std::enable_shared_from_this<Poller> {
   WatchOptions options;
   Client::EventCallback on_event;
   Client::ErrorCallback on_error;
+  // start is null once options has an after_version.
+  internal::WatchStart start;
 
   void Poll() {
     Command command;
@@ -48,10 +51,17 @@ struct Poller : std::enable_shared_from_this<Poller> {
     });
   }
 
+  std::optional<std::int64_t> TakeStartVersion() {
+    if (!start) return std::nullopt;
+    nodes->RemoveWatchStart(start);
+    return *std::exchange(start, nullptr);
+  }
+
   void HandleResponse(internal::Response& response) {
     if (response.error && internal::IsRetryable(response.error->reason, true)) {
       return nodes->GetTransport().PostAfter(kRetryDelay, [self = shared_from_this()] { self->Poll(); });
     }
+    std::optional<std::int64_t> start_version = TakeStartVersion();
     if (response.error) return on_error(std::move(*response.error));
     std::vector<Event> events;
     try {
@@ -59,6 +69,7 @@ struct Poller : std::enable_shared_from_this<Poller> {
     } catch (const std::out_of_range& error) {
       return on_error({"MALFORMED", error.what(), {}});
     }
+    if (start_version && !events.empty() && *start_version < events[0].version) events = {{*start_version, {}, 0, {}}};
     for (Event& event : events) {
       options.after_version = event.version;
       if (!on_event(std::move(event))) return;
@@ -75,6 +86,10 @@ void Client::Watch(WatchOptions options, EventCallback on_event, ErrorCallback o
   poller->options = std::move(options);
   poller->on_event = std::move(on_event);
   poller->on_error = std::move(on_error);
+  if (!poller->options.after_version) {
+    poller->start = std::make_shared<std::optional<std::int64_t>>();
+    nodes_->AddWatchStart(poller->start);
+  }
   poller->Poll();
 }
 

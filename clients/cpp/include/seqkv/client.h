@@ -197,7 +197,8 @@ class Snapshot {
 struct WatchOptions {
   std::string prefix;
   Range range;
-  // The last version seen. Without it, the first event is a progress mark with the current version.
+  // The last version seen. Without it, the first event is a progress mark with the current version. The watch then has
+  // every commit that this client begins after Watch returns, or that another one begins after that mark has arrived.
   std::optional<std::int64_t> after_version;
 };
 
