@@ -29,7 +29,7 @@ namespace Seqkv
         public TimeSpan? IdempotencyTtl { get; set; }
         /// <summary>0 means no limit.</summary>
         public int MaxAttempts { get; set; }
-        /// <summary>How long after the first lost attempt another may start.</summary>
+        /// <summary>How long after the first lost attempt another may start, or Timeout.InfiniteTimeSpan.</summary>
         public TimeSpan RetryTimeout { get; set; } = TimeSpan.FromSeconds(10);
     }
 
@@ -63,9 +63,11 @@ namespace Seqkv
                 if (outcome?.Status is Status.Committed or Status.Duplicate) return outcome;
                 error ??= new OutcomeException(outcome!);
                 sinceFirstLoss ??= Stopwatch.StartNew();
+                bool hasTimedOut =
+                    options.RetryTimeout != Timeout.InfiniteTimeSpan && sinceFirstLoss.Elapsed >= options.RetryTimeout;
                 // There is no backoff, because the sequencer orders the retries of conflicting transactions.
                 if (error.Reason is not ("CONFLICT" or "ABORTED" or "SNAPSHOT_EXPIRED") ||
-                    attempt == options.MaxAttempts || sinceFirstLoss.Elapsed >= options.RetryTimeout)
+                    attempt == options.MaxAttempts || hasTimedOut)
                 {
                     throw error;
                 }
@@ -94,7 +96,7 @@ namespace Seqkv
         /// </summary>
         public IAsyncEnumerable<WatchEvent> WatchAsync(
             WatchOptions options, CancellationToken cancellation = default) =>
-            Watch.PollEventsAsync(nodes, options, cancellation);
+            Watch.StartPolling(nodes, options, cancellation);
 
         private async Task<Outcome?> QueryOutcomeAsync(
             string name, string transactionId, CancellationToken cancellation)

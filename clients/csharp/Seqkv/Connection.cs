@@ -5,6 +5,7 @@ using System.Collections.Generic;
 using System.Diagnostics;
 using System.Globalization;
 using System.IO;
+using System.Net;
 using System.Net.Sockets;
 using System.Threading;
 using System.Threading.Tasks;
@@ -34,12 +35,15 @@ namespace Seqkv
 
         private readonly Uri address;
         private readonly ClientOptions options;
-        private readonly TcpClient socket = new TcpClient { NoDelay = true };
+        private readonly TaskCompletionSource<bool> closed = new(TaskCreationOptions.RunContinuationsAsynchronously);
 
-        // calls is also the lock of the fields below it.
+        // calls is also the lock of the fields below it. The AsyncState of each task is its Command.
         private readonly Dictionary<long, TaskCompletionSource<Response>> calls = new();
         // An error restarts silence, but not answerAge.
         private readonly Stopwatch silence = Stopwatch.StartNew(), answerAge = Stopwatch.StartNew();
+        // Partial input completes no reply.
+        private readonly Stopwatch storeAnswerAge = Stopwatch.StartNew(), partialInputAge = Stopwatch.StartNew();
+        private Socket? socket;
         private ArrayBufferWriter<byte> pending = new(), writing = new();
         // stream is set once commands may be sent.
         private Stream? stream;
@@ -59,12 +63,13 @@ namespace Seqkv
 
         /// <summary>
         /// Fails once the node has answered no command for timeout, or once getRemaining is not positive then.
-        /// Leaving a node that is only slow would add resends to the load.
+        /// Leaving a node that is only slow would add resends to the load. A part of a large reply counts as an
+        /// answer, and extends a poll of a watch regardless of getRemaining.
         /// </summary>
         public async Task<Response> SendAsync(
             Command command, TimeSpan timeout, Func<TimeSpan> getRemaining, CancellationToken cancellation)
         {
-            var call = new TaskCompletionSource<Response>(TaskCreationOptions.RunContinuationsAsynchronously);
+            var call = new TaskCompletionSource<Response>(command, TaskCreationOptions.RunContinuationsAsynchronously);
             long tag;
             lock (calls)
             {
@@ -75,32 +80,46 @@ namespace Seqkv
             }
             using var timer = new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, getRemaining()));
             timer.Change(timeout, Timeout.InfiniteTimeSpan);
-            using var registration = cancellation.Register(() => Expire(tag));
+            using var registration = cancellation.Register(() =>
+            {
+                lock (calls) Finish(tag, new Response(NewError("CANCELED", "call canceled"), true));
+            });
             return await call.Task.ConfigureAwait(false);
         }
 
         private SeqkvException NewError(string reason, string message, Exception? cause = null) =>
             new SeqkvException(reason, $"endpoint {address.Authority}: {message}", cause);
 
+        /// <summary>A node that is cut off from the stores still answers the other commands.</summary>
+        private static bool NeedsStore(TaskCompletionSource<Response> call) =>
+            GetCommandName(call) is not ("SEQKV.NEWID" or "SEQKV.WATCH");
+
+        private static string? GetCommandName(TaskCompletionSource<Response> call) =>
+            ((Command)call.Task.AsyncState).Name;
+
         private void ExpireIfSilent(long tag, Timer timer, TimeSpan timeout, TimeSpan remaining)
         {
             lock (calls)
             {
-                var delay = TimeSpan.FromTicks(Math.Min((timeout - answerAge.Elapsed).Ticks, remaining.Ticks));
+                if (!calls.TryGetValue(tag, out TaskCompletionSource<Response> call)) return;
+                long answerTicks = (timeout - (NeedsStore(call) ? storeAnswerAge : answerAge).Elapsed).Ticks;
+                long transferTicks = (timeout - partialInputAge.Elapsed).Ticks;
+                long delayTicks = Math.Min(Math.Max(answerTicks, transferTicks), remaining.Ticks);
+                if (GetCommandName(call) == "SEQKV.WATCH") delayTicks = Math.Max(delayTicks, transferTicks);
                 // The timer is not disposed while its call is pending.
-                if (delay > TimeSpan.Zero && calls.ContainsKey(tag)) timer.Change(delay, Timeout.InfiniteTimeSpan);
-                else Expire(tag);
+                if (delayTicks > 0) timer.Change(TimeSpan.FromTicks(delayTicks), Timeout.InfiniteTimeSpan);
+                else if (silence.Elapsed >= SilenceTimeout) Close(NewError("UNAVAILABLE", "node is silent"));
+                // A command that waits for the connection will still be sent.
+                else Finish(tag, new Response(NewError("DEADLINE_EXCEEDED", "no answer"), true));
             }
         }
 
-        private void Expire(long tag)
+        private void RecordPartialInput()
         {
             lock (calls)
             {
-                if (!calls.ContainsKey(tag)) return;
-                if (silence.Elapsed >= SilenceTimeout) Close(NewError("UNAVAILABLE", "node is silent"));
-                // A command that waits for the connection will still be sent.
-                else Finish(tag, new Response(NewError("DEADLINE_EXCEEDED", "no answer"), true));
+                silence.Restart();
+                partialInputAge.Restart();
             }
         }
 
@@ -117,7 +136,8 @@ namespace Seqkv
                 foreach (var call in calls.Values) call.SetResult(new Response(closeError, stream != null));
                 calls.Clear();
             }
-            socket.Dispose();
+            closed.TrySetResult(true);
+            socket?.Dispose();
         }
 
         private void StartWriting()
@@ -154,10 +174,18 @@ namespace Seqkv
         {
             try
             {
-                await socket.ConnectAsync(address.DnsSafeHost, address.Port).ConfigureAwait(false);
-                using Stream connected = options.TlsAuthorities == null ? socket.GetStream() : await Tls
-                    .StartAsync(socket.GetStream(), address.DnsSafeHost, options.TlsAuthorities).ConfigureAwait(false);
-                var reader = new ReplyReader(connected);
+                IPAddress[] addresses = await Dialer.ResolveAsync(address.DnsSafeHost).ConfigureAwait(false);
+                using Socket dialed =
+                    await Dialer.ConnectAsync(addresses, address.Port, closed.Task).ConfigureAwait(false);
+                lock (calls)
+                {
+                    if (closeError != null) return;
+                    socket = dialed;
+                }
+                using var plaintext = new NetworkStream(dialed);
+                using Stream connected = options.TlsAuthorities == null ? plaintext : await Tls
+                    .StartAsync(plaintext, address.DnsSafeHost, options.TlsAuthorities).ConfigureAwait(false);
+                var reader = new ReplyReader(connected, RecordPartialInput);
                 if (!string.IsNullOrEmpty(options.Token))
                 {
                     new Command().Add("AUTH").Add("default").Add(options.Token).Encode(new Command(), writing);
@@ -187,11 +215,15 @@ namespace Seqkv
         {
             ThrowIfError(tagged);
             SeqkvException? error = tagged[1].Marker == '-' ? tagged[1].DecodeError() : null;
+            long tag = long.Parse(tagged[0].Text, CultureInfo.InvariantCulture);
             lock (calls)
             {
                 silence.Restart();
                 if (error == null) answerAge.Restart();
-                Finish(long.Parse(tagged[0].Text, CultureInfo.InvariantCulture), error == null
+                // A reply that comes after its timeout shows that the node is only slow.
+                bool isFromStore = !calls.TryGetValue(tag, out TaskCompletionSource<Response> call) || NeedsStore(call);
+                if (error == null && isFromStore) storeAnswerAge.Restart();
+                Finish(tag, error == null
                     ? new Response(tagged[1]) : new Response(error, error.Reason is "OUTCOME_UNKNOWN" or "ID_EXPIRED"));
             }
         }

@@ -31,6 +31,8 @@ namespace Seqkv
         private readonly Stopwatch probeAge = new Stopwatch();
         private bool isDisposed;
         private int preferredIndex;
+        // 1 while LeaveNodeIfFailedAsync runs.
+        private int nodeCheckCount;
 
         public NodeSet(ClientOptions options)
         {
@@ -41,6 +43,7 @@ namespace Seqkv
         }
 
         public bool IsDisposed => Volatile.Read(ref isDisposed);
+        public WatchStartSet WatchStarts { get; } = new WatchStartSet();
 
         private Uri ParseEndpoint(string endpoint)
         {
@@ -95,14 +98,50 @@ namespace Seqkv
 
         private async Task ProbeFirstNodeAsync()
         {
-            Connection? connection = GetConnection(0);
-            if (connection == null) return;
-            TimeSpan timeout = TimeSpan.FromSeconds(FirstAttemptTimeoutSeconds);
-            Response response = await connection
-                .SendAsync(new Command().Add("SEQKV.READ").Add(0), timeout, () => TimeSpan.Zero, CancellationToken.None)
-                .ConfigureAwait(false);
+            Response response = await ProbeNodeAsync(0, 0).ConfigureAwait(false);
             if (response.Error == null) Volatile.Write(ref preferredIndex, 0);
         }
+
+        /// <summary>Reads no keys. Other answers of the node extend the timeout up to maxTimeoutSeconds.</summary>
+        private Task<Response> ProbeNodeAsync(int index, double maxTimeoutSeconds)
+        {
+            var elapsed = Stopwatch.StartNew();
+            return GetConnection(index)?.SendAsync(
+                new Command().Add("SEQKV.READ").Add(0), TimeSpan.FromSeconds(FirstAttemptTimeoutSeconds),
+                () => TimeSpan.FromSeconds(maxTimeoutSeconds) - elapsed.Elapsed, CancellationToken.None)
+                ?? Task.FromResult(NewCanceledResponse(false));
+        }
+
+        /// <summary>
+        /// Follows a canceled call, which says nothing about its node. Without this probe, callers that always cancel
+        /// before the attempt timeout would stay on a silent node.
+        /// </summary>
+        private async Task LeaveNodeIfFailedAsync(int index)
+        {
+            if (Interlocked.Exchange(ref nodeCheckCount, 1) == 1) return;
+            try
+            {
+                Response response = await ProbeNodeAsync(index, CallTimeoutSeconds).ConfigureAwait(false);
+                if (response.Error != null && IsRetryable(response.Error.Reason, false)) LeaveNode(index);
+            }
+            finally
+            {
+                Volatile.Write(ref nodeCheckCount, 0);
+            }
+        }
+
+        /// <summary>Prefers the node after the one with index, unless another call has already moved on.</summary>
+        private void LeaveNode(int index)
+        {
+            if (index == 0)
+            {
+                lock (connections) probeAge.Restart();
+            }
+            Interlocked.CompareExchange(ref preferredIndex, (index + 1) % addresses.Length, index);
+        }
+
+        private static Response NewCanceledResponse(bool mayHaveRun) =>
+            new Response(new SeqkvException("CANCELED", "call canceled or client disposed"), mayHaveRun);
 
         /// <summary>
         /// Repeats command, which is safe because an ID has one outcome. With outlastsOutage it lasts longer and also
@@ -121,10 +160,7 @@ namespace Seqkv
             for (int attempt = 1, index = SelectNode(); ; attempt++)
             {
                 Connection? connection = cancellation.IsCancellationRequested ? null : GetConnection(index);
-                if (connection == null)
-                {
-                    return new Response(new SeqkvException("CANCELED", "call canceled or client disposed"), mayHaveRun);
-                }
+                if (connection == null) return NewCanceledResponse(mayHaveRun);
                 Response response = await connection
                     .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), GetRemaining, cancellation)
                     .ConfigureAwait(false);
@@ -135,15 +171,16 @@ namespace Seqkv
                 {
                     return new Response(response.Error, mayHaveRun);
                 }
+                if (cancellation.IsCancellationRequested)
+                {
+                    _ = LeaveNodeIfFailedAsync(index);
+                    return NewCanceledResponse(mayHaveRun);
+                }
                 // The deadline shortens the last attempt, whose timeout says less than an earlier error.
                 if (lastError == null || response.Error.Reason != "DEADLINE_EXCEEDED") lastError = response.Error;
-                if (index == 0)
-                {
-                    lock (connections) probeAge.Restart();
-                }
-                int nextIndex = (index + 1) % addresses.Length;
-                Interlocked.CompareExchange(ref preferredIndex, nextIndex, index);
-                index = nextIndex;
+                // An attempt that the deadline has shortened can time out on a healthy node.
+                if (timeoutSeconds >= FirstAttemptTimeoutSeconds) LeaveNode(index);
+                index = (index + 1) % addresses.Length;
                 if (attempt % addresses.Length == 0)
                 {
                     await Task.Delay(GetRandomDelay(MaxRoundDelaySeconds), CancellationToken.None)

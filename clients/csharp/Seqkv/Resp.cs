@@ -20,9 +20,12 @@ namespace Seqkv
         private int count;
 
         public bool IsEmpty => count == 0;
+        /// <summary>The first text argument.</summary>
+        public string? Name { get; private set; }
 
         public Command Add(string text)
         {
+            Name ??= text;
             int length = Encoding.UTF8.GetByteCount(text);
             WriteHeader(data, '$', length);
             data.Advance(Encoding.UTF8.GetBytes(text, data.GetSpan(length)));
@@ -42,6 +45,7 @@ namespace Seqkv
         {
             data.Write(other.data.WrittenSpan);
             count += other.count;
+            Name ??= other.Name;
             return this;
         }
 
@@ -107,18 +111,22 @@ namespace Seqkv
         private const int BufferBytes = 320 << 10;
 
         private readonly Stream stream;
+        private readonly Action onPartialInput;
         private readonly byte[] buffer = new byte[BufferBytes];
         // The arrays that still lack elements, each with the index of its next one.
         private readonly Stack<(Reply Array, int Index)> openArrays = new Stack<(Reply, int)>();
         private int start, end;
 
-        public ReplyReader(Stream stream) => this.stream = stream;
+        /// <summary>onPartialInput is called after input that completes no reply.</summary>
+        public ReplyReader(Stream stream, Action onPartialInput) =>
+            (this.stream, this.onPartialInput) = (stream, onPartialInput);
 
         public async ValueTask<Reply> ReadAsync()
         {
             Reply reply;
-            while (!TryParseReply(out reply))
+            for (bool hasRead = false; !TryParseReply(out reply); hasRead = true)
             {
+                if (hasRead) onPartialInput();
                 Buffer.BlockCopy(buffer, start, buffer, 0, end - start);
                 (start, end) = (0, end - start);
                 int count = await stream.ReadAsync(buffer.AsMemory(end)).ConfigureAwait(false);

@@ -15,7 +15,8 @@ namespace Seqkv
     /// <summary>TLS with given authorities. netstandard2.1 has no trust store of a client's own.</summary>
     internal static class Tls
     {
-        private const string AlternativeNamesOid = "2.5.29.17";
+        private const string AlternativeNamesOid = "2.5.29.17", ExtendedKeyUsageOid = "2.5.29.37";
+        private const string ServerAuthenticationOid = "1.3.6.1.5.5.7.3.1", AnyUsageOid = "2.5.29.37.0";
         private const byte DnsNameTag = 0x82, IpAddressTag = 0x87;
 
         public static async Task<Stream> StartAsync(
@@ -60,6 +61,7 @@ namespace Seqkv
             }
             foreach (X509ChainElement element in chain.ChainElements)
             {
+                if (!AllowsServerAuthentication(element.Certificate)) return "its key usage lacks serverAuth";
                 foreach (X509Certificate2 authority in authorities)
                 {
                     if (authority.RawData.AsSpan().SequenceEqual(element.Certificate.RawData)) return null;
@@ -67,6 +69,11 @@ namespace Seqkv
             }
             return "its chain has none of TlsAuthorities";
         }
+
+        private static bool AllowsServerAuthentication(X509Certificate2 certificate) =>
+            certificate.Extensions[ExtendedKeyUsageOid] is not X509Extension extension ||
+            new X509EnhancedKeyUsageExtension(extension, extension.Critical).EnhancedKeyUsages.Cast<Oid>()
+                .Any(usage => usage.Value is ServerAuthenticationOid or AnyUsageOid);
 
         private static bool HasHost(X509Certificate2 leaf, string host)
         {

@@ -176,10 +176,24 @@ namespace Seqkv
                 .GetReplyOrThrow().Text;
             var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(mutations);
             if (ReadVersion is long version) commit.Add("READ-VERSION").Add(version).Add(reads);
+            await nodes.WatchStarts.SetAllVersionsAsync(nodes, cancellation).ConfigureAwait(false);
+            try
+            {
+                return await SendCommitAsync(commit).ConfigureAwait(false);
+            }
+            catch (Exception error) when (error is not SeqkvException)
+            {
+                // For example, the process is out of memory or threads.
+                throw new OutcomeUnknownException(Id, error);
+            }
+        }
+
+        private async Task<Outcome> SendCommitAsync(Command commit)
+        {
             Response response = await nodes.CallAsync(commit, cancellation).ConfigureAwait(false);
             if (response.Error != null && response.MayHaveRun)
             {
-                var query = new Command().Add("SEQKV.GETOUTCOME").Add(Id);
+                var query = new Command().Add("SEQKV.GETOUTCOME").Add(Id!);
                 Outcome outcome = await ResolveAsync(query).ConfigureAwait(false);
                 // A query omits the add results for a token with prefixes. A resend gets them.
                 bool lacksAddResults = outcome.Status == Status.Committed && hasAdd && outcome.AddResults.Count == 0;

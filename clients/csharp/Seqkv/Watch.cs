@@ -15,7 +15,11 @@ namespace Seqkv
         public Bytes Start { get; set; }
         /// <summary>Exclusive. Empty means no upper bound.</summary>
         public Bytes End { get; set; }
-        /// <summary>The last version seen. Without it, the first event is a mark with the current version.</summary>
+        /// <summary>
+        /// The last version seen. Without it, the first event is a mark with the current version. The watch then has
+        /// every commit that this client begins after WatchAsync returns, or that another one begins after that mark
+        /// has arrived.
+        /// </summary>
         public long? AfterVersion { get; set; }
     }
 
@@ -53,6 +57,8 @@ namespace Seqkv
             Changes = reply[3].Elements.Select(change => new Change(change)).ToArray();
         }
 
+        internal WatchEvent(long version) => (Version, TransactionId, Changes) = (version, "", Array.Empty<Change>());
+
         public long Version { get; }
         /// <summary>Empty for the deletes of expired keys.</summary>
         public string TransactionId { get; }
@@ -64,8 +70,17 @@ namespace Seqkv
     {
         private static readonly TimeSpan RetryDelay = TimeSpan.FromMilliseconds(250);
 
-        public static async IAsyncEnumerable<WatchEvent> PollEventsAsync(
-            NodeSet nodes, WatchOptions options, [EnumeratorCancellation] CancellationToken cancellation)
+        /// <summary>Unlike the body of an iterator, this runs before the first MoveNextAsync.</summary>
+        public static IAsyncEnumerable<WatchEvent> StartPolling(
+            NodeSet nodes, WatchOptions options, CancellationToken cancellation)
+        {
+            WatchStart? start = options.AfterVersion == null ? nodes.WatchStarts.AddStart(nodes) : null;
+            return PollEventsAsync(nodes, options, start, cancellation);
+        }
+
+        private static async IAsyncEnumerable<WatchEvent> PollEventsAsync(
+            NodeSet nodes, WatchOptions options, WatchStart? start,
+            [EnumeratorCancellation] CancellationToken cancellation)
         {
             Command range = new Command().Add("SEQKV.WATCH")
                 .Add("PREFIX").Add(options.Prefix).Add("RANGE").Add(options.Start).Add(options.End);
@@ -82,9 +97,14 @@ namespace Seqkv
                     await Task.Delay(RetryDelay, cancellation).ConfigureAwait(false);
                     continue;
                 }
-                foreach (Reply reply in response.GetReplyOrThrow().Elements)
+                long? startVersion = version == null && start != null ? nodes.WatchStarts.TakeVersion(start) : null;
+                var events = Array.ConvertAll(response.GetReplyOrThrow().Elements, reply => new WatchEvent(reply));
+                if (startVersion < events.FirstOrDefault()?.Version)
                 {
-                    var next = new WatchEvent(reply);
+                    events = new[] { new WatchEvent(startVersion.Value) };
+                }
+                foreach (WatchEvent next in events)
+                {
                     version = next.Version;
                     yield return next;
                 }
