@@ -3,6 +3,8 @@
 package convert
 
 import (
+	"slices"
+
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -30,8 +32,9 @@ func encodeRange(keyRange txn.Range) *seqkvv1.Range {
 	return &seqkvv1.Range{Start: keyRange.Start, End: keyRange.End}
 }
 
+// decodeRange clips the slices, so that an append by the caller cannot overwrite the next field.
 func decodeRange(message *seqkvv1.Range) txn.Range {
-	return txn.Range{Start: message.GetStart(), End: message.GetEnd()}
+	return txn.Range{Start: slices.Clip(message.GetStart()), End: slices.Clip(message.GetEnd())}
 }
 
 // DecodeID parses the field transaction_id.

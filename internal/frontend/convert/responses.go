@@ -154,7 +154,7 @@ func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
 		Failures: mapSlice(message.Failures, func(failure *seqkvv1.Failure) txn.Failure {
 			return txn.Failure{
 				Reason: txn.FailureReason(failure.Reason), Index: int(failure.Index),
-				Key: failure.Key, Version: failure.Version, Number: failure.Number,
+				Key: slices.Clip(failure.Key), Version: failure.Version, Number: failure.Number,
 			}
 		}),
 	}
@@ -166,7 +166,7 @@ func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
 			Reason: txn.ConflictReason(
 				conflict.Reason,
 			),
-			Key:     conflict.Key,
+			Key:     slices.Clip(conflict.Key),
 			Range:   decodeRange(conflict.Range),
 			Version: conflict.Version,
 		}
