@@ -2,6 +2,7 @@ package seqkv
 
 import (
 	"context"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -39,10 +40,40 @@ func (db *DB) Watch(ctx context.Context, request WatchRequest) (Watcher, error) 
 	return &boundWatcher{Watcher: watcher, stop: context.AfterFunc(ctx, watcher.Close)}, nil
 }
 
-// boundWatcher is closed with a context.
+const (
+	// idleMarkInterval is the time without an event after which a watch repeats its version as a progress mark.
+	idleMarkInterval = 3 * txn.ProgressInterval
+	// minIdleMarkDelay lets Next return a pending event or error instead of an overdue mark.
+	minIdleMarkDelay = time.Millisecond
+)
+
+// boundWatcher is closed with a context. It adds progress marks while the cluster has no commits.
 type boundWatcher struct {
 	Watcher
 	stop func() bool
+	// version is that of the last event. nextMarkTime is zero until the first.
+	version      uint64
+	nextMarkTime time.Time
+}
+
+func (w *boundWatcher) Next(ctx context.Context) (*Event, error) {
+	waitContext := ctx
+	if !w.nextMarkTime.IsZero() {
+		timeout := max(time.Until(w.nextMarkTime), minIdleMarkDelay)
+		if deadline, hasDeadline := ctx.Deadline(); (!hasDeadline || time.Until(deadline) > timeout) && w.Buffered() == 0 {
+			var cancel context.CancelFunc
+			waitContext, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+	}
+	event, err := w.Watcher.Next(waitContext)
+	if err != nil && ctx.Err() == nil && waitContext.Err() != nil && txn.AsError(err).Code == txn.CodeDeadlineExceeded {
+		event, err = &Event{Version: w.version}, nil
+	}
+	if err == nil {
+		w.version, w.nextMarkTime = event.Version, time.Now().Add(idleMarkInterval)
+	}
+	return event, err
 }
 
 func (w *boundWatcher) Close() {

@@ -122,3 +122,15 @@ func TestStalledWatchDelaysNoOtherAndMissesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchRepeatsItsVersionOnAnIdleCluster(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, db, _ *seqkv.DB) {
+		version := putValue(t, db, "key", "value").Version
+		watcher := startWatch(t, db, seqkv.WatchRequest{})
+		for range 2 {
+			event := receiveEvent(t, watcher)
+			require.Equal(t, version, event.Version)
+			require.Empty(t, event.Changes)
+		}
+	})
+}

@@ -169,7 +169,11 @@ func (w *sessionWatcher) Next(ctx context.Context) (*txn.Event, error) {
 		return nil, err
 	}
 	if err != nil && txn.AsError(err).Code == txn.CodeDeadlineExceeded {
-		event, err = &txn.Event{Version: w.version}, w.session.CheckReady()
+		event, err = &txn.Event{Version: w.version}, nil
+	}
+	if err == nil && w.hasStarted && event.Version == w.version {
+		// The database also repeats its last version, even while it reaches no store.
+		err = w.session.CheckReady()
 	}
 	if err == nil {
 		err = w.authorize()

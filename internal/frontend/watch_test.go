@@ -1,6 +1,7 @@
 package frontend_test
 
 import (
+	"context"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -38,4 +39,29 @@ func TestWatchIsLimitedToTheTokenWhileItLasts(t *testing.T) {
 		}
 		require.ErrorIs(t, err, txn.ErrUnauthenticated)
 	})
+}
+
+// cutOffDatabase reaches no store. Like a seqkv.DB, its watch still repeats the last version.
+type cutOffDatabase struct{ frontendtest.Database }
+
+type repeatingWatcher struct{ txn.Watcher }
+
+func (*cutOffDatabase) CheckReady() error { return txn.ErrUnavailable }
+
+func (d *cutOffDatabase) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watcher, error) {
+	watcher, err := d.Database.Watch(ctx, request)
+	return repeatingWatcher{watcher}, err
+}
+
+func (repeatingWatcher) Next(context.Context) (*txn.Event, error) { return &txn.Event{Version: 7}, nil }
+
+func TestNodeThatIsNotReadyForwardsNoRepeatedMark(t *testing.T) {
+	gateway := frontend.NewGateway(security.Policy{})
+	gateway.SetDatabase(&cutOffDatabase{})
+	watcher, err := gateway.NewSession("", "client").Watch(t.Context(), txn.WatchRequest{})
+	require.NoError(t, err)
+	_, err = watcher.Next(t.Context())
+	require.NoError(t, err)
+	_, err = watcher.Next(t.Context())
+	require.ErrorIs(t, err, txn.ErrUnavailable)
 }
