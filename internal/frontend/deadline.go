@@ -18,7 +18,7 @@ type Activity struct {
 // processStartTime is the origin of the times of Activity and Deadline.
 var processStartTime = time.Now()
 
-// RecordAnswer extends the deadlines of the other calls.
+// RecordAnswer extends the deadlines of the other calls. A part of a large response also counts as an answer.
 func (a *Activity) RecordAnswer() { a.lastAnswerTime.Store(int64(time.Since(processStartTime))) }
 
 // Deadline ends one attempt of a call once its node has been silent for too long. A node that answers other calls
@@ -33,6 +33,9 @@ func (a *Activity) NewDeadline(silenceTimeout, maxTimeout time.Duration) Deadlin
 	now := time.Since(processStartTime)
 	return Deadline{activity: a, startTime: now, endTime: now + maxTimeout, silenceTimeout: silenceTimeout}
 }
+
+// GetActivity returns the Activity that extends d.
+func (d Deadline) GetActivity() *Activity { return d.activity }
 
 // GetRemaining returns the time after which to ask again. The deadline has passed if that is not positive.
 func (d Deadline) GetRemaining() time.Duration {

@@ -42,3 +42,7 @@ func (c *Conn) ReceiveLimited(maxBytes int) (Frame, error) {
 
 // WaitUntilSent blocks until the kernel has accepted all flushed bytes.
 func (c *Conn) WaitUntilSent(ctx context.Context) error { return c.socket.waitForBacklog(ctx, 0) }
+
+// SetPartialReadHandler makes Receive call handler whenever bytes of a frame have arrived and more are awaited.
+// Call it before Receive. ReceiveWithin replaces handler.
+func (c *Conn) SetPartialReadHandler(handler func()) { c.reader.onPartialRead = handler }

@@ -25,6 +25,8 @@ type Client struct {
 	// nextProbeTime is in nanoseconds since startTime.
 	nextProbeTime atomic.Int64
 	isClosed      atomic.Bool
+	// isCheckingEndpoint is set while leaveEndpointIfFailed runs.
+	isCheckingEndpoint atomic.Bool
 
 	config  Config
 	watches watchStubs

@@ -21,8 +21,12 @@ const (
 	// minAttemptTimeout is the least time for which another attempt is started.
 	minAttemptTimeout = 100 * time.Millisecond
 	// firstAttemptTimeout is how long an endpoint that answers no call delays one when there is another.
-	// It doubles after every timeout, so that a slow, large request can still finish.
+	// It doubles after every timeout, so that a slow, large request can still finish. While a request cannot be
+	// sent, and in Dial, it doubles once per round instead, so that the call reaches the last endpoint.
 	firstAttemptTimeout = 500 * time.Millisecond
+	// snapshotAttemptTimeout replaces it for CreateSnapshot. Each resend can create another snapshot, which counts
+	// toward the limit until it expires.
+	snapshotAttemptTimeout = 3 * time.Second
 	// dialRetryTimeout is how long Dial retries endpoints that all fail at once.
 	dialRetryTimeout = time.Second
 	// maxRetryDelay limits the pause after every endpoint has failed.
@@ -45,14 +49,37 @@ func (c *Client) selectEndpoint() int64 {
 	return index
 }
 
-// probeFirstEndpoint prefers the first endpoint again if it answers a read of no keys, which needs its
-// admission and a store.
+// probeFirstEndpoint prefers the first endpoint again if it serves.
 func (c *Client) probeFirstEndpoint() {
-	request, response := &seqkvv1.ReadRequest{}, &seqkvv1.ReadResponse{}
-	deadline := c.activities[0].NewDeadline(firstAttemptTimeout, firstAttemptTimeout)
-	if c.links[0].Call(c.ctx, deadline, frontend.MethodRead, request, response) == nil {
+	if c.probeEndpoint(0, firstAttemptTimeout) == nil {
 		c.preferredIndex.Store(0)
 	}
+}
+
+// probeEndpoint sends a read of no keys, which needs the node's admission and a store.
+func (c *Client) probeEndpoint(index int64, maxTimeout time.Duration) error {
+	deadline := c.activities[index].NewDeadline(firstAttemptTimeout, maxTimeout)
+	return c.links[index].Call(c.ctx, deadline, frontend.MethodRead, &seqkvv1.ReadRequest{}, &seqkvv1.ReadResponse{})
+}
+
+// leaveEndpointIfFailed starts a probe after a call whose context has ended, which says nothing about its endpoint.
+// Without it, callers whose contexts always end before firstAttemptTimeout would stay on a silent endpoint.
+func (c *Client) leaveEndpointIfFailed(index int64) {
+	if len(c.links) == 1 || c.isCheckingEndpoint.Swap(true) {
+		return
+	}
+	go func() {
+		defer c.isCheckingEndpoint.Store(false)
+		if err := c.probeEndpoint(index, callTimeout); err != nil && isEndpointFailure(txn.AsError(err)) {
+			c.leaveEndpoint(index)
+		}
+	}()
+}
+
+// isEndpointFailure reports whether another endpoint may succeed after failure.
+func isEndpointFailure(failure *txn.Error) bool {
+	return failure.Code == txn.CodeUnavailable || failure.Code == txn.CodeDeadlineExceeded ||
+		failure.Code == txn.CodeCanceled
 }
 
 // leaveEndpoint prefers the endpoint after the one with index, unless another call has already moved on.
@@ -94,10 +121,12 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 	attemptTimeout := firstAttemptTimeout
 	if len(c.links) == 1 {
 		attemptTimeout = callTimeout
+	} else if method == frontend.MethodCreateSnapshot {
+		attemptTimeout = snapshotAttemptTimeout
 	}
 	endpointCount := int64(len(c.links))
 	firstIndex := c.selectEndpoint()
-	mayBeEnqueued := false
+	mayBeEnqueued, hasTimedOut, isDial := false, false, method == frontend.MethodNewTransactionID
 	for attempt := int64(0); ; attempt++ {
 		if c.isClosed.Load() {
 			return nil, txn.ErrCanceled.Withf("client is closed")
@@ -111,8 +140,12 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 			return response, nil
 		}
 		elapsed := time.Since(startTime)
-		if elapsed-attemptStart >= attemptTimeout {
-			attemptTimeout = min(2*attemptTimeout, callTimeout)
+		_, isConnectError := errors.AsType[*ConnectError](err)
+		isLastOfRound := (attempt+1)%endpointCount == 0
+		hasTimedOut = hasTimedOut || elapsed-attemptStart >= attemptTimeout
+		isDialOver := isDial && !hasTimedOut && elapsed >= dialRetryTimeout
+		if hasTimedOut && (isLastOfRound || !isConnectError && !isDial) {
+			attemptTimeout, hasTimedOut = min(2*attemptTimeout, callTimeout), false
 		}
 
 		failure := txn.AsError(err)
@@ -121,17 +154,18 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 			// The refusal says nothing about the earlier attempt.
 			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
 		}
-		if failure.Code != txn.CodeUnavailable && failure.Code != txn.CodeDeadlineExceeded &&
-			failure.Code != txn.CodeCanceled {
+		if !isEndpointFailure(failure) {
 			return nil, failure
 		}
-		_, isConnectError := errors.AsType[*ConnectError](err)
 		mayBeEnqueued = mayBeEnqueued || !isConnectError
-		c.leaveEndpoint(index)
+		if ctx.Err() != nil {
+			c.leaveEndpointIfFailed(index)
+		} else if callTimeout-attemptStart >= firstAttemptTimeout {
+			// A shorter attempt can time out on a healthy endpoint.
+			c.leaveEndpoint(index)
+		}
 
-		isLastOfRound := (attempt+1)%endpointCount == 0
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-		isDialOver := method == frontend.MethodNewTransactionID && elapsed >= dialRetryTimeout
 		if elapsed >= callTimeout-minAttemptTimeout || isLastOfRound && (isCertificateError || isDialOver) {
 			return nil, failure.Withf("endpoint %s: %w", c.addresses[index], failure.WithID(txn.ID{}))
 		}

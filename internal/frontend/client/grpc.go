@@ -41,7 +41,7 @@ type grpcLink struct {
 
 // grpcConnection is one HTTP/2 connection, which is opened by its first call.
 type grpcConnection struct {
-	client    *http.Client
+	client    *progressClient
 	methods   [frontend.MethodCount]atomic.Pointer[connect.Client[encodedMessage, encodedMessage]]
 	callCount atomic.Int32
 }
@@ -61,7 +61,7 @@ func NewGRPCLink(address string, config Config) Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &grpcLink{address: address, token: config.Token, cancel: cancel}
 	for index := range l.connections {
-		l.connections[index].client = &http.Client{Transport: newTransport(ctx, address, config)}
+		l.connections[index].client = newProgressClient(newTransport(ctx, address, config))
 	}
 	return l
 }
@@ -89,6 +89,7 @@ func (l *grpcLink) Close() { l.cancel() }
 func (l *grpcLink) Call(
 	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
+	ctx = withProgress(ctx, deadline.GetActivity().RecordAnswer)
 	return deadline.Run(ctx, func(ctx context.Context) error { return l.call(ctx, method, request, response) })
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
@@ -42,7 +41,7 @@ func (c *Client) getWatchStub(index int64) *connect.Client[seqkvv1.WatchRequest,
 			transport := newTransport(c.ctx, address, c.config)
 			transport.MaxConnsPerHost, transport.HTTP2.MaxReceiveBufferPerStream = maxWatchConnections, watchWindowBytes
 			c.watches.stubs = append(c.watches.stubs, connect.NewClient[seqkvv1.WatchRequest, seqkvv1.WatchResponse](
-				&http.Client{Transport: transport}, "http://"+address+frontend.MethodWatch.GetPath(), grpcOptions))
+				newProgressClient(transport), "http://"+address+frontend.MethodWatch.GetPath(), grpcOptions))
 		}
 	})
 	return c.watches.stubs[index]
@@ -99,18 +98,20 @@ func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watch
 // run returns the first error that another attempt cannot avoid, or the last one once w.ctx has ended.
 func (w *watcher) run() error {
 	endpointCount := int64(len(w.client.addresses))
-	firstIndex := w.client.preferredIndex.Load()
+	firstIndex := w.client.selectEndpoint()
 	for attempt := int64(0); ; attempt++ {
 		index := (firstIndex + attempt) % endpointCount
-		failure := convert.DecodeError(w.receiveEvents(index))
-		switch failure.Code {
-		case txn.CodeUnavailable, txn.CodeDeadlineExceeded, txn.CodeCanceled:
-		case txn.CodeResourceExhausted:
-			if !w.hasStarted {
-				return failure
-			}
-		default:
+		firstEventTimeout := watchTimeout
+		if !w.hasStarted && attempt < endpointCount-1 {
+			// Watch must reach the last endpoint within callTimeout.
+			firstEventTimeout = firstAttemptTimeout
+		}
+		failure := convert.DecodeError(w.receiveEvents(index, firstEventTimeout))
+		if !isEndpointFailure(failure) && (failure.Code != txn.CodeResourceExhausted || !w.hasStarted) {
 			return failure
+		}
+		if !w.hasStarted {
+			w.client.leaveEndpointIfFailed(index)
 		}
 		if (attempt+1)%endpointCount == 0 {
 			wakeup.Sleep(w.ctx, rand.N(maxWatchRetryDelay))
@@ -122,11 +123,12 @@ func (w *watcher) run() error {
 }
 
 // receiveEvents runs one stream, and returns the error that ends it.
-func (w *watcher) receiveEvents(index int64) error {
+func (w *watcher) receiveEvents(index int64, firstEventTimeout time.Duration) error {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
-	silence := time.AfterFunc(watchTimeout, cancel)
+	silence := time.AfterFunc(firstEventTimeout, cancel)
 	defer silence.Stop()
+	ctx = withProgress(ctx, func() { silence.Reset(watchTimeout) })
 	request := connect.NewRequest(convert.EncodeWatchRequest(w.request))
 	if token := w.client.config.Token; token != "" {
 		request.Header().Set("Authorization", "Bearer "+token)

@@ -27,6 +27,8 @@ type Client struct {
 	*wire.Caller
 	coalescer
 	isPinging atomic.Bool
+	// activity is that of the deadline of the first call. All calls of a connection go to one node.
+	activity atomic.Pointer[frontend.Activity]
 }
 
 // Upgrade starts the protocol on conn, a new connection to address. It closes conn if it fails.
@@ -40,7 +42,14 @@ func Upgrade(ctx context.Context, conn net.Conn, address, token string) (*Client
 		_ = conn.Close()
 		return nil, fmt.Errorf("%w: %w", ErrNotUpgraded, err)
 	}
-	return &Client{Caller: wire.NewCaller(wire.Adopt(conn, serviceName, address), nil)}, nil
+	client, adopted := &Client{}, wire.Adopt(conn, serviceName, address)
+	adopted.SetPartialReadHandler(func() {
+		if activity := client.activity.Load(); activity != nil {
+			activity.RecordAnswer()
+		}
+	})
+	client.Caller = wire.NewCaller(adopted, nil)
+	return client, nil
 }
 
 func requestUpgrade(ctx context.Context, conn net.Conn, address, token string) error {
@@ -90,6 +99,9 @@ func (c *Client) Call(
 ) error {
 	c.callCount.Add(1)
 	defer c.callCount.Add(-1)
+	if c.activity.Load() == nil {
+		c.activity.Store(deadline.GetActivity())
+	}
 	call := pendingCalls.Get().(*pendingCall)
 	requestID := c.Start(wire.Frame{Type: wire.FirstServiceType + wire.Type(method)}, request, call.deliver)
 	c.flush(c.Conn)
