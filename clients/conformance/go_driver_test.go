@@ -38,12 +38,17 @@ func startGoDriver(t *testing.T, config clientConfig) planRunner {
 		if p.IdempotencyTTL != nil {
 			options = append(options, seqkv.WithIdempotencyTTL(time.Duration(*p.IdempotencyTTL)*time.Millisecond))
 		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		if p.CancelAfter != 0 {
+			time.AfterFunc(time.Duration(p.CancelAfter)*time.Millisecond, cancel)
+		}
 		var attempts []attempt
-		finished := newGoResult(db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+		finished := newGoResult(db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 			attempts = append(attempts, attempt{})
 			current := &attempts[len(attempts)-1]
 			for _, s := range p.Steps {
-				if err := runGoStep(t.Context(), tx, s, current); err != nil {
+				if err := runGoStep(ctx, tx, s, current); err != nil {
 					return err
 				}
 			}

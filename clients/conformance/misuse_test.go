@@ -71,6 +71,17 @@ func TestLateReplyDoesNotAnswerAnotherRequest(t *testing.T) {
 	})
 }
 
+// runProgram runs the library's driver or interpreter with arguments against the node at address. It must succeed.
+func (l library) runProgram(t *testing.T, address string, arguments ...string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, l.command[0], arguments...)
+	command.Env = append(append(os.Environ(), l.environment...), "SEQKV_RESP_ENDPOINT="+address)
+	command.WaitDelay = time.Second
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 // TestMisuse runs the tests that only one language can express: a fork, an interrupted call, an abandoned snapshot,
 // and a transaction function that returns before it has finished. Those of Go are in package seqkv.
 func TestMisuse(t *testing.T) {
@@ -79,18 +90,12 @@ func TestMisuse(t *testing.T) {
 		if !tested.usesRESP() {
 			t.Skip("package seqkv has these tests")
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		command := exec.CommandContext(ctx, tested.command[0], "misuse")
+		arguments := []string{"misuse"}
 		if tested.name == "python" {
-			command.Args = []string{tested.command[0], "-B", "../python/tests/test_misuse.py"}
+			arguments = []string{"-B", "../python/tests/test_misuse.py"}
 		}
 		database := &snapshotCounter{DB: seqkvtest.StartCluster(t).DB}
-		address := serve(t, tested, security.Policy{}, database)
-		command.Env = append(append(os.Environ(), tested.environment...), "SEQKV_RESP_ENDPOINT="+address)
-		command.WaitDelay = time.Second
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		tested.runProgram(t, serve(t, tested, security.Policy{}, database), arguments...)
 		database.requireAllReleased(t)
 	})
 }

@@ -30,6 +30,8 @@ type plan struct {
 	IdempotencyTTL *int64
 	MaxAttempts    int
 	Steps          []step
+	// CancelAfter, if not 0, makes Go and C# cancel the transaction after so many milliseconds.
+	CancelAfter int
 	// Watch, if set, replaces the transaction.
 	Watch *watchPlan
 	// ReadsSnapshot replaces the transaction with a long snapshot. Steps are then one get and one scan of all pages,

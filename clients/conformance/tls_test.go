@@ -81,7 +81,8 @@ func createChains(t *testing.T) (trusted, untrusted map[string]string) {
 		}
 	}
 	leaf := x509.Certificate{Subject: pkix.Name{CommonName: "node"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	expiredLeaf, otherLeaf := leaf, leaf
+	expiredLeaf, otherLeaf, clientLeaf := leaf, leaf, leaf
+	clientLeaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	expiredLeaf.NotAfter = time.Now().Add(-time.Hour)
 	otherLeaf.Subject.CommonName, otherLeaf.IPAddresses = "other", []net.IP{net.IPv4(127, 0, 0, 2)}
 	otherLeaf.DNSNames = []string{"*.localhost", "localhost.invalid"}
@@ -102,10 +103,21 @@ func createChains(t *testing.T) (trusted, untrusted map[string]string) {
 			"another root with the same name": writeTLSDirectory(t, root, issue(t, sameNameRoot, leaf), root),
 			"intermediate of another root": writeTLSDirectory(t, root,
 				issue(t, sameNameIntermediate, leaf), sameNameIntermediate, root),
-			"issuer that is no authority": writeTLSDirectory(t, root, issue(t, otherHost, leaf), otherHost),
-			"expired":                     writeTLSDirectory(t, root, issue(t, root, expiredLeaf)),
-			otherHostChain:                writeTLSDirectory(t, root, otherHost),
+			"issuer that is no authority":    writeTLSDirectory(t, root, issue(t, otherHost, leaf), otherHost),
+			"expired":                        writeTLSDirectory(t, root, issue(t, root, expiredLeaf)),
+			"only for client authentication": writeTLSDirectory(t, root, issue(t, root, clientLeaf)),
+			otherHostChain:                   writeTLSDirectory(t, root, otherHost),
 		}
+}
+
+// runOnMono is forEachLibrary for the Mono driver, which needs TLS and ignores the steps of a plan.
+func runOnMono(t *testing.T, test func(*testing.T, library)) {
+	t.Run("mono", func(t *testing.T) {
+		mono := library{name: "mono", command: []string{os.Getenv("SEQKV_MONO"), os.Getenv("SEQKV_MONO_DRIVER")}}
+		mono.skipIfMissing(t)
+		t.Parallel()
+		test(t, mono)
+	})
 }
 
 func TestCertificateChains(t *testing.T) {
@@ -138,10 +150,7 @@ func TestCertificateChains(t *testing.T) {
 		group.Wait()
 	}
 	forEachLibrary(t, checkChains)
-	t.Run("mono", func(t *testing.T) {
-		mono := library{name: "mono", command: []string{os.Getenv("SEQKV_MONO"), os.Getenv("SEQKV_MONO_DRIVER")}}
-		mono.skipIfMissing(t)
-		t.Parallel()
+	runOnMono(t, func(t *testing.T, mono library) {
 		checkChains(t, mono)
 		require.Contains(t, commit(t, mono, loopbackAddress, generateCertificates(t)).Message, "--key-type rsa")
 	})

@@ -9,6 +9,11 @@ if (args is ["misuse"])
     await Misuse.RunTestsAsync();
     return;
 }
+if (args is ["case", string caseName])
+{
+    await Cases.RunCaseAsync(caseName);
+    return;
+}
 using var client = new Client(new ClientOptions
 {
     Endpoints = args[0].Split(','),
@@ -83,6 +88,7 @@ async Task RunPlanAsync(Plan plan)
     var options = new TransactionOptions { MaxAttempts = plan.MaxAttempts };
     options.IdempotencyTtl = DecodeTtl(plan.IdempotencyTTL);
     if (plan.IdempotencyKey != null) options.IdempotencyKey = plan.IdempotencyKey;
+    using var source = new CancellationTokenSource(plan.CancelAfter == 0 ? Timeout.Infinite : plan.CancelAfter);
     try
     {
         result["Outcome"] = EncodeOutcome(await client.RunTransactionAsync(async transaction =>
@@ -91,7 +97,7 @@ async Task RunPlanAsync(Plan plan)
             attempts.Add(new() { ["Reads"] = reads });
             foreach (Step step in plan.Steps) await RunStepAsync(transaction, step, reads);
             (attempts[^1]["ID"], attempts[^1]["IsComplete"]) = (transaction.Id, true);
-        }, options));
+        }, options, source.Token));
     }
     catch (Exception error)
     {
@@ -175,4 +181,4 @@ record Step(string Kind, string Key, string Value, string End, string[] Keys, in
 record WatchPlan(string Prefix, long? AfterVersion, int Count);
 
 record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps, WatchPlan? Watch,
-    bool ReadsSnapshot);
+    bool ReadsSnapshot, int CancelAfter);

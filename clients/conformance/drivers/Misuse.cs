@@ -26,7 +26,7 @@ static class Misuse
         }
     }
 
-    private static void Require(bool condition, string expected)
+    public static void Require(bool condition, string expected)
     {
         if (!condition) throw new InvalidDataException("expected " + expected);
     }

@@ -178,9 +178,11 @@ void StartPlan(seqkv::Client& client, const json& plan) {
 }  // namespace
 
 int RunMisuseTests();
+int RunCase(const std::string& name);
 
 int main(int argument_count, char** arguments) {
   if (argument_count == 2) return RunMisuseTests();
+  if (argument_count == 3) return RunCase(arguments[2]);
   seqkv::ClientOptions options{{}, arguments[2], arguments[3]};
   std::istringstream endpoints(arguments[1]);
   for (std::string endpoint; std::getline(endpoints, endpoint, ',');) options.endpoints.push_back(endpoint);

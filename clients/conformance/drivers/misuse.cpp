@@ -6,21 +6,14 @@
 #include <unistd.h>
 
 #include <cstdlib>
-#include <iostream>
+
+#include "checks.h"
 
 namespace {
 
 using seqkv::Transaction;
 
 constexpr const char* kSlowHost = "slow.invalid";
-
-void Require(bool condition, const std::string& expected) {
-  if (condition) return;
-  std::cerr << "expected " << expected << std::endl;
-  std::_Exit(1);
-}
-
-std::string GetReason(const seqkv::Result& result) { return result.error ? result.error->reason : ""; }
 
 void CommitPut(const Transaction& transaction) {
   transaction.Put("sword", "1");
@@ -88,7 +81,10 @@ void TestFork(std::optional<seqkv::Client>& client, const seqkv::ClientOptions& 
 // This replaces the system's resolver in the driver. A lookup of kSlowHost never returns.
 extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** addresses) {
   while (host != nullptr && std::string_view(host) == kSlowHost) pause();
-  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, addresses);
+  auto resolve = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host == nullptr || std::string_view(host) != kTwoAddressHost) return resolve(host, service, hints, addresses);
+  int status = resolve(kFirstAddress, service, hints, addresses);
+  return status != 0 ? status : resolve("127.0.0.1", service, hints, &(*addresses)->ai_next);
 }
 
 int RunMisuseTests() {
