@@ -61,6 +61,12 @@ func (d *caseDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.
 	return d.DB.Read(ctx, request)
 }
 
+func (l library) runCase(t *testing.T, name string) (output []byte) {
+	database := &caseDatabase{DB: seqkvtest.StartCluster(t).DB}
+	database.beforeCommit, database.endBeforeCommit = context.WithCancel(t.Context())
+	return l.runProgram(t, serve(t, l, security.Policy{}, database), "case", name)
+}
+
 // TestCases runs the cases of drivers/cases.cpp and drivers/Cases.cs, which a plan cannot express. Each has its own
 // process and node.
 func TestCases(t *testing.T) {
@@ -78,9 +84,7 @@ func TestCases(t *testing.T) {
 				if !slices.Contains(libraryNames, tested.name) {
 					t.Skip("the driver does not have this case")
 				}
-				database := &caseDatabase{DB: seqkvtest.StartCluster(t).DB}
-				database.beforeCommit, database.endBeforeCommit = context.WithCancel(t.Context())
-				tested.runProgram(t, serve(t, tested, security.Policy{}, database), "case", name)
+				tested.runCase(t, name)
 			})
 		})
 	}
