@@ -1,0 +1,106 @@
+package bundled
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// knownIssueTimeout limits a wait that is expected not to end.
+const knownIssueTimeout = 10 * time.Second
+
+func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
+	t.Parallel()
+	const issueID = "lost-block-affects-other-work"
+	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
+	w := c.startWorkload()
+	w.writeMarkedRows()
+	c.restartAll(func(process *testProcess) { require.Positive(t, damageRow(t, process, 700)) })
+	var loss *clusterpb.Loss
+	c.waitForEach(func(process *testProcess) error {
+		if loss = process.cluster.GetView().Local.GetLoss(); loss == nil {
+			return fmt.Errorf("%s has not finished its repair", process.name)
+		}
+		return nil
+	})
+	newKey := string(loss.Rows[0].Start) + "/new"
+	w.Backends = c.getBackends()
+	w.Apply(w.NewWinner(storetest.Put(newKey, "value")))
+	for name, request := range map[string]*pb.ReadRequest{
+		"read of a new key": storetest.NewKeyRequest(newKey),
+		"scan of deadlines": {ExpiryScan: &pb.ExpiryScan{
+			Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, txn.MaxExpireTime, nil), Limit: 1,
+		}},
+	} {
+		var symptom error
+		c.waitUntil(func() error {
+			if result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{request})[0]; result.Error != nil {
+				err := wire.DecodeError(result.Error)
+				if !errors.Is(err, engine.ErrCorrupt) {
+					return err
+				}
+				symptom = fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+		knownissue.ExpectFailure(t, issueID, symptom)
+	}
+
+	joiner := c.addProcess()
+	c.start(joiner)
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		AddAddresses: []string{joiner.config.Address}, RemoveNames: []string{c.processes[2].name},
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), knownIssueTimeout)
+	defer cancel()
+	err = c.operator.WaitUntilSettled(ctx, version, func(topology.Progress) {})
+	require.True(t, err == nil || ctx.Err() != nil, "%v", err)
+	knownissue.ExpectFailure(t, issueID, err)
+}
+
+func TestKnownIssuePositionLostOnAllCopiesLosesAllRows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useLogUntilDurable})
+	w, process := c.startWorkload(), c.processes[0]
+	w.writeMarkedRows()
+	c.stop(process)
+	rowTables := findTables(t, process, getMarkedValue(0)[500:508])
+	require.NotEmpty(t, rowTables)
+	for path := range findTables(t, process, nil) {
+		if _, hasRow := rowTables[path]; !hasRow {
+			require.NoError(t, process.config.FS.Remove(path))
+		}
+	}
+	c.start(process)
+	var symptom error
+	for deadline := time.Now().Add(knownIssueTimeout); time.Now().Before(deadline); time.Sleep(testPollInterval) {
+		result := process.Read(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest(getMarkedKey(0))})[0]
+		if symptom = nil; result.Error == nil {
+			break
+		}
+		symptom = wire.DecodeError(result.Error)
+		require.ErrorIs(t, symptom, txn.ErrUnavailable)
+	}
+	knownissue.ExpectFailure(t, "position-lost-on-all-copies", symptom)
+}
+
+func TestKnownIssueSecondReleaseAcceptsNewCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1})
+	knownissue.ExpectFailure(t, "second-release-accepts-new-cluster", checkFenced(c.processes[0]))
+}

@@ -1,0 +1,14 @@
+# A block that all copies have lost affects other work (open)
+
+**Found by** an independent model-run test of the core.
+
+| Symptom | Cause |
+|---|---|
+| No key expires, and transactions with large range reads are aborted. | `isAffected` fails every scan of the expiry index of a shard with a loss. |
+| A new key in the lost range commits, but cannot be read. | Writes do not narrow a loss. |
+| Adds on a lost key stall other commits for up to 2 s each. | The sequencer repeats the final error for its whole prefetch timeout. |
+| `cluster replace` does not end. | `PlanProgress` needs members without any loss. |
+
+No fix was built. Skipping lost deadlines is not enough: expiry would pass them, so their keys would never expire if a disk brought them back. A [single flipped bit](flipped-bit-lost-wide-range.md) no longer leads to this state.
+
+`TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork` shows all but the stall.
