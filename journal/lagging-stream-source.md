@@ -14,6 +14,8 @@ Found by independent model-run tests of replication and of disk faults.
 - The follower's own disk state: a follower that returns from a pause has a healthy disk.
 - A fixed limit: an overload of both followers would move every stream to the leader, whose link is the busiest.
 
+**Runs.** With syncs of 1 s on one follower and 10 MB/s of commits, the mean commit took 0.01 to 0.03 s instead of 1.2 s. With five such clusters on five cores, which were then 95% busy, it took 0.3 to 1.1 s, against 0.2 to 0.4 s without the fault. Up to a fifth of the commits of 100 kB were then refused as overload, but none without the fault. The probable reason, which was not verified, is that two stores carry the nodes of three.
+
 **Tests.** `TestStreamsLeaveFollowerWithStalledDisk`, `TestReplicaLagsOnlyRelativeToItsGroup`.
 
 **Cost.** One optional field per replica in each report. A replica of an earlier release reports no index and is never avoided. A follower that stays less than 200 ms behind still delays commits by that much. Speed was not measured.
