@@ -55,7 +55,7 @@ type Cluster interface {
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error)
 	ReadPages(ctx context.Context, request *pb.PageRequest, emit func(*pb.Dump) error) error
 	FollowChanges(ctx context.Context, afterSequence uint64, emit func(*pb.ChangeBatch) error) error
-	ReportArchiverProgress(sequence uint64)
+	ReportArchiverProgress(archiveID string, sequence uint64)
 }
 
 // Config configures an Archiver.
@@ -66,6 +66,8 @@ type Config struct {
 	Parallelism int
 	// BytesPerSecond limits the reading of a base. Zero means no limit.
 	BytesPerSecond int64
+	// Location is the directory or the URL of the destination.
+	Location string
 
 	// partBytes is the size after which a part of a base ends.
 	partBytes int
@@ -76,6 +78,8 @@ type Archiver struct {
 	repository
 	config  Config
 	cluster Cluster
+	// archiveID has a string once loadID has succeeded.
+	archiveID atomic.Value
 	// archived is the end of the last segment.
 	archived atomic.Pointer[Position]
 	// coveredTime is the last time whose acknowledged commits are all archived, or nil if that is unknown.
@@ -136,6 +140,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	if err := a.findStart(ctx); err != nil {
 		return err
 	}
+	reporting.Go(func() { a.loadID(reportContext) })
 	for {
 		err := a.runTasks(ctx)
 		if errors.Is(err, errObjectLost) {
@@ -313,5 +318,6 @@ func (a *Archiver) reportProgress() {
 	for _, start := range a.partStarts.Range {
 		sequence = min(sequence, start.(uint64))
 	}
-	a.cluster.ReportArchiverProgress(sequence)
+	archiveID, _ := a.archiveID.Load().(string)
+	a.cluster.ReportArchiverProgress(archiveID, sequence)
 }

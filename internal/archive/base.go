@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/big"
 	"path"
 	"slices"
@@ -127,9 +128,10 @@ func (a *Archiver) writePart(
 	a.partStarts.Store(&result, a.archived.Load().Sequence)
 	defer a.partStarts.Delete(&result)
 	var records []byte
+	minVersion := uint64(math.MaxUint64)
 	err := a.cluster.ReadPages(ctx, request, func(page *pb.Dump) (err error) {
 		result.end.Sequence = max(result.end.Sequence, page.Sequence)
-		result.end.Version = max(result.end.Version, page.Version)
+		result.end.Version, minVersion = max(result.end.Version, page.Version), min(minVersion, page.Version)
 		if records, err = appendMessage(records, page); err != nil {
 			return err
 		} else if err := waitForBytes(ctx, limiter, page.SizeVT()); err != nil {
@@ -145,7 +147,7 @@ func (a *Archiver) writePart(
 	if err != nil && !errors.Is(err, errPartFull) {
 		return result, err
 	}
-	return result, a.putRecords(ctx, result.name, records)
+	return result, a.putRows(ctx, result.name, a.encodeObject(result.name, records), minVersion)
 }
 
 // splitRange returns ranges that cover request, which may be nil: two if maySplit and it has a midpoint.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
+	"github.com/seqkv/seqkv/internal/platform/sharedfile"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -49,16 +49,18 @@ func Create(
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return Summary{}, txn.ErrInvalidArgument.Withf("output %q exists and is not a regular file", path)
 	}
-	err = replaceFile(path, func(output io.Writer) error {
+	removeAbandonedFiles(path)
+	err = replaceFile(path, nil, func(output io.Writer) error {
 		summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
 		return err
 	})
 	return summary, err
 }
 
-// replaceFile atomically and durably makes path a file with what write writes, unless that fails.
-func replaceFile(path string, write func(io.Writer) error) (err error) {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+// replaceFile atomically and durably makes path a file with what write writes, unless that fails. If original is not
+// nil, path must still name that file, and keeps its owner.
+func replaceFile(path string, original *os.File, write func(io.Writer) error) (err error) {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+partialInfix+"*")
 	if err != nil {
 		return err
 	}
@@ -68,13 +70,26 @@ func replaceFile(path string, write func(io.Writer) error) (err error) {
 			_ = os.Remove(file.Name())
 		}
 	}()
+	// Without the lock, an erasure makes this write fail instead of waiting for it.
+	_ = sharedfile.TryLock(file)
+	if original != nil {
+		if info, err := original.Stat(); err != nil {
+			return err
+		} else if err := sharedfile.CopyOwner(file.Name(), info); err != nil {
+			return err
+		}
+	}
 	if err := write(&syncingWriter{file: file}); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := file.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	// A scheduled backup may have replaced the file meanwhile, and must not be overwritten with an older one.
+	if original != nil && !sharedfile.HasPath(original, path) {
+		return errFileReplaced
+	}
+	if err := sharedfile.RenameAndClose(file, file.Name(), path); err != nil {
 		return err
 	}
 	return dirsync.Sync(vfs.Default, filepath.Dir(path))

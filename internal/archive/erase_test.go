@@ -130,7 +130,9 @@ type progressRecorder struct {
 	sequence atomic.Uint64
 }
 
-func (r *progressRecorder) ReportArchiverProgress(sequence uint64) { r.sequence.Store(sequence) }
+func (r *progressRecorder) ReportArchiverProgress(_ string, sequence uint64) {
+	r.sequence.Store(sequence)
+}
 
 // blockedParts is an object store whose writes of parts signal isWriting, and then wait until release is closed.
 type blockedParts struct {

@@ -6,44 +6,83 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/platform/sharedfile"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-var errRowFound = errors.New("the backup has an erased row")
+var (
+	errRowFound     = errors.New("the backup has an erased row")
+	errFileReplaced = errors.New("the file was replaced during the erasure")
+)
 
 // BackupEraser is Eraser for a backup file.
-type BackupEraser struct{ path, clusterID string }
+type BackupEraser struct {
+	path string
+	// summary is that of the first chunk when the file was opened.
+	summary Summary
+	timeout time.Duration
+}
 
-// OpenBackupEraser returns an error unless the file at path begins like a backup.
-func OpenBackupEraser(path string) (*BackupEraser, error) {
-	// The replacement of a link would leave the data.
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return nil, err
-	} else if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, txn.ErrInvalidArgument.Withf("it is not a regular file")
+// OpenBackupEraser returns an error unless the file at path begins like a backup. timeout limits each wait for another
+// process that writes the backup.
+func OpenBackupEraser(path string, timeout time.Duration) (*BackupEraser, error) {
+	summary, err := readSummary(path)
+	return &BackupEraser{path: path, summary: summary, timeout: timeout}, err
+}
+
+// IsBackupOrArchive reports whether path names a backup file or the directory of an archive.
+func IsBackupOrArchive(ctx context.Context, path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		_, err = readSummary(path)
+		return err == nil
+	}
+	objects, err := objectstore.Open(filepath.Clean(path), objectstore.BucketOptions{})
+	if err == nil {
+		_, err = openRepository(ctx, objects)
+	}
+	return err == nil
+}
+
+// readSummary reads the backup at path through its first chunk, which has the version of the whole backup.
+func readSummary(path string) (Summary, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return Summary{}, txn.ErrInvalidArgument.Withf("it is not a regular file")
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return Summary{}, err
 	}
 	defer file.Close()
-	d := &decoder{input: file}
-	err = d.readHeader()
-	return &BackupEraser{path: path, clusterID: d.summary.ClusterID}, err
+	return readFirstChunk(file)
 }
 
 // GetClusterID returns the cluster that the backup belongs to.
-func (e *BackupEraser) GetClusterID() string { return e.clusterID }
+func (e *BackupEraser) GetClusterID() string { return e.summary.ClusterID }
+
+// GetLastVersion returns the version that the backup had when it was opened.
+func (e *BackupEraser) GetLastVersion() uint64 { return e.summary.Version }
 
 // EraseRows is Eraser.EraseRows. It replaces the file only if that has such a row and is sound.
 func (e *BackupEraser) EraseRows(
 	ctx context.Context, ranges []txn.Range, version uint64, progressOutput io.Writer,
 ) (rewrittenCount int, err error) {
-	file, err := os.Open(e.path)
+	if err := e.erasePartialFiles(ctx, e.path, version, progressOutput); err != nil {
+		return 0, err
+	}
+	// The replacement of a link would leave the data.
+	path, err := filepath.EvalSymlinks(e.path)
+	if err != nil {
+		return 0, err
+	} else if err := e.erasePartialFiles(ctx, path, version, progressOutput); err != nil {
+		return 0, err
+	}
+	// The lock excludes an erasure that has lost its connections to the stores.
+	file, err := sharedfile.OpenLocked(ctx, path, e.timeout)
 	if err != nil {
 		return 0, err
 	}
@@ -57,12 +96,14 @@ func (e *BackupEraser) EraseRows(
 		}
 		return ctx.Err()
 	})
-	if !errors.Is(err, errRowFound) {
+	if header.ClusterID != "" && header.ClusterID != e.summary.ClusterID {
+		return 0, errFileReplaced
+	} else if !errors.Is(err, errRowFound) {
 		return 0, err
 	} else if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return 0, err
 	}
-	return 1, replaceFile(e.path, func(output io.Writer) error {
+	return 1, replaceFile(path, file, func(output io.Writer) error {
 		writer, err := newEncoder(output, header.ClusterID, header.Time)
 		if err != nil {
 			return err
@@ -72,14 +113,6 @@ func (e *BackupEraser) EraseRows(
 			filter.filterPage(dump)
 			return errors.Join(writer.writeChunk(dump), ctx.Err())
 		})
-		if err != nil {
-			return err
-		}
-		// A scheduled backup may have replaced the file meanwhile, and must not be overwritten with an older one.
-		opened, err := file.Stat()
-		if current, statErr := os.Stat(e.path); err == nil && (statErr != nil || !os.SameFile(opened, current)) {
-			err = errors.New("the file was replaced during the erasure")
-		}
 		return err
 	})
 }

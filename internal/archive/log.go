@@ -98,6 +98,21 @@ func (a *Archiver) cutSegments(
 	return nil
 }
 
+// writeSegment reports errFenced as a truncation, because the erasure has archived the log through its delete, and
+// has removed it from the stores.
+func (a *Archiver) writeSegment(ctx context.Context, s segment, data []byte) error {
+	var truncation error
+	err := retry(ctx, "write a segment", func() error {
+		// An archiver that is stopped still makes one attempt to write what it has received.
+		err := a.putRows(context.WithoutCancel(ctx), s.getName(), data, s.start.Version)
+		if errors.Is(err, errFenced) {
+			truncation, err = txn.ErrHistoryTruncated.Withf("%w", err), nil
+		}
+		return err
+	})
+	return errors.Join(err, truncation)
+}
+
 // writeSegments writes segments until that closes. After a failure it calls stop and discards the rest.
 func (a *Archiver) writeSegments(
 	ctx context.Context, segments <-chan queuedSegment, onWritten func(Position), stop func(),
@@ -106,12 +121,7 @@ func (a *Archiver) writeSegments(
 		if err != nil {
 			continue
 		}
-		data := <-queued.data
-		// An archiver that is stopped still makes one attempt to write what it has received.
-		err = retry(ctx, "write a segment", func() error {
-			return a.putObject(context.WithoutCancel(ctx), queued.getName(), data)
-		})
-		if err != nil {
+		if err = a.writeSegment(ctx, queued.segment, <-queued.data); err != nil {
 			stop()
 		} else {
 			onWritten(queued.end)

@@ -75,7 +75,12 @@ func (r *repository) putObject(ctx context.Context, name string, data []byte) er
 	if name == headName {
 		put = r.objects.Overwrite
 	}
-	if err := put(ctx, name, data); err != nil {
+	return recordWrite(name, data, put(ctx, name, data))
+}
+
+// recordWrite counts data if err, the result of its write, is nil, and otherwise adds name to err.
+func recordWrite(name string, data []byte, err error) error {
+	if err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	writtenBytes.Add(float64(len(data)))

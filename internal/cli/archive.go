@@ -96,7 +96,7 @@ func newArchiveCommand(app *application) *cobra.Command {
 		case *rateMiBytes < 0 || *rateMiBytes > maxBackupRateMiBytes:
 			return newUsageError("--max-rate is %d, expected 0 to %d", *rateMiBytes, maxBackupRateMiBytes)
 		}
-		config.BytesPerSecond = *rateMiBytes << 20
+		config.BytesPerSecond, config.Location = *rateMiBytes<<20, destination.location
 		objects, err := destination.openStore()
 		if err != nil {
 			return err

@@ -4,11 +4,11 @@ package erase
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -47,7 +47,7 @@ type Config struct {
 	OldClusterIDs []string
 	// WatchDelay is how far a watch may be behind without being truncated.
 	WatchDelay time.Duration
-	// Timeout limits the wait for another erasure, and that for the stores.
+	// Timeout limits the wait for another erasure, that for the stores, and that for a running backup.
 	Timeout time.Duration
 	// Progress gets lines for the operator.
 	Progress io.Writer
@@ -107,19 +107,19 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	fmt.Fprintf(config.Progress, "deleted at version %d\n", erasure.Version)
 	p := &purge{stores: stores, config: config, clusterID: status.ClusterId, erasure: erasure, targets: targets}
 	summary.StoreCount, err = p.run(ctx)
+	isPurged := err == nil
+	lockContext, cancel := lock.deriveContext(ctx)
+	defer cancel()
 	// The archives come last, because an archiver may copy from the log until that is purged.
 	for _, t := range targets {
-		version := erasure.Version
-		if t.isOld {
-			version = math.MaxUint64
-		}
-		count, archiveErr := t.EraseRows(ctx, erasure.Ranges, version, config.Progress)
+		count, archiveErr := t.applyErasure(lockContext, erasure, isPurged, config.Progress)
 		if summary.RewrittenObjectCount += count; archiveErr != nil {
 			err = errors.Join(err, fmt.Errorf("%q: %w", t.location, archiveErr))
 		}
 	}
-	if err == nil && len(targets) > 0 {
-		err = lock.checkHeld()
+	if len(targets) > 0 && ctx.Err() == nil {
+		// The lost lock is the cause of the other errors.
+		err = cmp.Or(lock.checkHeld(), err)
 	}
 	if err != nil {
 		err = fmt.Errorf("the keys are deleted, but the erasure is incomplete; run it again: %w", err)

@@ -58,6 +58,21 @@ func acquireLock(
 	return l, err
 }
 
+// deriveContext returns a child of parent that ends when the lock is lost.
+func (l lock) deriveContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for _, link := range l {
+			select {
+			case <-link.Context().Done():
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // checkHeld returns nil if some store process has excluded other erasures throughout.
 func (l lock) checkHeld() error {
 	if !slices.ContainsFunc(l, func(link *wire.Caller) bool { return link.Context().Err() == nil }) {

@@ -65,6 +65,8 @@ type round struct {
 	// archivedSequence is the lowest progress of the connected archivers, and disconnectedSequence the highest one of
 	// the others. Each is math.MaxUint64 if there is none.
 	archivedSequence, disconnectedSequence uint64
+	// archiveSequences has the highest progress for each archive ID.
+	archiveSequences map[string]uint64
 }
 
 // run returns the number of store processes.
@@ -87,11 +89,13 @@ func (p *purge) run(parent context.Context) (storeCount int, err error) {
 			r.pending = cmp.Or(p.releaseLog(ctx, r), r.pending)
 		} else if r.pending == nil {
 			// No log is left to protect, but an archiver may have the rows in memory.
-			r.disconnectedSequence = math.MaxUint64
+			r.disconnectedSequence, r.archiveSequences = math.MaxUint64, nil
 			r.pending = p.extendArchives(ctx, r, p.erasure.Sequence)
 		}
 		if r.failure != nil {
 			return 0, r.failure
+		} else if errors.Is(r.pending, archive.ErrArchiveMissing) {
+			return 0, r.pending
 		} else if completeCount++; r.pending != nil {
 			completeCount = 0
 		} else if completeCount == completeRoundCount {
@@ -137,7 +141,10 @@ func (p *purge) pollStores(ctx context.Context) round {
 }
 
 func (p *purge) combineAnswers(members []*pb.Member) round {
-	r := round{storeCount: len(members), archivedSequence: math.MaxUint64, disconnectedSequence: math.MaxUint64}
+	r := round{
+		storeCount: len(members), archivedSequence: math.MaxUint64, disconnectedSequence: math.MaxUint64,
+		archiveSequences: map[string]uint64{},
+	}
 	var unreachable error
 	for _, member := range members {
 		current := p.peers[member.Address]
@@ -160,6 +167,9 @@ func (p *purge) combineAnswers(members []*pb.Member) round {
 		if sequence := result.DisconnectedSequence; sequence != nil &&
 			(r.disconnectedSequence == math.MaxUint64 || *sequence > r.disconnectedSequence) {
 			r.disconnectedSequence = *sequence
+		}
+		for archiveID, sequence := range result.ArchiveSequences {
+			r.archiveSequences[archiveID] = max(r.archiveSequences[archiveID], sequence)
 		}
 	}
 	r.pending, r.needsRelease = cmp.Or(unreachable, r.pending), r.needsRelease && unreachable == nil
@@ -191,16 +201,25 @@ func (p *purge) extendArchives(ctx context.Context, r round, sequence uint64) er
 	}
 	hasArchive := r.archivedSequence != math.MaxUint64
 	for _, t := range p.targets {
-		if eraser, isArchive := t.eraser.(*archive.Eraser); isArchive && !t.isOld {
+		if eraser := t.getArchive(); eraser != nil {
 			hasArchive = true
+			delete(r.archiveSequences, eraser.GetArchiveID())
 			if err := eraser.ExtendLog(ctx, p.stores, sequence); err != nil {
 				return fmt.Errorf("archive %q: %w", t.location, err)
 			}
 		}
 	}
-	if !hasArchive && r.disconnectedSequence < sequence {
+	stoppedSequence := sequence
+	// An archiver or a store of an earlier release reports no archive ID, so any archive may be that of the stopped one.
+	if !hasArchive {
+		stoppedSequence = r.disconnectedSequence
+	}
+	for _, archivedSequence := range r.archiveSequences {
+		stoppedSequence = min(stoppedSequence, archivedSequence)
+	}
+	if stoppedSequence < sequence {
 		return fmt.Errorf("an archiver has stopped at batch %d, and its log is kept for %s; restart it, or set --archive",
-			r.disconnectedSequence, store.DefaultFeedRetention)
+			stoppedSequence, store.DefaultFeedRetention)
 	}
 	return nil
 }

@@ -17,12 +17,20 @@ func TestLogIsReleasedOnlyBehindArchivers(t *testing.T) {
 		results    [2]*pb.PurgeResult
 		isReleased bool
 	}{
-		"no archiver":      {[2]*pb.PurgeResult{{}, {}}, true},
-		"current":          {[2]*pb.PurgeResult{{ArchivedSequence: current}, {}}, true},
-		"one of two lags":  {[2]*pb.PurgeResult{{ArchivedSequence: current}, {ArchivedSequence: behind}}, false},
-		"stopped":          {[2]*pb.PurgeResult{{}, {DisconnectedSequence: behind}}, false},
-		"moved":            {[2]*pb.PurgeResult{{ArchivedSequence: current}, {DisconnectedSequence: behind}}, true},
-		"moved and ended":  {[2]*pb.PurgeResult{{DisconnectedSequence: current}, {DisconnectedSequence: behind}}, true},
+		"no archiver":     {[2]*pb.PurgeResult{{}, {}}, true},
+		"current":         {[2]*pb.PurgeResult{{ArchivedSequence: current}, {}}, true},
+		"one of two lags": {[2]*pb.PurgeResult{{ArchivedSequence: current}, {ArchivedSequence: behind}}, false},
+		"stopped":         {[2]*pb.PurgeResult{{}, {DisconnectedSequence: behind}}, false},
+		"moved":           {[2]*pb.PurgeResult{{ArchivedSequence: current}, {DisconnectedSequence: behind}}, true},
+		"moved and ended": {[2]*pb.PurgeResult{{DisconnectedSequence: current}, {DisconnectedSequence: behind}}, true},
+		"second archive stopped": {[2]*pb.PurgeResult{
+			{ArchivedSequence: current, ArchiveSequences: map[string]uint64{"local": *current}},
+			{DisconnectedSequence: behind, ArchiveSequences: map[string]uint64{"remote": *behind}},
+		}, false},
+		"same archive moved": {[2]*pb.PurgeResult{
+			{ArchivedSequence: current, ArchiveSequences: map[string]uint64{"local": *current}},
+			{DisconnectedSequence: behind, ArchiveSequences: map[string]uint64{"local": *behind}},
+		}, true},
 		"store is unknown": {[2]*pb.PurgeResult{{}, nil}, false},
 	} {
 		p := &purge{nextSequence: nextSequence, peers: map[string]*peer{}}

@@ -1,18 +1,22 @@
 package erase
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // eraser is an archive.Eraser or an archive.BackupEraser.
 type eraser interface {
 	GetClusterID() string
+	GetLastVersion() uint64
 	EraseRows(ctx context.Context, ranges []txn.Range, version uint64, progressOutput io.Writer) (int, error)
 }
 
@@ -24,6 +28,29 @@ type target struct {
 	isOld bool
 }
 
+// getArchive returns nil unless t is an archive of the cluster that is being erased.
+func (t target) getArchive() *archive.Eraser {
+	if eraser, isArchive := t.eraser.(*archive.Eraser); isArchive && !t.isOld {
+		return eraser
+	}
+	return nil
+}
+
+// applyErasure returns the number of rewritten objects. isPurged is set if the purge of erasure has succeeded.
+func (t target) applyErasure(ctx context.Context, erasure store.Erasure, isPurged bool, progressOutput io.Writer) (int, error) {
+	var fenceErr error
+	if eraser := t.getArchive(); eraser != nil && isPurged {
+		fenceErr = eraser.FenceArchivers(ctx, erasure.Version)
+	}
+	// t was opened before the delete. If it had a later version, a forced recovery has used versions again.
+	version := max(erasure.Version, t.GetLastVersion()+1)
+	if t.isOld {
+		version = math.MaxUint64
+	}
+	rewrittenCount, err := t.EraseRows(ctx, erasure.Ranges, version, progressOutput)
+	return rewrittenCount, cmp.Or(err, fenceErr)
+}
+
 func openTargets(ctx context.Context, clusterID string, config Config) (targets []target, err error) {
 	for _, a := range config.Archives {
 		opened, err := archive.OpenEraser(ctx, a.Objects)
@@ -33,7 +60,7 @@ func openTargets(ctx context.Context, clusterID string, config Config) (targets 
 		targets = append(targets, target{eraser: opened, location: a.Location})
 	}
 	for _, path := range config.BackupPaths {
-		opened, err := archive.OpenBackupEraser(path)
+		opened, err := archive.OpenBackupEraser(path, config.Timeout)
 		if err != nil {
 			return nil, fmt.Errorf("backup %q: %w", path, err)
 		}

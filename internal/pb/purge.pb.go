@@ -106,8 +106,11 @@ type PurgeResult struct {
 	ArchivedSequence *uint64 `protobuf:"varint,3,opt,name=archived_sequence,json=archivedSequence,proto3,oneof" json:"archived_sequence,omitempty"`
 	// That of the last archiver that has disconnected, for the default retention of change feeds.
 	DisconnectedSequence *uint64 `protobuf:"varint,4,opt,name=disconnected_sequence,json=disconnectedSequence,proto3,oneof" json:"disconnected_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest ArchiverProgress.sequence for each archive_id, of the archivers that are connected or have
+	// disconnected within that retention.
+	ArchiveSequences map[string]uint64 `protobuf:"bytes,5,rep,name=archive_sequences,json=archiveSequences,proto3" json:"archive_sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PurgeResult) Reset() {
@@ -168,10 +171,19 @@ func (x *PurgeResult) GetDisconnectedSequence() uint64 {
 	return 0
 }
 
+func (x *PurgeResult) GetArchiveSequences() map[string]uint64 {
+	if x != nil {
+		return x.ArchiveSequences
+	}
+	return nil
+}
+
 type ArchiverProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The archiver has written the log through this batch, and has no earlier state in memory.
-	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The identity of its destination. It is empty if the archiver is of an earlier release.
+	ArchiveId     string `protobuf:"bytes,2,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +225,13 @@ func (x *ArchiverProgress) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ArchiverProgress) GetArchiveId() string {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return ""
+}
+
 var File_seqkv_wire_v1_purge_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_purge_proto_rawDesc = "" +
@@ -222,16 +241,22 @@ const file_seqkv_wire_v1_purge_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2\x17.seqkv.wire.v1.DeletionR\x06ranges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
-	"\x11released_sequence\x18\x04 \x01(\x04R\x10releasedSequence\"\xe8\x01\n" +
+	"\x11released_sequence\x18\x04 \x01(\x04R\x10releasedSequence\"\x8c\x03\n" +
 	"\vPurgeResult\x12\x18\n" +
 	"\apending\x18\x01 \x01(\tR\apending\x12#\n" +
 	"\rneeds_release\x18\x02 \x01(\bR\fneedsRelease\x120\n" +
 	"\x11archived_sequence\x18\x03 \x01(\x04H\x00R\x10archivedSequence\x88\x01\x01\x128\n" +
-	"\x15disconnected_sequence\x18\x04 \x01(\x04H\x01R\x14disconnectedSequence\x88\x01\x01B\x14\n" +
+	"\x15disconnected_sequence\x18\x04 \x01(\x04H\x01R\x14disconnectedSequence\x88\x01\x01\x12]\n" +
+	"\x11archive_sequences\x18\x05 \x03(\v20.seqkv.wire.v1.PurgeResult.ArchiveSequencesEntryR\x10archiveSequences\x1aC\n" +
+	"\x15ArchiveSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x14\n" +
 	"\x12_archived_sequenceB\x18\n" +
-	"\x16_disconnected_sequence\".\n" +
+	"\x16_disconnected_sequence\"M\n" +
 	"\x10ArchiverProgress\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequenceB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x02 \x01(\tR\tarchiveIdB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
 
 var (
 	file_seqkv_wire_v1_purge_proto_rawDescOnce sync.Once
@@ -245,20 +270,22 @@ func file_seqkv_wire_v1_purge_proto_rawDescGZIP() []byte {
 	return file_seqkv_wire_v1_purge_proto_rawDescData
 }
 
-var file_seqkv_wire_v1_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_seqkv_wire_v1_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_seqkv_wire_v1_purge_proto_goTypes = []any{
 	(*PurgeRequest)(nil),     // 0: seqkv.wire.v1.PurgeRequest
 	(*PurgeResult)(nil),      // 1: seqkv.wire.v1.PurgeResult
 	(*ArchiverProgress)(nil), // 2: seqkv.wire.v1.ArchiverProgress
-	(*Deletion)(nil),         // 3: seqkv.wire.v1.Deletion
+	nil,                      // 3: seqkv.wire.v1.PurgeResult.ArchiveSequencesEntry
+	(*Deletion)(nil),         // 4: seqkv.wire.v1.Deletion
 }
 var file_seqkv_wire_v1_purge_proto_depIdxs = []int32{
-	3, // 0: seqkv.wire.v1.PurgeRequest.ranges:type_name -> seqkv.wire.v1.Deletion
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: seqkv.wire.v1.PurgeRequest.ranges:type_name -> seqkv.wire.v1.Deletion
+	3, // 1: seqkv.wire.v1.PurgeResult.archive_sequences:type_name -> seqkv.wire.v1.PurgeResult.ArchiveSequencesEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_purge_proto_init() }
@@ -274,7 +301,7 @@ func file_seqkv_wire_v1_purge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_purge_proto_rawDesc), len(file_seqkv_wire_v1_purge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

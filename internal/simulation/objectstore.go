@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 )
 
 const maxObjectLatency = 50 * time.Millisecond
@@ -45,6 +47,18 @@ func (s *objectStore) Put(_ context.Context, name string, data []byte) error {
 
 func (s *objectStore) Overwrite(ctx context.Context, name string, data []byte) error {
 	return s.Put(ctx, name, data)
+}
+
+func (s *objectStore) Replace(_ context.Context, name string, previous, data []byte) error {
+	return s.runCall(func() error {
+		if current, exists := s.objects[name]; !exists {
+			return fs.ErrNotExist
+		} else if !bytes.Equal(current, previous) {
+			return objectstore.ErrChanged
+		}
+		s.objects[name] = bytes.Clone(data)
+		return nil
+	})
 }
 
 func (s *objectStore) CheckExists(ctx context.Context, name string) error {

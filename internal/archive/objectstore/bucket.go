@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -44,6 +44,8 @@ type bucket struct {
 	// versionIDs maps a name to the version that Overwrite last wrote.
 	versionIDs     sync.Map
 	versionWarning sync.Once
+	// lacksConditions is set once the server has said that it does not implement If-None-Match.
+	lacksConditions atomic.Bool
 }
 
 func openBucket(location string, options BucketOptions) (Store, error) {
@@ -78,23 +80,32 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
-	_, err := b.putVersion(ctx, name, data)
+	_, err := b.putVersion(ctx, name, data, minio.PutObjectOptions{})
 	return err
 }
 
 // putVersion returns an empty versionID unless the bucket is versioned.
-func (b *bucket) putVersion(ctx context.Context, name string, data []byte) (versionID string, err error) {
-	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
-		info, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)),
-			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: reportProgress})
-		versionID = info.VersionID
+func (b *bucket) putVersion(
+	ctx context.Context, name string, data []byte, options minio.PutObjectOptions,
+) (versionID string, err error) {
+	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) (err error) {
+		versionID, err = b.sendObject(ctx, name, data, options, reportProgress)
 		return err
 	})
 	return versionID, err
 }
 
+// sendObject is one attempt of putVersion.
+func (b *bucket) sendObject(
+	ctx context.Context, name string, data []byte, options minio.PutObjectOptions, reportProgress progressFunc,
+) (versionID string, err error) {
+	options.DisableMultipart, options.SendContentMd5, options.Progress = true, true, reportProgress
+	info, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return info.VersionID, err
+}
+
 func (b *bucket) Overwrite(ctx context.Context, name string, data []byte) error {
-	versionID, err := b.putVersion(ctx, name, data)
+	versionID, err := b.putVersion(ctx, name, data, minio.PutObjectOptions{})
 	// While versioning is suspended, each write replaces the version "null".
 	if err != nil || versionID == "" || versionID == "null" {
 		return err
@@ -110,23 +121,25 @@ func (b *bucket) Overwrite(ctx context.Context, name string, data []byte) error 
 }
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	return b.getVersion(ctx, name, "")
+	data, _, err := b.getVersion(ctx, name, "")
+	return data, err
 }
 
-func (b *bucket) getVersion(ctx context.Context, name, versionID string) ([]byte, error) {
+func (b *bucket) getVersion(ctx context.Context, name, versionID string) (_ []byte, entityTag string, err error) {
 	var data bytes.Buffer
-	err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
+	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
 		options := minio.GetObjectOptions{VersionID: versionID}
-		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
+		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
 		data.Reset()
+		entityTag = info.ETag
 		_, err = data.ReadFrom(io.TeeReader(body, reportProgress))
 		return err
 	})
-	return data.Bytes(), convertNoSuchKey(name, err)
+	return data.Bytes(), entityTag, convertNoSuchKey(name, err)
 }
 
 func (b *bucket) CheckExists(ctx context.Context, name string) error {
@@ -181,39 +194,4 @@ func (b *bucket) deleteVersion(ctx context.Context, name, versionID string) erro
 	return b.runAttempts(ctx, func(ctx context.Context, _ progressFunc) error {
 		return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: versionID})
 	})
-}
-
-func (b *bucket) DeleteRemnants(ctx context.Context, directory string, isSelected func(string, []byte) bool) error {
-	var versions []minio.ObjectInfo
-	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true, WithVersions: true}
-	err := b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
-		versions = nil
-		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if minio.ToErrorResponse(object.Err).Code == minio.NotImplemented {
-				// The server has no versioning.
-				break
-			} else if object.Err != nil {
-				return object.Err
-			}
-			reportProgress()
-			if !object.IsLatest && !object.IsDeleteMarker && object.VersionID != "" {
-				versions = append(versions, object)
-			}
-		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return fmt.Errorf("list the versions in %s: %w", directory, err)
-	}
-	for _, version := range versions {
-		name := strings.TrimPrefix(version.Key, b.prefix)
-		data, err := b.getVersion(ctx, name, version.VersionID)
-		if err == nil && isSelected(name, data) {
-			err = b.deleteVersion(ctx, name, version.VersionID)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("delete version %s of %s: %w", version.VersionID, name, err)
-		}
-	}
-	return nil
 }

@@ -1,8 +1,11 @@
 package objectstore
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
+	"github.com/seqkv/seqkv/internal/platform/sharedfile"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -21,6 +26,8 @@ const (
 	maxTemporaryAge = time.Hour
 	// minRemnantAge is that age for DeleteRemnants. A writer that has merely stalled for so long repeats its Put.
 	minRemnantAge = 5 * time.Second
+	// lockTimeout limits the wait for another Replace of the same object.
+	lockTimeout = time.Minute
 	// A store may share the disk, and the syncs of its log wait behind a large write. So an object is
 	// written back in chunks of chunkBytes, one per chunkInterval at most. See journal/archive.md.
 	chunkBytes    = 512 << 10
@@ -35,15 +42,73 @@ func (d *directory) getPath(name string) string {
 
 func (d *directory) Put(ctx context.Context, name string, data []byte) error {
 	path := d.getPath(name)
-	if err := dirsync.Create(vfs.Default, filepath.Dir(path)); err != nil {
+	if err := d.createDirectory(filepath.Dir(filepath.FromSlash(name))); err != nil {
 		return err
 	}
+	return writeFile(ctx, path, data, func(temporaryPath string) error {
+		d.inheritOwner(temporaryPath)
+		return os.Rename(temporaryPath, path)
+	})
+}
+
+// createDirectory creates the directory at relativePath below the root, and its missing parents.
+func (d *directory) createDirectory(relativePath string) error {
+	path := filepath.Join(d.root, relativePath)
+	if _, err := os.Stat(path); relativePath == "." || !errors.Is(err, fs.ErrNotExist) {
+		return dirsync.Create(vfs.Default, path)
+	} else if err := cmp.Or(d.createDirectory(filepath.Dir(relativePath)), dirsync.Create(vfs.Default, path)); err != nil {
+		return err
+	}
+	d.inheritOwner(path)
+	return nil
+}
+
+// inheritOwner gives what the superuser has created at path to the owner of the archive, if the file system allows
+// that. The root directory can be a mount point with another owner, so a subdirectory is the better evidence.
+func (d *directory) inheritOwner(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	entries, _ := os.ReadDir(d.root)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && entry.IsDir() {
+			_ = sharedfile.CopyOwner(path, info)
+			return
+		}
+	}
+}
+
+func (d *directory) Replace(ctx context.Context, name string, previous, data []byte) error {
+	path := d.getPath(name)
+	locked, err := sharedfile.OpenLocked(ctx, path, lockTimeout)
+	if err != nil {
+		return err
+	}
+	defer locked.Close()
+	info, err := locked.Stat()
+	if err != nil {
+		return err
+	} else if current, err := io.ReadAll(locked); err != nil {
+		return err
+	} else if !bytes.Equal(current, previous) {
+		return ErrChanged
+	}
+	return writeFile(ctx, path, data, func(temporaryPath string) error {
+		if err := sharedfile.CopyOwner(temporaryPath, info); err != nil {
+			return err
+		}
+		return sharedfile.RenameAndClose(locked, temporaryPath, path)
+	})
+}
+
+// writeFile writes data to a temporary file, which renameFile moves to path.
+func writeFile(ctx context.Context, path string, data []byte, renameFile func(temporaryPath string) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix)
 	if err != nil {
 		return err
 	}
 	if err = errors.Join(file.Close(), writePaced(ctx, file.Name(), data)); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = renameFile(file.Name())
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())
@@ -123,12 +188,24 @@ func (d *directory) List(_ context.Context, directory, startAfter string) (names
 	return names, err
 }
 
-func (d *directory) DeleteRemnants(_ context.Context, directory string, _ func(string, []byte) bool) error {
+func (d *directory) DeleteRemnants(ctx context.Context, directory string, _ func(string, []byte) bool) error {
 	return d.visitFiles(directory, func(name string, isTemporary bool) error {
 		if !isTemporary {
 			return nil
 		}
-		return d.removeIfIdle(name, minRemnantAge)
+		// The writer of a recent file may have crashed too, and a modification time may be in the future.
+		for start := time.Now(); ctx.Err() == nil; wakeup.Sleep(ctx, timing.SlowPollInterval) {
+			info, err := os.Stat(d.getPath(name))
+			if err == nil && max(time.Since(info.ModTime()), time.Since(start)) > minRemnantAge {
+				err = cmp.Or(os.Remove(d.getPath(name)), dirsync.Sync(vfs.Default, filepath.Dir(d.getPath(name))))
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
 	})
 }
 

@@ -3,8 +3,12 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"strings"
 )
+
+// ErrChanged is the error of a Replace whose object has other content than expected.
+var ErrChanged = errors.New("another process has replaced the object")
 
 // Store is a set of objects whose names are paths with slashes. It is safe for concurrent use.
 type Store interface {
@@ -12,6 +16,8 @@ type Store interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Overwrite is Put for an object that changes often. A versioned bucket does not keep its earlier versions.
 	Overwrite(ctx context.Context, name string, data []byte) error
+	// Replace is Put for an object whose content is previous. Otherwise its error matches ErrChanged or fs.ErrNotExist.
+	Replace(ctx context.Context, name string, previous, data []byte) error
 	// Get returns an error that matches fs.ErrNotExist for an absent object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// CheckExists returns an error that matches fs.ErrNotExist for an absent object.

@@ -71,6 +71,9 @@ func (b *bucket) runAttempt(
 func isRefusal(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
 	status := response.StatusCode
+	if status == http.StatusNotImplemented {
+		return true
+	}
 	return status >= http.StatusBadRequest && status < http.StatusInternalServerError &&
 		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests && response.Code != "RequestTimeout"
 }

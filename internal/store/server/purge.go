@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,10 +21,24 @@ type erasureState struct {
 	// lockHolder may be nil.
 	lockHolder *session
 	// archivers has the last pb.ArchiverProgress of each open connection.
-	archivers map[*session]uint64
+	archivers map[*session]*pb.ArchiverProgress
+	// stoppedArchives has, by archive ID, the progress of the archivers whose connections have closed.
+	stoppedArchives map[string]stoppedArchive
 	// disconnectedSequence is that of the archiver whose connection closed last, at disconnectionTime.
 	disconnectedSequence uint64
 	disconnectionTime    time.Time
+}
+
+type stoppedArchive struct {
+	sequence          uint64
+	disconnectionTime time.Time
+}
+
+// expireArchives forgets the archives for which the stores no longer keep the log.
+func (e *erasureState) expireArchives() {
+	maps.DeleteFunc(e.stoppedArchives, func(_ string, stopped stoppedArchive) bool {
+		return time.Since(stopped.disconnectionTime) >= store.DefaultFeedRetention
+	})
 }
 
 func (e *erasureState) removeSession(closed *session) {
@@ -31,8 +47,12 @@ func (e *erasureState) removeSession(closed *session) {
 	if e.lockHolder == closed {
 		e.lockHolder = nil
 	}
-	if sequence, isArchiver := e.archivers[closed]; isArchiver {
-		e.disconnectedSequence, e.disconnectionTime = sequence, time.Now()
+	if progress, isArchiver := e.archivers[closed]; isArchiver {
+		e.disconnectedSequence, e.disconnectionTime = progress.Sequence, time.Now()
+		e.expireArchives()
+		e.stoppedArchives[progress.ArchiveId] = stoppedArchive{
+			sequence: max(progress.Sequence, e.stoppedArchives[progress.ArchiveId].sequence), disconnectionTime: time.Now(),
+		}
 		delete(e.archivers, closed)
 	}
 }
@@ -40,11 +60,19 @@ func (e *erasureState) removeSession(closed *session) {
 func (e *erasureState) addArchivers(result *pb.PurgeResult) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, sequence := range e.archivers {
+	e.expireArchives()
+	result.ArchiveSequences = map[string]uint64{}
+	for archiveID, stopped := range e.stoppedArchives {
+		result.ArchiveSequences[archiveID] = stopped.sequence
+	}
+	for _, progress := range e.archivers {
+		sequence := progress.Sequence
+		result.ArchiveSequences[progress.ArchiveId] = max(result.ArchiveSequences[progress.ArchiveId], sequence)
 		if result.ArchivedSequence == nil || sequence < *result.ArchivedSequence {
 			result.ArchivedSequence = &sequence
 		}
 	}
+	delete(result.ArchiveSequences, "")
 	if time.Since(e.disconnectionTime) < store.DefaultFeedRetention {
 		result.DisconnectedSequence = new(e.disconnectedSequence)
 	}
@@ -79,9 +107,11 @@ func (s *session) handleArchiverProgress(frame wire.Frame) error {
 		}
 	}
 	if e.archivers == nil {
-		e.archivers = map[*session]uint64{}
+		e.archivers, e.stoppedArchives = map[*session]*pb.ArchiverProgress{}, map[string]stoppedArchive{}
 	}
-	e.archivers[s] = progress.Sequence
+	// The ID must outlive the buffer of frame.
+	progress.ArchiveId = strings.Clone(progress.ArchiveId)
+	e.archivers[s] = &progress
 	return nil
 }
 

@@ -144,6 +144,9 @@ func (s *Server) applyRequest(
 		}
 		return http.StatusOK, s.formatPage(key, max(query.Get("start-after"), query.Get("continuation-token")))
 	case http.MethodPut:
+		if !isConditionMet(request.Header, versions) {
+			return http.StatusPreconditionFailed, nil
+		}
 		s.putCount++
 		s.objects[key] = append(versions, version{id: strconv.Itoa(s.putCount), data: content})
 		header.Set("X-Amz-Version-Id", strconv.Itoa(s.putCount))
@@ -159,7 +162,15 @@ func (s *Server) applyRequest(
 	if len(versions) == 0 {
 		return http.StatusNotFound, []byte("<Error><Code>NoSuchKey</Code></Error>")
 	}
+	header.Set("ETag", strconv.Quote(versions[len(versions)-1].id))
 	return http.StatusOK, versions[len(versions)-1].data
+}
+
+func isConditionMet(header http.Header, versions []version) bool {
+	if expected := header.Get("If-Match"); expected != "" {
+		return len(versions) > 0 && expected == strconv.Quote(versions[len(versions)-1].id)
+	}
+	return header.Get("If-None-Match") != "*" || len(versions) == 0
 }
 
 func (s *Server) formatPage(prefix, startAfter string) []byte {

@@ -1,0 +1,76 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// CreateObject is Store.Put for an object whose name determines its content. A bucket keeps an existing object, so a
+// request that it executes late does not undo a Replace. An error of checkAttempt, which precedes each attempt, ends the call.
+func CreateObject(ctx context.Context, objects Store, name string, data []byte, checkAttempt func() error) error {
+	if b, isBucket := objects.(*bucket); isBucket {
+		return b.createObject(ctx, name, data, checkAttempt)
+	} else if err := checkAttempt(); err != nil {
+		return err
+	}
+	return objects.Put(ctx, name, data)
+}
+
+func (b *bucket) createObject(ctx context.Context, name string, data []byte, checkAttempt func() error) error {
+	putChecked := func(options minio.PutObjectOptions) (checkErr, err error) {
+		err = b.runAttempts(ctx, func(attemptContext context.Context, reportProgress progressFunc) error {
+			if checkErr = checkAttempt(); checkErr != nil {
+				return nil
+			}
+			reportProgress()
+			_, err := b.sendObject(attemptContext, name, data, options, reportProgress)
+			return err
+		})
+		return checkErr, err
+	}
+	if !b.lacksConditions.Load() {
+		var options minio.PutObjectOptions
+		options.SetMatchETagExcept("*")
+		checkErr, err := putChecked(options)
+		if !isConditionRefused(err) {
+			return errors.Join(checkErr, err)
+		} else if existsErr := b.CheckExists(ctx, name); !errors.Is(existsErr, fs.ErrNotExist) {
+			return existsErr
+		}
+		b.lacksConditions.Store(minio.ToErrorResponse(err).Code == minio.NotImplemented)
+	}
+	return errors.Join(putChecked(minio.PutObjectOptions{}))
+}
+
+// Replace compares the content itself too, for a server that ignores or refuses If-Match.
+func (b *bucket) Replace(ctx context.Context, name string, previous, data []byte) error {
+	for isConditional := true; ; isConditional = false {
+		current, entityTag, err := b.getVersion(ctx, name, "")
+		if err != nil {
+			return err
+		} else if !bytes.Equal(current, previous) {
+			return ErrChanged
+		}
+		var options minio.PutObjectOptions
+		if isConditional && entityTag != "" {
+			options.SetMatchETag(entityTag)
+		}
+		if _, err = b.putVersion(ctx, name, data, options); !isConditional || !isConditionRefused(err) {
+			return err
+		}
+	}
+}
+
+// isConditionRefused reports whether err can mean that the condition of a write is false or unsupported.
+func isConditionRefused(err error) bool {
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed, http.StatusBadRequest, http.StatusNotFound, http.StatusNotImplemented:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,139 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
+	"github.com/seqkv/seqkv/internal/knownissue"
+)
+
+// openProxiedBucket is openMockBucket for server, behind a proxy. intercept returns the status of a response, or 0 to
+// forward the request. It may also call forward itself, at any time.
+func openProxiedBucket(t *testing.T, server *s3test.Server, intercept func(request *http.Request, forward func()) int) Store {
+	target, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		response, clone := httptest.NewRecorder(), request.Clone(context.Background())
+		clone.Body = io.NopCloser(bytes.NewReader(body))
+		forward := func() { httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, clone) }
+		if status := intercept(clone, forward); status != 0 {
+			writer.WriteHeader(status)
+			return
+		}
+		forward()
+		maps.Copy(writer.Header(), response.Header())
+		writer.WriteHeader(response.Code)
+		_, _ = response.Body.WriteTo(writer)
+	}))
+	t.Cleanup(proxy.Close)
+	objects, err := Open("s3://archive/game",
+		BucketOptions{Endpoint: proxy.URL, Region: "test", AccessKeyID: "test", SecretAccessKey: "test"})
+	require.NoError(t, err)
+	objects.(*bucket).timing = retryTiming{stallTimeout: time.Minute, delay: time.Millisecond}
+	return objects
+}
+
+func requireContent(t *testing.T, objects Store, name, expected string) {
+	actual, err := objects.Get(t.Context(), name)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func allowAttempt() error { return nil }
+
+func TestDelayedWritesDoNotUndoReplacements(t *testing.T) {
+	t.Parallel()
+	var isNextDelayed atomic.Bool
+	delayed := make(chan func(), 2)
+	objects := openProxiedBucket(t, s3test.StartServer(t), func(request *http.Request, forward func()) int {
+		if request.Method == http.MethodPut && isNextDelayed.Swap(false) {
+			delayed <- forward
+			return http.StatusGatewayTimeout
+		}
+		return 0
+	})
+	isNextDelayed.Store(true)
+	require.NoError(t, CreateObject(t.Context(), objects, "object", []byte("abc"), allowAttempt))
+	isNextDelayed.Store(true)
+	require.NoError(t, objects.Replace(t.Context(), "object", []byte("abc"), []byte("bc")))
+	require.NoError(t, objects.Replace(t.Context(), "object", []byte("bc"), []byte("c")))
+	for range cap(delayed) {
+		(<-delayed)()
+		requireContent(t, objects, "object", "c")
+	}
+	require.NoError(t, CreateObject(t.Context(), objects, "object", []byte("abc"), allowAttempt))
+	requireContent(t, objects, "object", "c")
+}
+
+func TestWritesSucceedIfServerRefusesConditions(t *testing.T) {
+	t.Parallel()
+	for _, status := range []int{http.StatusNotImplemented, http.StatusBadRequest, http.StatusPreconditionFailed} {
+		objects := openProxiedBucket(t, s3test.StartServer(t), func(request *http.Request, _ func()) int {
+			if request.Header.Get("If-Match")+request.Header.Get("If-None-Match") != "" {
+				return status
+			}
+			return 0
+		})
+		require.ErrorIs(t, objects.Replace(t.Context(), "object", nil, nil), fs.ErrNotExist)
+		require.NoError(t, CreateObject(t.Context(), objects, "object", []byte("ab"), allowAttempt))
+		require.NoError(t, objects.Replace(t.Context(), "object", []byte("ab"), []byte("b")))
+		require.ErrorIs(t, objects.Replace(t.Context(), "object", []byte("ab"), []byte("a")), ErrChanged)
+		requireContent(t, objects, "object", "b")
+	}
+}
+
+func TestUnreadableVersionIsNotTakenForDeleted(t *testing.T) {
+	t.Parallel()
+	objects := openProxiedBucket(t, s3test.StartServer(t), func(request *http.Request, _ func()) int {
+		if request.URL.Query().Has("versionId") {
+			return http.StatusNotFound
+		}
+		return 0
+	})
+	for _, content := range []string{"hidden", "visible"} {
+		require.NoError(t, objects.Put(t.Context(), "log/1", []byte(content)))
+	}
+	require.Error(t, objects.DeleteRemnants(t.Context(), "log", func(string, []byte) bool { return true }))
+}
+
+func TestKnownIssueDelayedPutUndoesErasureIfServerIgnoresConditions(t *testing.T) {
+	t.Parallel()
+	var hasDelayed atomic.Bool
+	delayed := make(chan func(), 1)
+	server := s3test.StartServer(t)
+	objects := openProxiedBucket(t, server, func(request *http.Request, forward func()) int {
+		request.Header.Del("If-None-Match")
+		if !hasDelayed.Swap(true) {
+			delayed <- forward
+			return http.StatusGatewayTimeout
+		}
+		return 0
+	})
+	require.NoError(t, CreateObject(t.Context(), objects, "object", []byte("hidden"), allowAttempt))
+	require.NoError(t, objects.Replace(t.Context(), "object", []byte("hidden"), []byte("clean")))
+	(<-delayed)()
+	content, err := objects.Get(t.Context(), "object")
+	require.NoError(t, err)
+	var symptom error
+	if string(content) != "clean" {
+		symptom = fmt.Errorf("the object has %q again", content)
+	}
+	knownissue.ExpectFailure(t, "erasure-delayed-put", symptom)
+}
