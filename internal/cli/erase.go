@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/erase"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -33,12 +34,18 @@ After an error or an interrupt, run it again.`,
 		"a cluster from before a restore, to which an --archive or a --backup belongs")
 	flags.DurationVar(&config.WatchDelay, "watch-delay", erase.DefaultWatchDelay,
 		"time for watches to read the log before it is truncated")
-	flags.DurationVar(&config.Timeout, "timeout", erase.DefaultTimeout, "longest wait for the stores")
+	flags.DurationVar(&config.Timeout, "timeout", erase.DefaultTimeout, "longest wait for the stores, and for a running backup")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if config.Ranges, err = erase.ConvertPrefixes(convertKeys(arguments)); err != nil {
 			return err
 		} else if config.Timeout <= config.WatchDelay {
 			return newUsageError("--timeout is %s, expected more than --watch-delay %s", config.Timeout, config.WatchDelay)
+		}
+		for _, argument := range arguments {
+			// A shell expands --backup *.backup to one value of the flag and further arguments.
+			if archive.IsBackupOrArchive(command.Context(), argument) {
+				return newUsageError("PREFIX %q is the path of a backup or an archive; repeat --backup or --archive for each", argument)
+			}
 		}
 		for _, location := range *locations {
 			objects, err := openObjectStore("archive", location, *bucket)

@@ -58,7 +58,11 @@ func TestEraseRefusesBadInputBeforeItDeletes(t *testing.T) {
 	putKeys(t, cluster.DB, "alice/1")
 	text := filepath.Join(t.TempDir(), "text")
 	require.NoError(t, os.WriteFile(text, []byte("no backup, but some text"), 0o600))
+	backup := filepath.Join(t.TempDir(), "backup")
+	requireSuccess(t, "backup", "--output", backup, "--endpoint", cluster.Endpoint)
 	for expected, arguments := range map[string][]string{
+		"repeat --backup":    {"alice/", "--backup", backup, backup},
+		"--archive for each": {"alice/", foreign},
 		"expected 1 to":      {"alice/", ""},
 		"not an archive":     {"alice/", "--archive", t.TempDir()},
 		"requires a":         {"alice/", "--archive", ""},
