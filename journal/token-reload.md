@@ -10,4 +10,4 @@ security-1 was found by an independent model-run test of the network protocols.
 
 **Tests.** `TestRevocationAppliesToCallsDuringTheReload` and `TestIdleProcessMeasuresHowLongTheTokenFileIsMissing` in `internal/security`. Both failed before.
 
-**Cost.** Once per second, calls wait for one read of the token file. If that read hangs, all calls wait instead of one. An idle process reads the file once per second.
+**Cost.** Once per second, calls wait for one read of the token file. The first form of the fix made all calls wait for as long as that read hung, which an independent model-run test of the fix found. They now wait until 2 s after its start, and a read that hangs for 10 s counts as an unreadable file (`TestBlockedReadOfTheTokenFileBlocksNoCall`). An idle process reads the file once per second.

@@ -10,4 +10,4 @@ data-14 was found by independent model-run tests of the client libraries.
 
 **Tests.** `TestUndoRevertsExactlyTheDependentTransactions` in `test`, for both languages. It failed before.
 
-**Cost.** An undo with deleted keys fails without an effect if the change feed no longer reaches back to the history. A range delete or a key that is not UTF-8 anywhere after the exploit makes the recipe refuse, and no longer only under `player/`.
+**Cost.** An undo with deleted keys fails without an effect if the change feed no longer reaches back to the history. At first, a range delete or a binary key anywhere in that history made the recipe refuse, which an independent model-run test of the fix found. It now decodes binary keys, and refuses only a range delete that concerns the undo.

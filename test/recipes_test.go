@@ -189,6 +189,8 @@ func testUndoOfDependentTransactions(t *testing.T, undo undoFunction) {
 		harness.RecoveryTimeout, 10*time.Millisecond)
 	runFunction(func(tx *seqkv.Txn) error {
 		tx.Put([]byte("player/bob/pass"), []byte("second"))
+		tx.DeleteRange([]byte("match/"), []byte("match/\xff"))
+		tx.Put([]byte("match/\xfe"), nil)
 		return recipes.SetScore(ctx, tx, "bob", 500)
 	})
 	_, err := source.RunCommand(ctx, "restore", "--from", directory, "--until-version", fmt.Sprint(exploit.Version-1),

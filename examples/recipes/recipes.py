@@ -160,13 +160,17 @@ def sum_gold(client: seqkv.Client) -> int:
         return sum(int(item.value or 0) for item in snapshot.scan_all("player/") if item.key.endswith(b"/gold"))
 
 
+def parse_bytes(change: dict[str, Any], name: str) -> bytes:
+    return str(change.get(name, "")).encode() + base64.b64decode(change.get(f"{name}_base64", ""))
+
+
 def parse_change(change: dict[str, Any]) -> seqkv.Item:
     """Converts one change in the output of "seqkv history --json"."""
-    value, expire_time = change.get("value", "").encode() + base64.b64decode(change.get("value_base64", "")), 0
+    value, expire_time = parse_bytes(change, "value"), 0
     if text := change.get("expire_time"):
         deadline = datetime.strptime(text, "%Y-%m-%dT%H:%M:%S.%f%z" if "." in text else "%Y-%m-%dT%H:%M:%S%z")
         expire_time = (deadline - datetime.fromtimestamp(0, timezone.utc)) // timedelta(microseconds=1)
-    return seqkv.Item(change["key"].encode(), None if change.get("deleted") else value, 0, expire_time)
+    return seqkv.Item(parse_bytes(change, "key"), None if change.get("deleted") else value, 0, expire_time)
 
 
 def require_unchanged(live: seqkv.Client, tx: seqkv.Transaction, versions: dict[bytes, int], last_version: int) -> int:
@@ -212,11 +216,13 @@ def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[s
     # The current version of each key to undo, and the last write of each key that is not undone.
     versions: dict[bytes, int] = {}
     kept_items: dict[bytes, seqkv.Item] = {}
+    deleted_ranges: list[tuple[bytes, bytes]] = []
     for event in map(json.loads, history):
         if (version := event["version"]) < exploit_version:
             continue
-        if any("key" not in change for change in event["changes"]):
-            raise ValueError(f"version {version} deletes a range or has a key that is not UTF-8")
+        for change in event["changes"]:
+            if end := parse_bytes(change, "end"):
+                deleted_ranges.append((parse_bytes(change, "start"), end))
         items = [parse_change(change) for change in event["changes"]]
         # The keys of the leaderboard follow from "player/NAME/rank".
         items = [item for item in items if not item.key.startswith((b"rank/", b"rank-count/"))]
@@ -228,6 +234,9 @@ def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[s
                 kept_items.update((item.key, item) for item in group)
     if not versions:
         raise LookupError(f"history has no transaction with version {exploit_version}")
+    # A range delete is an item with an empty key.
+    if b"" in versions or any(start <= key < end for key in versions for start, end in deleted_ranges):
+        raise ValueError("a transaction to undo deletes a range, or a key to undo is in a deleted range")
     reads: list[list[seqkv.Item]] = []
     restored.run_transaction(lambda tx: reads.append(tx.get_many(versions)))
 

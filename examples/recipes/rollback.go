@@ -23,14 +23,17 @@ var (
 
 // historyChange is one change in the output of "seqkv history --json".
 type historyChange struct {
-	Key, Value  string
-	ValueBase64 []byte    `json:"value_base64"`
-	ExpireTime  time.Time `json:"expire_time"`
-	Deleted     bool
+	Key, Value, Start, End string
+	KeyBase64              []byte    `json:"key_base64"`
+	ValueBase64            []byte    `json:"value_base64"`
+	StartBase64            []byte    `json:"start_base64"`
+	EndBase64              []byte    `json:"end_base64"`
+	ExpireTime             time.Time `json:"expire_time"`
+	Deleted                bool
 }
 
 func (c historyChange) convertToItem() seqkv.Item {
-	item := seqkv.Item{Key: []byte(c.Key), Value: append(c.ValueBase64, c.Value...), Exists: !c.Deleted}
+	item := seqkv.Item{Key: append(c.KeyBase64, c.Key...), Value: append(c.ValueBase64, c.Value...), Exists: !c.Deleted}
 	if !c.ExpireTime.IsZero() {
 		item.ExpireTime = c.ExpireTime.UnixMicro()
 	}
@@ -49,6 +52,7 @@ type undoPlan struct {
 
 func planUndo(history io.Reader, exploitVersion uint64) (*undoPlan, error) {
 	plan := &undoPlan{versions: map[string]uint64{}, keptItems: map[string]seqkv.Item{}}
+	var deletedRanges []seqkv.Range
 	for decoder := json.NewDecoder(history); decoder.More(); {
 		var event struct {
 			Version       uint64
@@ -62,29 +66,40 @@ func planUndo(history io.Reader, exploitVersion uint64) (*undoPlan, error) {
 		}
 		plan.lastVersion = event.Version
 		isUndone := event.Version == exploitVersion || slices.ContainsFunc(event.Changes, func(c historyChange) bool {
-			_, isAffected := plan.versions[c.Key]
+			_, isAffected := plan.versions[string(c.convertToItem().Key)]
 			return isAffected
 		})
 		for _, change := range event.Changes {
+			item := change.convertToItem()
+			key := string(item.Key)
 			if event.TransactionID == "" {
 				// Keys that expire together do not depend on each other.
-				_, isUndone = plan.versions[change.Key]
+				_, isUndone = plan.versions[key]
 			}
 			switch {
-			case change.Key == "":
-				return nil, fmt.Errorf("version %d deletes a range or has a key that is not UTF-8", event.Version)
-			case rankingPattern.MatchString(change.Key):
+			case key == "" && isUndone:
+				return nil, fmt.Errorf("version %d deletes a range, which cannot be undone", event.Version)
+			case key == "":
+				deletedRanges = append(deletedRanges, seqkv.Range{
+					Start: append(change.StartBase64, change.Start...), End: append(change.EndBase64, change.End...),
+				})
+			case rankingPattern.MatchString(key):
 			case !isUndone:
-				plan.keptItems[change.Key] = change.convertToItem()
+				plan.keptItems[key] = item
 			case change.Deleted:
-				plan.versions[change.Key] = 0
+				plan.versions[key] = 0
 			default:
-				plan.versions[change.Key] = event.Version
+				plan.versions[key] = event.Version
 			}
 		}
 	}
 	if len(plan.versions) == 0 {
 		return nil, fmt.Errorf("history has no transaction with version %d", exploitVersion)
+	}
+	for key := range plan.versions {
+		if slices.ContainsFunc(deletedRanges, func(deleted seqkv.Range) bool { return deleted.Contains([]byte(key)) }) {
+			return nil, fmt.Errorf("key %q is in a range that was deleted after the exploit", key)
+		}
 	}
 	return plan, nil
 }

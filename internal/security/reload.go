@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 	"weak"
@@ -17,6 +16,8 @@ const (
 	reloadInterval = time.Second
 	// unreadableTimeout lets an editor or a deployment replace a file by deleting it first.
 	unreadableTimeout = 10 * time.Second
+	// reloadTimeout limits the wait for a read of the files, which a file system can block.
+	reloadTimeout = 2 * time.Second
 )
 
 // reloader is a value parsed from files. It rereads them on use.
@@ -29,10 +30,9 @@ type reloader[T any] struct {
 	// checkReplacement, if set, returns an error if parsed must not replace lastValid.
 	checkReplacement func(lastValid, parsed *T) error
 	value            atomic.Pointer[T]
-	// readTime is the start of the last attempt to read the files. It is set after value.
-	readTime atomic.Pointer[time.Time]
+	lastAttempt      atomic.Pointer[reloadAttempt]
 
-	mutex sync.Mutex
+	// Only the attempt in progress uses the remaining fields.
 	// readableTime is the start of the last successful attempt.
 	readableTime time.Time
 	// lastValid was parsed from contents.
@@ -40,14 +40,34 @@ type reloader[T any] struct {
 	contents  [][]byte
 }
 
+// reloadAttempt is one read of the files. done is closed once it has set the value.
+type reloadAttempt struct {
+	startTime time.Time
+	done      chan struct{}
+}
+
+func newReloadAttempt() *reloadAttempt {
+	return &reloadAttempt{startTime: time.Now(), done: make(chan struct{})}
+}
+
+func (a *reloadAttempt) isDone() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
+}
+
 func newReloader[T any](parse func([][]byte) (*T, error), paths ...string) (*reloader[T], error) {
 	r := &reloader[T]{paths: paths, parse: parse}
+	r.lastAttempt.Store(newReloadAttempt())
+	close(r.lastAttempt.Load().done)
 	return r, r.readFiles()
 }
 
 func (r *reloader[T]) readFiles() error {
 	startTime := time.Now()
-	defer r.readTime.Store(&startTime)
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
 		var err error
@@ -83,23 +103,30 @@ func (r *reloader[T]) readFiles() error {
 // has not been replaced yet, leave the previous value in effect unless r.restrict is set.
 // Concurrent callers wait for a reload, because the previous value may be of any age.
 func (r *reloader[T]) getValue() *T {
-	if r.getTimeUntilReload() <= 0 {
-		r.reloadIfDue()
+	if attempt := r.reloadIfDue(); !attempt.isDone() {
+		select {
+		case <-attempt.done:
+		case <-time.After(reloadTimeout - time.Since(attempt.startTime)):
+			if r.restrict != nil && time.Since(attempt.startTime) >= unreadableTimeout {
+				return r.restrict(r.value.Load(), nil)
+			}
+		}
 	}
 	return r.value.Load()
 }
 
-func (r *reloader[T]) getTimeUntilReload() time.Duration {
-	return reloadInterval - time.Since(*r.readTime.Load())
+// reloadIfDue returns the latest attempt, which it may have started.
+func (r *reloader[T]) reloadIfDue() *reloadAttempt {
+	if last := r.lastAttempt.Load(); time.Since(last.startTime) >= reloadInterval && last.isDone() {
+		if next := newReloadAttempt(); r.lastAttempt.CompareAndSwap(last, next) {
+			go r.runAttempt(next)
+		}
+	}
+	return r.lastAttempt.Load()
 }
 
-func (r *reloader[T]) reloadIfDue() {
-	callTime := time.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if callTime.Sub(*r.readTime.Load()) < reloadInterval {
-		return
-	}
+func (r *reloader[T]) runAttempt(attempt *reloadAttempt) {
+	defer close(attempt.done)
 	if err := r.readFiles(); err != nil && r.restrict != nil {
 		slog.Error("cannot reload credentials; only the unchanged ones stay valid", "paths", r.paths, "error", err)
 	} else if err != nil {
@@ -110,7 +137,8 @@ func (r *reloader[T]) reloadIfDue() {
 // pollFiles keeps readableTime current while the reloader is unused, until it is garbage.
 func pollFiles[T any](pointer weak.Pointer[reloader[T]]) {
 	if r := pointer.Value(); r != nil {
-		r.getValue()
-		time.AfterFunc(r.getTimeUntilReload(), func() { pollFiles(pointer) })
+		attempt := r.reloadIfDue()
+		<-attempt.done
+		time.AfterFunc(reloadInterval-time.Since(attempt.startTime), func() { pollFiles(pointer) })
 	}
 }

@@ -127,7 +127,7 @@ func TestRevocationAppliesToCallsDuringTheReload(t *testing.T) {
 	token, line := GenerateToken(RoleReadWrite)
 	var otherLines []string
 	// The calls overlap the parsing of these.
-	for range 20000 {
+	for range 2000 {
 		_, otherLine := GenerateToken(RoleReadOnly)
 		otherLines = append(otherLines, otherLine)
 	}

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -34,10 +35,24 @@ type cursor struct {
 	encoded   []byte
 }
 
-// match has the indexes of the first and the last change of one transaction within the range of one watch.
+// maxMatchSpans limits the memory of a match. Its last span then also has changes of other ranges.
+const maxMatchSpans = 64
+
+// match has the spans of the changes of one transaction within the range of one watch.
 type match struct {
-	watch                 *watch
-	firstIndex, lastIndex int
+	watch *watch
+	spans []changeSpan
+}
+
+// changeSpan has the indexes from start up to end in txn.Event.Changes.
+type changeSpan struct{ start, end int32 }
+
+func (m *match) addIndex(index int32) {
+	if count := len(m.spans); count == maxMatchSpans || count > 0 && m.spans[count-1].end == index {
+		m.spans[count-1].end = index + 1
+	} else {
+		m.spans = append(m.spans, changeSpan{index, index + 1})
+	}
 }
 
 func (c *cursor) attach(w *watch) {
@@ -142,9 +157,10 @@ func (c *cursor) matchEvent(event *txn.Event) {
 		}
 		if w.matchIndex >= len(c.matches) || c.matches[w.matchIndex].watch != w {
 			w.matchIndex = len(c.matches)
-			c.matches = append(c.matches, match{watch: w, firstIndex: index})
+			c.matches = slices.Grow(c.matches, 1)[:w.matchIndex+1]
+			c.matches[w.matchIndex] = match{watch: w, spans: c.matches[w.matchIndex].spans[:0]}
 		}
-		c.matches[w.matchIndex].lastIndex = index
+		c.matches[w.matchIndex].addIndex(int32(index))
 	}
 	for index = range event.Changes {
 		change := &event.Changes[index]
@@ -159,7 +175,8 @@ func (c *cursor) matchEvent(event *txn.Event) {
 // sendEvent buffers the part of event that each watch needs.
 func (c *cursor) sendEvent(event *txn.Event) {
 	c.matchEvent(event)
-	for _, matched := range c.matches {
+	for index, matched := range c.matches {
+		c.matches[index].watch = nil
 		w, part := matched.watch, *event
 		if w.credit <= -maxOverdraftBytes || w.subscriber.isCongested() {
 			w.version = event.Version - 1
@@ -176,15 +193,16 @@ func (c *cursor) sendEvent(event *txn.Event) {
 			}
 		}
 	}
-	clear(c.matches)
 }
 
 // clipChanges returns the changes of event for matched.watch. They are valid until the next call.
 func (c *cursor) clipChanges(event *txn.Event, matched match) []txn.Change {
 	c.changes = c.changes[:0]
-	for _, change := range event.Changes[matched.firstIndex : matched.lastIndex+1] {
-		if clipped, ok := change.Clip(matched.watch.keyRange); ok {
-			c.changes = append(c.changes, clipped)
+	for _, span := range matched.spans {
+		for _, change := range event.Changes[span.start:span.end] {
+			if clipped, ok := change.Clip(matched.watch.keyRange); ok {
+				c.changes = append(c.changes, clipped)
+			}
 		}
 	}
 	return c.changes

@@ -82,3 +82,21 @@ func BenchmarkMatchTrade(b *testing.B) {
 		}
 	}
 }
+
+func TestWatchIsComparedOnlyWithItsOwnChanges(t *testing.T) {
+	const watchCount = txn.MaxOperations / 2
+	c, event := &cursor{}, &txn.Event{Version: 1}
+	for index := range 2 * watchCount {
+		key := fmt.Appendf(nil, "%04d", index%watchCount)
+		event.Changes = append(event.Changes, txn.Change{Kind: txn.MutationPut, Key: key})
+		if index < watchCount {
+			c.index.insert(&watch{id: uint64(index), keyRange: txn.PrefixRange(key)})
+		}
+	}
+	c.matchEvent(event)
+	// Any other change that is compared with the first watch now matches it.
+	for index := range event.Changes {
+		event.Changes[index].Key = event.Changes[0].Key
+	}
+	require.Equal(t, 2, len(c.clipChanges(event, c.matches[0])))
+}
