@@ -106,6 +106,12 @@ func (t *waiterTable) requestResend(id txn.ID) {
 	}
 }
 
+func (t *waiterTable) hasID(id txn.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byID[id] != nil
+}
+
 func (t *waiterTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
