@@ -42,7 +42,8 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	defer cancel()
 	buffer := entryBuffers.Get().(*txn.Entry)
 	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
-	outcome, err := n.decideEntry(ctx, *buffer)
+	var wasDeferred bool
+	outcome, err := n.decideEntry(ctx, *buffer, &wasDeferred)
 	// A connection copies a small entry at once, but may still be sending a large one.
 	if cap(*buffer) <= lane.MaxSmallBytes {
 		entryBuffers.Put(buffer)
@@ -50,8 +51,8 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	switch {
 	case err != nil:
 		n.limiter.ReleaseFailed(admitted, flow.StageCommit, err)
-	case outcome.Status == txn.StatusConflict:
-		// The sequencer may have withheld the verdict.
+	case outcome.Status == txn.StatusConflict || wasDeferred:
+		// The sequencer may have withheld the verdict, so the latency does not show the load.
 		n.limiter.Release(admitted)
 	default:
 		n.limiter.ReleaseAnswered(admitted, flow.StageCommit, time.Since(admitted.Start))
@@ -67,7 +68,7 @@ func (n *Node) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) 
 	if outcome, err := n.LookupOutcome(ctx, id); outcome != nil || err != nil {
 		return outcome, err
 	}
-	return n.decideEntry(ctx, txn.EncodeQuery(id, n.origin))
+	return n.decideEntry(ctx, txn.EncodeQuery(id, n.origin), new(bool))
 }
 
 // LookupOutcome returns the outcome of id, or nil while it is undecided.
@@ -134,7 +135,7 @@ func (n *Node) checkIDLead(id txn.ID) error {
 	return nil
 }
 
-func (n *Node) decideEntry(ctx context.Context, entry txn.Entry) (*txn.Outcome, error) {
+func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, wasDeferred *bool) (*txn.Outcome, error) {
 	id := entry.ID()
 	if n.checkIDLead(id) != nil {
 		// Cluster time can step forward when all stores restart, and another node may have seen that first.
@@ -152,7 +153,7 @@ func (n *Node) decideEntry(ctx context.Context, entry txn.Entry) (*txn.Outcome, 
 	if ctx.Err() != nil {
 		return nil, txn.AsError(ctx.Err()).WithID(id)
 	}
-	result, err := n.submitEntry(ctx, entry)
+	result, err := n.submitEntry(ctx, entry, wasDeferred)
 	if err != nil {
 		return nil, err.WithID(id)
 	}
@@ -165,8 +166,9 @@ func isRefusal(err error) bool {
 		errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrMalformed)
 }
 
-// submitEntry sends entry, again after each failure, until it has a result or time runs out.
-func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result, *txn.Error) {
+// submitEntry sends entry, again after each failure, until it has a result or time runs out. It sets
+// wasDeferred if the sequencer requests a resend.
+func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, wasDeferred *bool) (verdict.Result, *txn.Error) {
 	start, startState := time.Now(), n.store.GetView().GetState()
 	w := n.waiters.add(entry.ID())
 	sent := n.store.Enqueue(entry, w.deliverFailure)
@@ -212,6 +214,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry) (verdict.Result
 			resends.Inc()
 			retry, lastSendAge, sent = nil, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
 		case <-w.deferred:
+			*wasDeferred = true
 			// Otherwise the enqueue has failed, which leads to a resend too.
 			if sent.Forget() {
 				lastErr, lastSendAge, sent = errDeferred, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)

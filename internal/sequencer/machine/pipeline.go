@@ -41,6 +41,7 @@ type pendingBatch struct {
 
 // pipeline is the part of a Machine that cuts, resolves, commits and publishes batches.
 type pipeline struct {
+	backgroundReader
 	// batches[i] has sequence acknowledgedSequence+1+i. The first resolvedCount are in flight.
 	batches              []pendingBatch
 	resolvedCount        int
@@ -85,6 +86,7 @@ func (m *Machine) advancePipeline() {
 	if m.phase == PhaseHolding {
 		m.advanceExpiry()
 		m.advanceProbe()
+		m.advanceBackgroundRead()
 	}
 	m.resolver.ObserveTime(m.now)
 	if m.phase == PhaseHolding && m.shouldCut() {

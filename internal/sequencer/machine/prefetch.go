@@ -35,6 +35,9 @@ func (m *Machine) startPrefetch(index int, requests []*pb.ReadRequest) {
 func (m *Machine) continuePrefetch(index int) {
 	b := &m.batches[index]
 	if b.prefetchDuration < m.getPrefetchTimeout() {
+		if b.prefetchDuration >= largeEntryTimeout {
+			m.resolver.DeferLargeEntries(b.Batch)
+		}
 		m.startPrefetch(index, m.resolver.PlanPrefetch(b.Batch))
 		return
 	}
@@ -64,6 +67,9 @@ func (e ReadEvent) applyTo(m *Machine) {
 	switch e.Sequence {
 	case deadlineSequence:
 		m.supplyDeadlines(e)
+		return
+	case backgroundSequence:
+		m.supplyBackgroundRead(e)
 		return
 	case probeSequence:
 		m.supplyProbe(e)

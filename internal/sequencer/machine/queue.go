@@ -130,7 +130,7 @@ func (q *queue) fill(b *resolver.Batch, maxEntries int, clusterTime int64) (span
 		index := (q.nextPartition + offset) % len(q.partitions)
 		p := q.partitions[index]
 		start := p.cursor
-		for end := min(p.end, start+share); p.cursor < end && !b.IsFull(); {
+		for end := min(p.end, start+share); p.cursor < end && b.CanAdd(p.segments[0].segment); {
 			oldestTime = min(oldestTime, q.moveEntry(p, b))
 		}
 		if p.cursor > start {

@@ -17,11 +17,11 @@ import (
 // resends when it is asked to and looks its ID up after a change of epoch. It has no fallback timer.
 type retryingClient struct {
 	*simulation
-	origin              uint64
-	readKeys, writeKeys [][]byte
-	readRanges          []txn.Range
-	entry               txn.Entry
-	attemptCount        int
+	origin                    uint64
+	readKeys, writeKeys       [][]byte
+	readRanges, deletedRanges []txn.Range
+	entry                     txn.Entry
+	attemptCount              int
 	// stopsAfterConflict makes the first verdict the last.
 	stopsAfterConflict bool
 	// functionDuration is the time between the read and the commit of an attempt.
@@ -65,6 +65,10 @@ func (c *retryingClient) startAttempt() {
 		}
 		for _, key := range c.writeKeys {
 			t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationPut, Key: key})
+		}
+		for _, deleted := range c.deletedRanges {
+			t.Mutations = append(t.Mutations,
+				txn.Mutation{Kind: txn.MutationDeleteRange, Key: deleted.Start, End: deleted.End})
 		}
 		c.entry, c.retryingClients[t.ID] = txn.EncodeEntry(t, c.origin), c
 		c.schedule(c.now+c.functionDuration+c.drawDuration(c.maxDelay), c.enqueue)

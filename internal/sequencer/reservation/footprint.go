@@ -1,9 +1,11 @@
 package reservation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -26,6 +28,8 @@ type Attempt struct {
 	Signatures signatures
 	// IsNew says that no earlier entry had the ID of Transaction.
 	IsNew bool
+	// ReadVersionAge is the time since the commit of the read version. Only AddLoss needs it.
+	ReadVersionAge time.Duration
 }
 
 // maxSignatures is the number of signatures of an attempt that reads both keys and ranges.
@@ -85,6 +89,8 @@ type write struct {
 // footprint has the keys of one attempt.
 type footprint struct {
 	readHashes []uint64
+	// readKeys is in key order. It is set only if the reads can be indexed.
+	readKeys   [][]byte
 	readRanges []txn.Range
 	writes     []write
 	keyBytes   []byte
@@ -135,4 +141,22 @@ func (r *Reservation) copyFootprint(attempt *Attempt) {
 		r.readRanges = append(r.readRanges, txn.Range{Start: copyKey(keyRange.Start), End: copyKey(keyRange.End)})
 	}
 	r.size = byteCount + operationBytes*(len(r.readHashes)+len(ranges)+len(mutations))
+}
+
+// copyReadKeys adds the read keys of attempt to f, and returns the increase of f.size.
+func (f *footprint) copyReadKeys(attempt *Attempt) int {
+	f.readKeys = slices.Clone(truncate(attempt.Transaction.ReadKeys))
+	slices.SortFunc(f.readKeys, bytes.Compare)
+	buffer := bytes.Join(f.readKeys, nil)
+	byteCount := len(buffer)
+	for index, key := range f.readKeys {
+		f.readKeys[index], buffer = buffer[:len(key)], buffer[len(key):]
+	}
+	f.size += byteCount
+	return byteCount
+}
+
+func (f *footprint) hasReadKeyIn(keyRange txn.Range) bool {
+	index, _ := slices.BinarySearchFunc(f.readKeys, keyRange.Start, bytes.Compare)
+	return index < len(f.readKeys) && keyRange.Contains(f.readKeys[index])
 }

@@ -3,15 +3,19 @@ package reservation
 import (
 	"slices"
 	"sort"
+
+	"github.com/seqkv/seqkv/internal/txn"
 )
+
+// maxKeySearches limits the pairs of a range delete and a reservation that are compared for one entry.
+const maxKeySearches = 16 << 10
 
 // readIndex finds the reservations that read a key, among the active ones that are or can become exclusive.
 type readIndex struct {
 	byHash hashIndex
 	// ranges is in order of start.
 	ranges []readRange
-	// ownerCount is the number of reservations.
-	ownerCount int
+	owners []*Reservation
 }
 
 type readRange struct {
@@ -22,7 +26,7 @@ type readRange struct {
 }
 
 func (x *readIndex) add(r *Reservation) {
-	x.ownerCount++
+	x.owners = append(x.owners, r)
 	r.readNodes = slices.Grow(r.memory.readNodes[:0], len(r.readHashes))[:len(r.readHashes)]
 	for index, hash := range r.readHashes {
 		r.readNodes[index] = hashNode{hash: hash, owner: r}
@@ -39,7 +43,7 @@ func (x *readIndex) add(r *Reservation) {
 }
 
 func (x *readIndex) remove(r *Reservation) {
-	x.ownerCount--
+	x.owners = slices.DeleteFunc(x.owners, func(owner *Reservation) bool { return owner == r })
 	for index := range r.readNodes {
 		r.readNodes[index].unlink()
 	}
@@ -87,12 +91,14 @@ func (s *search) findOldestReader(x *readIndex, attempt *Attempt) (oldest *Reser
 			}
 		}
 	}
+	x.visitReadersOfDeletedKeys(attempt.Transaction.Mutations, visitReader)
 	if len(x.ranges) == 0 {
 		return oldest
 	}
 	for index := range attempt.Transaction.Mutations {
-		key := newOrderedKey(attempt.Transaction.Mutations[index].Key)
-		for count := x.countStartsThrough(&key); count > 0 && key.isBelow(&x.ranges[count-1].highestEnd); count-- {
+		mutation := &attempt.Transaction.Mutations[index]
+		key := newOrderedKey(mutation.Key)
+		for count := x.countStartsBeforeEnd(mutation); count > 0 && key.isBelow(&x.ranges[count-1].highestEnd); count-- {
 			if element := &x.ranges[count-1]; key.isBelow(&element.end) {
 				visitReader(element.owner)
 			}
@@ -102,4 +108,30 @@ func (s *search) findOldestReader(x *readIndex, attempt *Attempt) (oldest *Reser
 		}
 	}
 	return oldest
+}
+
+// countStartsBeforeEnd returns the number of ranges that start at or before a key that mutation writes.
+func (x *readIndex) countStartsBeforeEnd(mutation *txn.Mutation) int {
+	if mutation.Kind != txn.MutationDeleteRange {
+		key := newOrderedKey(mutation.Key)
+		return x.countStartsThrough(&key)
+	}
+	end := getOrderedEnd(txn.Range{End: mutation.End})
+	return sort.Search(len(x.ranges), func(index int) bool { return !x.ranges[index].start.isBelow(&end) })
+}
+
+// visitReadersOfDeletedKeys calls visit for the reservations with a read key in a range delete of mutations.
+func (x *readIndex) visitReadersOfDeletedKeys(mutations []txn.Mutation, visit func(*Reservation)) {
+	for index, searchCount := 0, 0; index < len(mutations) && searchCount < maxKeySearches; index++ {
+		mutation := &mutations[index]
+		if mutation.Kind != txn.MutationDeleteRange {
+			continue
+		}
+		searchCount += len(x.owners)
+		for _, r := range x.owners {
+			if r.hasReadKeyIn(txn.Range{Start: mutation.Key, End: mutation.End}) {
+				visit(r)
+			}
+		}
+	}
 }

@@ -13,7 +13,9 @@
 // between the two. Entries that were deferred earlier therefore commit before that attempt, and do not
 // reach MaxDelay during it.
 //
-// The Table changes no outcome, and nothing in it is needed for safety. See journal/fair-retries.md.
+// A transaction whose attempts outlast MaxDelay gets a long reservation instead, which slowretry.go describes.
+//
+// Nothing in the Table is needed for safety. See journal/fair-retries.md.
 package reservation
 
 import (
@@ -27,7 +29,7 @@ import (
 
 const (
 	// MaxDelay limits the time for which a reservation is active, and the time after its first deferral
-	// in which an entry can be deferred again.
+	// in which an entry can be deferred again. A long reservation has other limits.
 	MaxDelay = 250 * time.Millisecond
 	// maxWait limits the time for which a conflict verdict is withheld, and maxExclusiveAge the age at
 	// which losses alone make a reservation exclusive. Longer times suggest that retries exceed the commit rate of a
@@ -103,6 +105,7 @@ type Reservation struct {
 	// bypassCount counts the younger entries that committed a write of which this was the oldest reader. It restarts
 	// at an older reservation, which may leave deferred entries that would defeat an exclusive attempt.
 	bypassCount int
+	slow        slowRetry
 	memory      *footprintMemory
 }
 
@@ -116,7 +119,7 @@ type timer struct {
 // that it executes, then one of AddLoss, Defer and End, and at last FinishBatch. The zero Table is
 // empty. It must not be copied, and is not safe for concurrent use.
 type Table struct {
-	// all is in order of age, and has ended reservations until they are the majority. timers is parallel to it.
+	// all is in order of creation, and has ended reservations until they are the majority. timers is parallel to it.
 	all, spare         []*Reservation
 	timers             []timer
 	count, activeCount int
@@ -129,6 +132,9 @@ type Table struct {
 	lastOrder                            uint64
 	deadline                             time.Duration
 	attemptDurations                     durationEstimator
+	long                                 longReservation
+	// lateRetries is allocated at its first use.
+	lateRetries *[lateRetrySlots]lateRetry
 	// released has verdicts for the current batch.
 	released    []store.Verdict
 	loadedNodes []*hashNode
@@ -231,12 +237,11 @@ func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
 // AddLoss records that attempt conflicted. r is the result of Find. If it returns true, t has copied
 // verdict and returns it from FinishBatch, for this batch or a later one.
 func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) bool {
-	var attemptDuration time.Duration
+	slow, attemptDuration := t.countSlowLoss(r, attempt, now)
 	if r != nil {
-		attemptDuration = r.attemptDuration
 		// A transaction that outlasts every reservation, or loses its exclusive attempt as the oldest reader, may never
 		// commit, and must not stay ahead of the others.
-		if attemptDuration >= MaxDelay || r.isExclusive && r.bypassCount >= maxBypassCount {
+		if attemptDuration >= MaxDelay || r.order == longOrder || r.isExclusive && r.bypassCount >= maxBypassCount {
 			t.End(r)
 			r = nil
 		}
@@ -245,7 +250,10 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 	if r == nil {
 		return false
 	}
-	r.lossCount, r.attemptDuration = r.lossCount+1, attemptDuration
+	r.lossCount, r.attemptDuration, r.slow = r.lossCount+1, attemptDuration, slow
+	if r.needsIndexedReads() || r.needsLongReservation() {
+		t.size += r.copyReadKeys(attempt)
+	}
 	r.isDeferred, r.signatureCount = false, attempt.Signatures.count
 	for index, signature := range attempt.Signatures.getValues() {
 		r.signatureNodes[index] = hashNode{hash: signature, owner: r}
@@ -257,7 +265,7 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 // If it returns true, FinishBatch later returns the verdict that asks for that.
 func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool {
 	wasDeferred := r != nil && r.isDeferred
-	if t.activeReads.ownerCount == 0 || wasDeferred && now-r.deferTime >= MaxDelay {
+	if len(t.activeReads.owners) == 0 || wasDeferred && now-r.deferTime >= MaxDelay && t.long.owner == nil {
 		return false
 	}
 	s := search{order: math.MaxUint64}
@@ -266,6 +274,13 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	}
 	blocker, id := s.findOldestReader(&t.activeReads, attempt), attempt.Transaction.ID
 	if blocker == nil {
+		return false
+	}
+	maxDeferral := MaxDelay
+	if blocker == t.long.owner {
+		maxDeferral = txn.MaxQueueWait
+	}
+	if wasDeferred && now-r.deferTime >= maxDeferral {
 		return false
 	}
 	if !blocker.isExclusive {
@@ -279,7 +294,7 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	if !wasDeferred {
 		r.isDeferred, r.deferTime = true, now
 	}
-	r.blocker, r.deadline = blocker, r.deferTime+MaxDelay
+	r.blocker, r.deadline = blocker, r.deferTime+maxDeferral
 	r.signatureNodes[0] = hashNode{hash: getIDSignature(id), owner: r}
 	t.inactiveSignatures.add(&r.signatureNodes[0])
 	t.Counts.Deferred++
@@ -352,6 +367,9 @@ func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 }
 
 func (t *Table) deactivate(r *Reservation) {
+	if r == t.long.owner {
+		t.long.owner, t.long.hasEnded = nil, true
+	}
 	t.activeCount--
 	t.activeWrites.remove(r)
 	if r.hasIndexedReads {
@@ -380,10 +398,11 @@ func (r *Reservation) linkSignatures(x *hashIndex) {
 // A retry's read then sees every write that was decided before its reservation became active.
 func (t *Table) FinishBatch(verdicts []store.Verdict, version uint64, now time.Duration) []store.Verdict {
 	verdicts, t.released, t.deadline = append(verdicts, t.released...), nil, NoDeadline
+	t.advanceLongReservation(version, now)
 	t.activeWrites.compact()
 	for index := range t.timers {
 		if now >= t.timers[index].time {
-			if r := t.all[index]; t.advance(r, now) {
+			if r := t.all[index]; t.advance(r, version, now) {
 				r.releaseTime, r.releaseVersion, r.blocker = now, version, nil
 				verdicts = append(verdicts, r.verdict)
 			}
@@ -399,7 +418,7 @@ func (t *Table) FinishBatch(verdicts []store.Verdict, version uint64, now time.D
 }
 
 // advance handles the timer of r, and reports whether its verdict is released.
-func (t *Table) advance(r *Reservation, now time.Duration) bool {
+func (t *Table) advance(r *Reservation, version uint64, now time.Duration) bool {
 	switch r.state {
 	case stateWaiting:
 		if t.advanceWaiting(r, now) {
@@ -414,6 +433,7 @@ func (t *Table) advance(r *Reservation, now time.Duration) bool {
 		t.setState(r, stateInactive, now+MaxDelay)
 		r.linkSignatures(&t.inactiveSignatures)
 	default:
+		t.rememberLateRetry(r, version, now)
 		t.End(r)
 	}
 	return false
@@ -439,6 +459,8 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	previous := r.blocker
 	switch {
 	case now >= r.deadline:
+	case r.needsLongReservation() && t.startLongReservation(r, now):
+		return true
 	case previous != nil && previous.state == stateActive && (previous.isExclusive || !r.isDeferred):
 		return false
 	case r.isDeferred:
@@ -455,8 +477,7 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 			return false
 		}
 		// A retry that is known to outlast the reservation would delay other entries for nothing.
-		if r.attemptDuration < MaxDelay && t.activeCount < maxActiveCount &&
-			t.activeWrites.count+len(r.writes) <= maxActiveWrites {
+		if r.attemptDuration < MaxDelay && t.canActivate(r) {
 			t.activate(r, now)
 			return true
 		}
@@ -477,15 +498,30 @@ func (t *Table) findBlocker(r *Reservation) *Reservation {
 	return blocker
 }
 
+func (t *Table) canActivate(r *Reservation) bool {
+	return t.activeCount < maxActiveCount && t.activeWrites.count+len(r.writes) <= maxActiveWrites
+}
+
+func (r *Reservation) needsIndexedReads() bool {
+	return r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= largeReadCount
+}
+
+func (t *Table) canIndexReads(r *Reservation) bool {
+	return len(t.activeReads.owners) < maxReaderCount && len(t.activeReads.ranges)+len(r.readRanges) <= maxActiveRanges
+}
+
 func (t *Table) activate(r *Reservation, now time.Duration) {
 	timeout := max(minTimeout, t.attemptDurations.getUpperBound())
-	if (r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= largeReadCount) &&
-		t.activeReads.ownerCount < maxReaderCount && len(t.activeReads.ranges)+len(r.readRanges) <= maxActiveRanges {
+	if r.needsIndexedReads() && t.canIndexReads(r) {
 		timeout, r.hasIndexedReads = 2*max(timeout, r.maxAttemptDuration), true
 		r.isExclusive = r.bypassCount >= maxBypassCount || now-r.createTime < maxExclusiveAge
 		t.activeReads.add(r)
 	}
-	t.setState(r, stateActive, now+min(timeout, MaxDelay))
+	t.setActive(r, now+min(timeout, MaxDelay))
+}
+
+func (t *Table) setActive(r *Reservation, deadline time.Duration) {
+	t.setState(r, stateActive, deadline)
 	t.activeCount, r.waiters = t.activeCount+1, r.memory.waiters[:0]
 	t.activeWrites.add(r)
 	r.linkSignatures(&t.activeSignatures)

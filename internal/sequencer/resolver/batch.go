@@ -76,6 +76,11 @@ func (b *Batch) Len() int { return len(b.items) }
 // IsFull reports whether b has reached its limit of entries or bytes.
 func (b *Batch) IsFull() bool { return len(b.items) >= b.maxEntries || b.size >= b.maxBytes }
 
+// CanAdd reports whether the next entry of segment fits. All keys of a batch can expire in one version.
+func (b *Batch) CanAdd(segment *Segment) bool {
+	return !b.IsFull() && (len(b.items) == 0 || b.size+segment.items[segment.takenCount].size <= maxExpiredBytes)
+}
+
 // Add moves the next entry of segment to b and returns its enqueue time. If that was the last one,
 // segment is valid only until b is replayed or acknowledged.
 func (b *Batch) Add(segment *Segment) (enqueueTime int64) {

@@ -21,6 +21,8 @@ const (
 	expiryLookahead = time.Second
 	// deadlineBytes is the size that a deadline counts for in addition to its key.
 	deadlineBytes = 64
+	// keyBytesPerWeight makes Limits.ExpiryKeys bound the bytes of the expired keys too.
+	keyBytesPerWeight = 256
 )
 
 // deadline says that key had expireTime at the version asOf, or got it in the next version.
@@ -29,6 +31,9 @@ type deadline struct {
 	expireTime int64
 	asOf       uint64
 }
+
+// getWeight returns the number of keys that d counts for in Limits.ExpiryKeys.
+func (d *deadline) getWeight() int { return 1 + len(d.key)/keyBytesPerWeight }
 
 // deadlineHeap implements heap.Interface.
 type deadlineHeap []deadline
@@ -96,8 +101,8 @@ func (q *deadlineQueue) pop() deadline {
 	return d
 }
 
-// subtractDue returns budget minus the number of deadlines up to now in the subtree of the heap at index.
-// The result is negative if there are more than budget, or if one was read before the version floor.
+// subtractDue returns budget minus the weight of the deadlines up to now in the subtree of the heap at index.
+// The result is negative if that exceeds budget, or if one was read before the version floor.
 func (q *deadlineQueue) subtractDue(budget, index int, now int64, floor uint64) int {
 	switch {
 	case budget < 0 || index >= len(q.heap) || q.heap[index].expireTime > now:
@@ -105,7 +110,8 @@ func (q *deadlineQueue) subtractDue(budget, index int, now int64, floor uint64) 
 	case q.heap[index].asOf < floor:
 		return -1
 	}
-	return q.subtractDue(q.subtractDue(budget-1, 2*index+1, now, floor), 2*index+2, now, floor)
+	budget -= q.heap[index].getWeight()
+	return q.subtractDue(q.subtractDue(budget, 2*index+1, now, floor), 2*index+2, now, floor)
 }
 
 // trackDeadlines records the deadlines that t, the last winner, has set.
@@ -152,12 +158,14 @@ func (r *Resolver) PlanDeadlineRead(now int64) (requests []*pb.ReadRequest, next
 		}}}
 		return q.requests, 0
 	}
-	for entries := range slices.Chunk(q.page.ExpiryEntries, maxRequestKeys) {
-		request := &pb.ReadRequest{MinSequence: &acknowledged, Summarize: true, Keys: make([][]byte, len(entries))}
-		for index, entry := range entries {
-			_, request.Keys[index] = store.SplitExpiryEntry(entry)
-		}
-		q.requests = append(q.requests, request)
+	// A key can have any number of obsolete entries, and each read of it costs the store a digest of its value.
+	pageKeys := make([][]byte, len(q.page.ExpiryEntries))
+	for index, entry := range q.page.ExpiryEntries {
+		_, pageKeys[index] = store.SplitExpiryEntry(entry)
+	}
+	slices.SortFunc(pageKeys, bytes.Compare)
+	for keys := range slices.Chunk(slices.CompactFunc(pageKeys, bytes.Equal), maxRequestKeys) {
+		q.requests = append(q.requests, &pb.ReadRequest{MinSequence: &acknowledged, Summarize: true, Keys: keys})
 	}
 	return q.requests, 0
 }
@@ -192,19 +200,23 @@ func (r *Resolver) SupplyDeadlines(results []*pb.ReadResult) error {
 
 // pushVerified adds the entries of q.page whose keys still have that deadline.
 func (q *deadlineQueue) pushVerified(requests []*pb.ReadRequest, results []*pb.ReadResult) error {
-	entries := q.page.ExpiryEntries
+	currentByKey := make(map[string]deadline, len(q.page.ExpiryEntries))
 	for index, request := range requests {
 		values := txn.NewReader(results[index].Values)
-		for _, entry := range entries[:len(request.Keys)] {
+		for _, key := range request.Keys {
 			_, _, expireTime := store.UnpackValue(store.ReadValue(&values))
 			if values.Failed() {
 				return txn.ErrMalformed.Withf("result does not have %d value summaries", len(request.Keys))
 			}
-			if indexedTime, key := store.SplitExpiryEntry(entry); indexedTime == expireTime {
-				q.push(deadline{key: bytes.Clone(key), expireTime: expireTime, asOf: results[index].Version})
-			}
+			currentByKey[string(key)] = deadline{expireTime: expireTime, asOf: results[index].Version}
 		}
-		entries = entries[len(request.Keys):]
+	}
+	for _, entry := range q.page.ExpiryEntries {
+		indexedTime, key := store.SplitExpiryEntry(entry)
+		if current := currentByKey[string(key)]; current.expireTime == indexedTime {
+			current.key = bytes.Clone(key)
+			q.push(current)
+		}
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ const (
 	maxRoundScans = 64
 	// rangeExpiryFactor times Limits.ExpiryKeys is the size after which a batch deletes no key for a range.
 	rangeExpiryFactor = 4
+	// maxExpiredBytes is the same limit in bytes. A watch receives the expired keys of a batch in one message, so they
+	// must not exceed a transaction. Each key counts with operationBytes.
+	maxExpiredBytes = txn.MaxTransactionBytes
 )
 
 // rangeCheck is a range whose expired keys are deleted before the transactions of its batch.
@@ -184,7 +187,15 @@ func (r *Resolver) expireKeys(b *Batch) {
 	if r.needsExpiryChecks(b) {
 		panic("resolver: Resolve was called for a stale batch")
 	}
-	for count := 0; count < r.limits.ExpiryKeys && q.getFirstTime() <= write.Time; count++ {
+	r.expiredBytes = 0
+	if r.isExpiryBehind {
+		// The expired operands must be deleted, so the other keys get only the remaining bytes.
+		for index := range b.operands {
+			r.expiredBytes += operationBytes + len(b.operands[index].key)
+		}
+	}
+	for weight := 0; weight < r.limits.ExpiryKeys && r.canExpireMore() && q.getFirstTime() <= write.Time; {
+		weight += q.heap[0].getWeight()
 		if d := q.pop(); d.asOf >= r.window.floor {
 			r.expireIfUnchanged(d)
 		} else {
@@ -201,6 +212,10 @@ func (r *Resolver) expireKeys(b *Batch) {
 	}
 }
 
+func (r *Resolver) canExpireMore() bool {
+	return len(r.write.ExpiredKeys) < rangeExpiryFactor*r.limits.ExpiryKeys && r.expiredBytes < maxExpiredBytes
+}
+
 // expireCheckedKeys deletes the expired keys that the transactions of b refer to.
 func (r *Resolver) expireCheckedKeys(b *Batch) {
 	w := &r.window
@@ -210,7 +225,7 @@ func (r *Resolver) expireCheckedKeys(b *Batch) {
 		isComplete := check.isScanned && !check.isCut && check.asOf >= w.floor &&
 			w.findWriteInRange(check.keyRange, w.getPositionAfter(check.asOf)) == 0
 		for _, d := range check.deadlines {
-			if d.asOf >= w.floor && len(r.write.ExpiredKeys) < rangeExpiryFactor*r.limits.ExpiryKeys {
+			if d.asOf >= w.floor && r.canExpireMore() {
 				r.expireIfUnchanged(d)
 			} else if d.expireTime <= r.write.Time {
 				isComplete = false
@@ -237,6 +252,7 @@ func (r *Resolver) expireIfUnchanged(d deadline) {
 func (r *Resolver) expireIfDue(hash uint64, key []byte, expireTime int64) {
 	if expireTime != 0 && expireTime <= r.write.Time {
 		r.write.ExpiredKeys = append(r.write.ExpiredKeys, bytes.Clone(key))
+		r.expiredBytes += operationBytes + len(key)
 		r.window.appendExpiry(hash, key)
 	}
 }

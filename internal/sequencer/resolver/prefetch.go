@@ -16,6 +16,8 @@ const (
 	maxRequestKeys = 256
 	// largeEntryBytes is the size from which the keys of an entry are read after those of the others.
 	largeEntryBytes = 8 << 10
+	// maxRoundKeys limits the keys of large entries that are planned together.
+	maxRoundKeys = 4 * maxRequestKeys
 	// maxDeferredReads is the number of missing keys and ranges up to which a timeout defers an entry. With more,
 	// the entry itself may be the cause, and each resend would delay all others again.
 	maxDeferredReads = 256
@@ -48,6 +50,7 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 		}
 		if it.isNew = r.ids.insert(it.transaction.ID, it.idHash); !it.isNew {
 			b.earlierOutcomes[it.transaction.ID] = nil
+			r.backgroundReads.attachRead(it, r.clusterTime)
 		}
 		// The entry may be the one that stopped the previous holder, so nothing is read for it.
 		it.isAborted = it.isAborted || isOverdue(it.enqueueTime, r.clusterTime)
@@ -93,6 +96,7 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 // read ranges or earlier outcomes are missing will be deferred, or aborted if deferAfterTimeout refuses.
 func (r *Resolver) AbandonPrefetch(b *Batch) {
 	r.PlanPrefetch(b)
+	r.loadUnplannedOperands(b)
 	for index := range b.operands {
 		if o := &b.operands[index]; r.needsRead(b, o) {
 			o.owner.missingReadCount++
@@ -151,12 +155,15 @@ func (r *Resolver) planValueReads(b *Batch, isLarge bool) {
 			continue
 		}
 		o.source, o.class = index, classUnknown
-		if o.isLoaded = r.loadFromMemory(o); o.isLoaded {
+		if o.isLoaded = r.loadWithoutRead(o); o.isLoaded {
 			continue
 		}
 		if source, ok := r.operandByHash[o.hash]; ok && bytes.Equal(b.operands[source].key, o.key) {
 			o.source = source
 			continue
+		}
+		if isLarge && len(b.fetchedOperands)-first == maxRoundKeys {
+			break
 		}
 		r.operandByHash[o.hash] = index
 		b.fetchedOperands = append(b.fetchedOperands, index)

@@ -97,6 +97,8 @@ type Resolver struct {
 	// write is the batch that is being resolved, and addExpiries belongs to the entry that is being decided.
 	write       *pb.Batch
 	addExpiries store.AddExpiries
+	// expiredBytes is the part of maxExpiredBytes that write has used or reserved.
+	expiredBytes int
 
 	// now is the monotonic time of the last batch.
 	now           time.Duration
@@ -107,6 +109,7 @@ type Resolver struct {
 	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
 	firstEnqueueTimes map[txn.ID]int64
 	unreadable        unreadableIDs
+	backgroundReads   backgroundReads
 	// attempt and reservation belong to the entry that is being decided.
 	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
@@ -221,6 +224,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	write.LastVersion, write.MaxExpireTime = r.window.version, r.deadlines.maxExpireTime
 	b.ExpiredKeys = write.ExpiredKeys
 	b.Verdicts = append(b.Verdicts, r.unreadable.takeResendRequests()...)
+	b.Verdicts = r.finishBackgroundReads(b.Verdicts)
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
 	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {
@@ -240,6 +244,10 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 	}
 	id := it.transaction.ID
 	record := r.findEarlierOutcome(b, it)
+	if record == nil && it.isReadInBackground {
+		r.rememberDeferral(id)
+		return store.StatusSkipped
+	}
 	if record == nil && r.deferAfterTimeout(it, clusterTime) {
 		record = txn.NewDeferredRecord(id)
 	}

@@ -48,6 +48,7 @@ func (r *Resolver) rememberDeferral(id txn.ID) {
 func (r *Resolver) updateReservation(verdict store.Verdict) bool {
 	// Only a conflict with a write has a version.
 	if r.outcome.Status == txn.StatusConflict && r.outcome.Conflict.Version != 0 {
+		r.attempt.ReadVersionAge = r.window.getVersionAge(r.attempt.Transaction.ReadVersion, r.now)
 		return r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
 	}
 	r.reservations.End(r.reservation)
@@ -60,12 +61,16 @@ func (r *Resolver) GetRetryDeadline() time.Duration {
 	if len(r.unreadable.resendRequests) > 0 {
 		return r.now
 	}
-	return r.reservations.GetDeadline()
+	return min(r.reservations.GetDeadline(), r.backgroundReads.getDeadline())
 }
 
-// TakeWithheldVerdicts ends all reservations and probes. No batch may be unacknowledged.
+// TakeWithheldVerdicts ends all reservations, probes and background reads. No batch may be unacknowledged.
 func (r *Resolver) TakeWithheldVerdicts() []store.Verdict {
-	return append(r.reservations.TakeWithheld(), r.unreadable.releaseAll()...)
+	verdicts := append(r.reservations.TakeWithheld(), r.unreadable.releaseAll()...)
+	for _, read := range r.backgroundReads.all {
+		verdicts = read.appendResendRequest(verdicts)
+	}
+	return verdicts
 }
 
 func (r *Resolver) rememberSkip(it *item, now time.Duration) {
@@ -80,8 +85,8 @@ func (r *Resolver) rememberSkip(it *item, now time.Duration) {
 // deferred without telling its node. A node ignores one for an entry that it does not wait for.
 func (r *Resolver) TakeResendRequests() (verdicts []store.Verdict) {
 	for _, skip := range r.replayedSkips {
-		// The second MaxDelay covers the commit of the batch that would have carried the request.
-		if r.canRequestResend() && r.now-skip.time <= 2*reservation.MaxDelay {
+		// MaxDelay covers the commit of the batch that would have carried the request.
+		if r.canRequestResend() && r.now-skip.time <= txn.MaxQueueWait+reservation.MaxDelay {
 			verdicts = append(verdicts, store.Verdict{Origin: skip.origin, Record: txn.NewDeferredRecord(skip.id)})
 		}
 	}

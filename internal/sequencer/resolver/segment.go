@@ -37,6 +37,10 @@ type item struct {
 	firstOperand int
 	// missingReadCount is the number of keys and ranges that were not read when the prefetch timed out.
 	missingReadCount int32
+	// isReadInBackground says that the entry is deferred until a backgroundRead has its keys.
+	isReadInBackground bool
+	// earlierRead has the keys that were read for an earlier entry with the same ID, or is nil.
+	earlierRead *backgroundRead
 	// isNew says that the ID has no outcome from any earlier entry.
 	isNew bool
 	// isAborted is set for an outcome query, for a malformed body, and if the prefetch omits the entry.

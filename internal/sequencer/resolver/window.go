@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"bytes"
+	"sort"
 	"strconv"
 	"time"
 	"unsafe"
@@ -167,6 +168,15 @@ func (w *window) findWriteInRange(keyRange txn.Range, from uint64) uint64 {
 		return position
 	}
 	return w.rangeDeletes.find(&q)
+}
+
+// getVersionAge returns the time since version was resolved, to timing.TickInterval and up to txn.SnapshotAge.
+func (w *window) getVersionAge(version uint64, now time.Duration) time.Duration {
+	index := sort.Search(len(w.marks), func(index int) bool { return w.marks[index].version >= version })
+	if index == len(w.marks) {
+		return 0
+	}
+	return now - w.marks[index].time
 }
 
 // expire raises the floor over the writes that are older than txn.SnapshotAge at the monotonic time

@@ -34,6 +34,8 @@ type Store struct {
 	// PrefetchTimeout, unless it is zero, is the wait after which an entry may be deferred. It may then be
 	// aborted only if it is large, or if its ID was first enqueued txn.MaxQueueWait ago.
 	PrefetchTimeout time.Duration
+	// AllowsAbortAfterDeferral permits the abort of any deferred entry whose ID was first enqueued txn.MaxQueueWait ago.
+	AllowsAbortAfterDeferral bool
 	// Coverage counts the kinds of outcome, so that a test can assert which ones it reached.
 	Coverage map[string]int
 
@@ -242,9 +244,11 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		if id.Time() > s.State.MaxIdTime {
 			return fmt.Errorf("transaction %s is dated after max_id_time %d", id, s.State.MaxIdTime)
 		}
-		isAborted := queueWait > txn.MaxQueueWait
+		isOverdue := store.GetClusterTime(batch)-firstEnqueueTime > txn.MaxQueueWait.Microseconds()
+		isAborted := queueWait > txn.MaxQueueWait ||
+			(s.AllowsAbortAfterDeferral && isOverdue && status == txn.StatusAborted)
 		if !isAborted && mayTimeOut && status == txn.StatusAborted && !element.entry.IsQuery() &&
-			(store.GetClusterTime(batch)-firstEnqueueTime > txn.MaxQueueWait.Microseconds() || isLarge(element.entry)) {
+			(isOverdue || isLarge(element.entry)) {
 			isAborted = true
 			s.Coverage["aborted after prefetch timeout"]++
 		}

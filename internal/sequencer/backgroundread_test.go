@@ -1,0 +1,80 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const conditionCount = 9000
+
+// startSlowEntry enqueues an entry with conditionCount conditions, whose reads take latencyPerKey. It returns the
+// holder, and a function that discards the holder's verdicts and resends the entry.
+func startSlowEntry(t *testing.T, latencyPerKey time.Duration) (holder *node, resend func()) {
+	c := startDeferringCluster(t)
+	holder = c.startNode(1)
+	c.startNode(1)
+	large := txn.Transaction{ID: txn.NewID(c.Now())}
+	for index := range conditionCount {
+		large.Conditions = append(large.Conditions,
+			txn.Condition{Kind: txn.ConditionAbsent, Key: fmt.Appendf(nil, "key/%d", index)})
+	}
+	resend = func() {
+		c.change(func() {
+			c.readLatencyPerKey, holder.verdicts = latencyPerKey, nil
+			c.store.Enqueue(0, txn.EncodeEntry(&large, 1), c.Now())
+		})
+	}
+	resend()
+	return holder, resend
+}
+
+// requireNextStatus removes the first verdict of n, which must arrive within timeout.
+func (n *node) requireNextStatus(timeout time.Duration, expected txn.Status) {
+	n.t.Helper()
+	n.waitUntil(timeout, func() bool { return len(n.verdicts) > 0 })
+	var actual txn.Status
+	n.change(func() { actual, n.verdicts = n.verdicts[0].Status(), n.verdicts[1:] })
+	require.Equal(n.t, expected, actual)
+}
+
+func TestSlowReadsOfLargeEntryDoNotDelayOthers(t *testing.T) {
+	// "key/0" is read before the small entry writes it, so only the conflict window shows that write.
+	for key, expected := range map[string]txn.Status{"other": txn.StatusCommitted, "key/0": txn.StatusConditionFailed} {
+		synctest.Test(t, func(t *testing.T) {
+			holder, resend := startSlowEntry(t, 400*time.Microsecond)
+			holder.enqueue(0, txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte(key)}}})
+			holder.requireNextStatus(150*time.Millisecond, txn.StatusCommitted)
+			holder.requireNextStatus(time.Second, txn.StatusDeferred)
+			resend()
+			holder.requireNextStatus(10*time.Millisecond, expected)
+			holder.change(func() { require.Equal(t, conditionCount, holder.readKeyCount) })
+		})
+	}
+}
+
+func TestLargeEntryWhoseReadsOutlastTheQueueWaitIsAborted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		holder, resend := startSlowEntry(t, 3*time.Millisecond)
+		holder.change(func() { holder.store.AllowsAbortAfterDeferral = true })
+		holder.requireNextStatus(txn.MaxQueueWait+50*time.Millisecond, txn.StatusDeferred)
+		resend()
+		holder.requireNextStatus(50*time.Millisecond, txn.StatusAborted)
+	})
+}
+
+func TestHandoverDuringBackgroundReadRequestsResend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		holder, _ := startSlowEntry(t, time.Millisecond)
+		time.Sleep(time.Second)
+		holder.member.Shutdown(t.Context())
+		for _, n := range holder.nodes {
+			n.requireNextStatus(100*time.Millisecond, txn.StatusDeferred)
+		}
+	})
+}
