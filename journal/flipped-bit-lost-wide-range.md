@@ -10,12 +10,8 @@
 |---|---|
 | Combine the readable rows of the copies by version | Not built. If all copies lost the same write, it would serve a stale row. Excluding that needs the versions that each lost block had, which nothing records. |
 | Keep the rows that the table's Bloom filter excludes | Not built. A loss is at most 64 ranges, and the gaps between those rows stay unknown. |
-| **Locate a single flipped bit by the block's CRC-32C, and correct it** | Chosen. |
+| Locate a single flipped bit by the block's CRC-32C, and correct it | Built in fa2e859, and reverted. |
 
-Other damage has the syndrome of a single bit once in 65,000 blocks of 8 KiB, and more often in larger ones. It would then be accepted. So a store corrects a bit only if some shard of it has no intact copy elsewhere. It waits 500 ms before it decides, for the reports of peers that found damage at the same time.
+The correction passed the case above. But other damage has the syndrome of a single bit once in 65,000 blocks of 8 KiB, and once in 2,000 of 256 KiB. An independent model-run test of the fix drew such a sector. The store then served about 510 wrong bytes under a valid checksum, although two intact copies existed, because it had started before its peers. Waiting for the peers would make that rarer, but not impossible, and a wrong value is worse than `STORAGE_CORRUPT`.
 
-**What remains.** Damage to more than one bit of such tables, on every copy, still loses the rows in the overlap (`TestKnownIssueDamagedSparseTablesLoseIntactRows`).
-
-**Test.** `TestFlippedBitsInSparseTablesOfAllCopiesLoseNothing` fails without the fix.
-
-**Cost.** Every repair starts 500 ms later, and the risk above.
+**The bug is open.** `TestKnownIssueDamagedSparseTablesLoseIntactRows` shows it.

@@ -1,21 +1,22 @@
 # PostgreSQL: losses that no gateway has witnessed (suspect-3)
 
-Found by a model's review of this journal. It has four parts. One is fixed.
+Found by a model's review of this journal. It has four parts. All are open.
 
-## Lost IDs dated ahead: fixed
+## Lost IDs dated ahead: open
 
 **Symptom.** After `--postgres-accept-lost-commits` on an unmarked server, a lost commit whose ID was dated four minutes
 ahead was undecided, so it could get a second outcome.
 
 **Cause.** Only IDs up to the highest known time were expired.
 
-**Fix.** The restore time is at least `txn.MaxIDLead` after the end of the lost history, which is the time of the mark, or the
+**Failed attempt** (21c61f2). The restore time was at least `txn.MaxIDLead` after the end of the lost history, which is the time of the mark, or the
 present without one. A mark's own ID time does not suffice, because its gateway may have seen only some of the lost commits.
 
-**Test.** `TestLostIDDatedAheadIsExpired`.
+That put cluster time 5 minutes ahead. An independent model-run test of the fix found that a key with an `expire_time` 4 minutes
+away then expired at once, which is worse, so it was reverted. Not tried: move only the bound for IDs, and let nodes date their
+IDs from that bound.
 
-**Cost.** Cluster time starts up to 5 minutes ahead, and takes ten times as long to become right. IDs that a program dates by
-its own clock are expired for those 5 minutes. It costs nothing if the loss is accepted 5 minutes after the mark.
+**Test.** `TestKnownIssueLostIDDatedAheadIsUndecided`.
 
 ## A lagging standby is promoted while no gateway keeps running: open
 

@@ -15,9 +15,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// damageSparseTables flips the bits of mask in one byte of each copy. Each has them in another table, whose only block
+// damageSparseTables flips one bit of each copy. Each has it in another table, whose only block
 // spans all other rows.
-func damageSparseTables(t *testing.T, mask byte) (*testCluster, *workload) {
+func damageSparseTables(t *testing.T) (*testCluster, *workload) {
 	c := startCluster(t, defaultLayout)
 	w := c.startWorkload()
 	w.applyBatches(5)
@@ -34,7 +34,7 @@ func damageSparseTables(t *testing.T, mask byte) (*testCluster, *workload) {
 		for path, offset := range offsets {
 			file, err := process.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			_, err = file.WriteAt([]byte{marker[0] ^ mask}, int64(offset))
+			_, err = file.WriteAt([]byte{marker[0] ^ 0b100}, int64(offset))
 			require.NoError(t, errors.Join(err, file.Close()))
 		}
 	}
@@ -44,16 +44,9 @@ func damageSparseTables(t *testing.T, mask byte) (*testCluster, *workload) {
 	return c, w
 }
 
-func TestFlippedBitsInSparseTablesOfAllCopiesLoseNothing(t *testing.T) {
-	t.Parallel()
-	c, w := damageSparseTables(t, 0b100)
-	c.waitUntilRepaired()
-	w.checkAll()
-}
-
 func TestKnownIssueDamagedSparseTablesLoseIntactRows(t *testing.T) {
 	t.Parallel()
-	c, _ := damageSparseTables(t, 0b110)
+	c, _ := damageSparseTables(t)
 	var symptom error
 	c.waitUntil(func() error {
 		result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{Scan: &pb.ScanRange{Start: []byte("a"), Limit: 1}}})[0]

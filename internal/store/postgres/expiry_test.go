@@ -41,7 +41,7 @@ func TestFlushedDeadlines(t *testing.T) {
 func TestAcceptedLossDoesNotAdvanceExpiryClock(t *testing.T) {
 	const lastTime, now = 1_000_000, 9_000_000
 	state := &pb.State{MaxExpireTime: 2 * lastTime, CommitClock: &pb.CommitClock{Time: lastTime}}
-	batch, err := applyRestart(state, 0, lastTime, lastTime, now)
+	batch, err := applyRestart(state, 0, lastTime, now)
 	require.NoError(t, err)
 	require.EqualValues(t, lastTime, state.CommitClock.Time)
 	require.Equal(t, state.RestoreTime, store.GetClusterTime(batch))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -47,6 +48,20 @@ func TestKnownIssueLossIsUnnoticedWithoutRunningGateway(t *testing.T) {
 		version := gateway.head.Load().state.Version
 		require.Less(t, version, f.State.Version)
 		symptom = fmt.Errorf("gateway starts at version %d, but version %d was acknowledged", version, f.State.Version)
+	}
+	knownissue.ExpectFailure(t, "suspect-3", symptom)
+}
+
+func TestKnownIssueLostIDDatedAheadIsUndecided(t *testing.T) {
+	f := newFaultFixture(t)
+	id := f.loseCommitsWithoutWitness()
+	f.config.AcceptLostCommits = f.Backends[0].(*Gateway).GetClusterID()
+	outcome := f.Read(openGateway(t, f.config, "accepting"), &pb.ReadRequest{OutcomeIds: [][]byte{id[:]}}).Outcomes[0]
+	var symptom error
+	if len(outcome) == 0 {
+		symptom = fmt.Errorf("lost transaction %s is undecided, expected expired", id)
+	} else {
+		require.Equal(t, []byte(txn.NewExpiredRecord(id)), outcome)
 	}
 	knownissue.ExpectFailure(t, "suspect-3", symptom)
 }

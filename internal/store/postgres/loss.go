@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // lostCommitsCode is the SQLSTATE that get_head raises on a marked server.
@@ -136,11 +134,8 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 				errIncompatible, g.config.Schema)
 		}
 		clusterID, state = uuid.NewString(), head.state
-		now := g.config.WallClock().UnixMicro()
-		// Without a mark, the lost history may have lasted until now.
-		endTime := cmp.Or(lostTime, max(now, head.time))
 		restart, err := applyRestart(state, max(lostVersion, state.Version), max(lostTime, head.time, state.MaxIdTime),
-			endTime, now)
+			g.config.WallClock().UnixMicro())
 		if err != nil {
 			return err
 		}
@@ -160,14 +155,11 @@ func (g *Gateway) acceptLostCommits(ctx context.Context, s *session) (clusterID 
 }
 
 // applyRestart advances state by a new epoch and an empty restore, and returns the batch of that.
-// lastVersion and lastTime are the highest that are known of the lost history, which had ended by endTime.
-func applyRestart(state *pb.State, lastVersion uint64, lastTime, endTime, now int64) (*pb.Batch, error) {
+// lastVersion and lastTime are the highest that are known of the lost history.
+func applyRestart(state *pb.State, lastVersion uint64, lastTime, now int64) (*pb.Batch, error) {
 	state.Epoch, state.UpdateCount, state.Restoring = state.Epoch+1, state.UpdateCount+1, true
 	state.Holder, state.Standby = nil, nil
-	// Cluster time passes the lost IDs that were dated ahead. The version must not follow it, or a later
-	// restore could start below it.
-	batch := store.NewRestartBatch(state, lastVersion, lastTime, max(now, endTime+txn.MaxIDLead.Microseconds()))
-	batch.LastVersion = store.ChooseBaseVersion(lastVersion, lastTime, now)
+	batch := store.NewRestartBatch(state, lastVersion, lastTime, now)
 	_, err := store.ApplyBatch(state, batch)
 	return batch, err
 }

@@ -181,14 +181,3 @@ func TestLostCommitsAreNoticedAfterLogCleanup(t *testing.T) {
 	require.ErrorIs(t, reconnectGateway(witness), errLostCommits)
 	waitForNotReady(t, f.Backends[0], errLostCommits.Error())
 }
-
-func TestLostIDDatedAheadIsExpired(t *testing.T) {
-	f := newFaultFixture(t)
-	id := f.loseCommitsWithoutWitness()
-	f.config.AcceptLostCommits = f.Backends[0].(*Gateway).GetClusterID()
-	gateway := openGateway(t, f.config, "accepting")
-	newID := txn.NewID(gateway.Now())
-	outcomes := f.Read(gateway, &pb.ReadRequest{OutcomeIds: [][]byte{id[:], newID[:]}}).Outcomes
-	require.Equal(t, []byte(txn.NewExpiredRecord(id)), outcomes[0])
-	require.Empty(t, outcomes[1])
-}

@@ -33,3 +33,17 @@ func TestEmptyServerStartsNoSecondCluster(t *testing.T) {
 		empty.Query(t.Context(), fmt.Sprintf("SELECT to_regnamespace('%s') IS NOT NULL", config.Schema), &hasSchema))
 	require.False(t, hasSchema)
 }
+
+func TestAddedSequenceBelongsToTheOwnerOfTheTables(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	primary, config := servers.GetPrimary(), newConfig(servers)
+	openGateway(t, config, "creator")
+	execute(t, primary, "CREATE ROLE game; ALTER TABLE %[1]s.control OWNER TO game; DROP SEQUENCE %[1]s.outcome_floor",
+		config.Schema)
+	openGateway(t, config, "upgraded")
+	var owner string
+	require.NoError(t, primary.Query(t.Context(),
+		"SELECT sequenceowner::text FROM pg_sequences WHERE sequencename = 'outcome_floor'", &owner))
+	require.Equal(t, "game", owner)
+}

@@ -51,9 +51,7 @@ type Options struct {
 	OnCorruption func(error)
 	// IsSpaceLow, if set, reports that even a little garbage is worth a compaction. It must not block.
 	IsSpaceLow func() bool
-	// CorrectsFlippedBit lets Repair undo a flipped bit instead of dropping its block. See bitflip.go for the risk.
-	CorrectsFlippedBit bool
-	Logger             *slog.Logger
+	Logger     *slog.Logger
 
 	// tableBytes is the size after which another table file is started. Benchmarks scale it down.
 	tableBytes uint64

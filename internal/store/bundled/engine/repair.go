@@ -71,9 +71,6 @@ func Repair(ctx context.Context, options Options, cause error, recordLoss LossRe
 func (e *Engine) repairTables(cause error, recordLoss LossRecorder) error {
 	var damagedPaths []string
 	if path := findDamagedPath(cause); path != "" {
-		if e.options.CorrectsFlippedBit && e.correctFlippedBit(path) {
-			return nil
-		}
 		damagedPaths = append(damagedPaths, path)
 	}
 	for isRepaired := false; ; isRepaired = true {

@@ -52,11 +52,7 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 				return err
 			}
 		}
-		// Peers that have found damage at the same time report that meanwhile.
-		wakeup.Sleep(ctx, timing.StallTimeout)
-		options := m.getEngineOptions()
-		options.CorrectsFlippedBit = !m.canImportAll()
-		return engine.Repair(ctx, options, cause, recordLoss)
+		return engine.Repair(ctx, m.getEngineOptions(), cause, recordLoss)
 	}
 	for {
 		timeout, wasUnreadable := m.config.SourceTimeout, errors.Is(cause, engine.ErrUnreadable)
