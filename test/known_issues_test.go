@@ -116,3 +116,20 @@ func TestKnownIssueClippedRangeDeletesExceedTheWatchMessageLimit(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "promise-1", symptom)
 }
+
+func TestKnownIssueUnfinishedFunctionCommitsPartialWrites(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t, harness.Options{}).Clients[0]
+	_, err := client.DB.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+		tx.Add([]byte("buyer"), -50)
+		task := time.AfterFunc(time.Hour, func() { tx.Add([]byte("seller"), 50) })
+		t.Cleanup(func() { task.Stop() })
+		return nil
+	}, seqkv.WithIdempotencyKey([]byte("trade/1")))
+	require.NoError(t, err)
+	var symptom error
+	if items := read(t, client, "buyer", "seller").Items; items[0].Exists && !items[1].Exists {
+		symptom = errors.New("half of the trade has committed")
+	}
+	knownissue.ExpectFailure(t, "suspect-10", symptom)
+}
