@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/platform/sharedfile"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	// syncIntervalBytes keeps each sync short, because a store may share the disk.
 	syncIntervalBytes = 4 << 20
 	rateBurstBytes    = 1 << 20
+	// maxBackupAttempts lets a backup find two damaged copies.
+	maxBackupAttempts = 3
 )
 
 // Source is the part of the store client that a backup uses.
@@ -36,6 +41,9 @@ type Source interface {
 var errRestoring = txn.ErrUnavailable.Withf(
 	"the cluster is being restored, or its restore was interrupted, so its data is incomplete",
 )
+
+// errCorruptCopy matches the error of a store that has found damage on its disk.
+var errCorruptCopy = &txn.Error{Reason: "STORAGE_CORRUPT"}
 
 // Create writes a backup of source to path, which it replaces only once the backup is complete and
 // synced. A bytesPerSecond of zero means no limit.
@@ -50,11 +58,20 @@ func Create(
 		return Summary{}, txn.ErrInvalidArgument.Withf("output %q exists and is not a regular file", path)
 	}
 	removeAbandonedFiles(path)
-	err = replaceFile(path, nil, func(output io.Writer) error {
-		summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
-		return err
-	})
-	return summary, err
+	for attemptCount := 1; ; attemptCount++ {
+		err = replaceFile(path, nil, func(output io.Writer) error {
+			summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
+			return err
+		})
+		if !errors.Is(err, errCorruptCopy) || attemptCount == maxBackupAttempts {
+			return summary, err
+		}
+		// The store now knows its damage, so the next snapshot is pinned on another copy.
+		slog.Warn("a copy is damaged, so the backup starts again", "error", err)
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return Summary{}, ctx.Err()
+		}
+	}
 }
 
 // replaceFile atomically and durably makes path a file with what write writes, unless that fails. If original is not
@@ -85,14 +102,26 @@ func replaceFile(path string, original *os.File, write func(io.Writer) error) (e
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	// A scheduled backup may have replaced the file meanwhile, and must not be overwritten with an older one.
-	if original != nil && !sharedfile.HasPath(original, path) {
-		return errFileReplaced
-	}
-	if err := sharedfile.RenameAndClose(file, file.Name(), path); err != nil {
+	return renameDurably(vfs.Default, path, func() error {
+		// A scheduled backup may have replaced the file meanwhile, and must not be overwritten with an older one.
+		if original != nil && !sharedfile.HasPath(original, path) {
+			return errFileReplaced
+		}
+		return sharedfile.RenameAndClose(file, file.Name(), path)
+	})
+}
+
+// renameDurably calls rename, which replaces path, and syncs the directory. It syncs that first too, so that a
+// directory that cannot be synced keeps its earlier file.
+func renameDurably(fileSystem vfs.FS, path string, rename func() error) error {
+	if err := dirsync.Sync(fileSystem, filepath.Dir(path)); err != nil {
 		return err
+	} else if err := rename(); err != nil {
+		return err
+	} else if err := dirsync.Sync(fileSystem, filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%q is the complete new file, but a power loss may undo its rename: %w", path, err)
 	}
-	return dirsync.Sync(vfs.Default, filepath.Dir(path))
+	return nil
 }
 
 type syncingWriter struct {
