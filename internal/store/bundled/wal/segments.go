@@ -110,8 +110,6 @@ type WAL struct {
 	// isAppendable is false until this process has started a segment. A loaded one may have torn
 	// records after its end, which an append could make valid again.
 	isAppendable bool
-	// hasFailedWrite says that the last segment may have a complete batch after its length.
-	hasFailedWrite bool
 	// unconfirmedTail is the last batch of the last loaded segment. It may be only in the page
 	// cache, even marked clean after a failed sync, so it is written again before anything else.
 	unconfirmedTail []byte
@@ -144,8 +142,7 @@ func (w *WAL) WriteBatch(writes []Write, state State, batchBytes int64) error {
 	if cap(padded) <= maxRetainedBufferBytes {
 		w.buffer = padded
 	}
-	err = current.file.writeAndSync(padded, current.length)
-	if w.hasFailedWrite = err != nil; err != nil {
+	if err := current.file.writeAndSync(padded, current.length); err != nil {
 		return err
 	}
 	current.length += int64(len(buffer))
@@ -167,8 +164,8 @@ func (w *WAL) selectSegment(batchBytes int64) (*segment, error) {
 	if len(w.segments) > 0 {
 		last = w.segments[len(w.segments)-1]
 		// A segment without a batch has no header yet, so the chain cannot continue after it.
-		w.isAppendable = w.isAppendable && (last.length == 0 || w.hasFailedWrite || !w.pool.isRetired(last.file))
-		if w.isAppendable && (last.length == 0 || w.hasFailedWrite || last.length+batchBytes <= last.file.size) {
+		w.isAppendable = w.isAppendable && (last.length == 0 || !w.pool.isRetired(last.file))
+		if w.isAppendable && (last.length == 0 || last.length+batchBytes <= last.file.size) {
 			return last, nil
 		}
 		header.previousSalt, header.previousLength = last.salt, uint64(last.length)

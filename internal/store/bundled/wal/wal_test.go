@@ -184,7 +184,6 @@ func newGoldenSnapshot() *logpb.Snapshot {
 }
 
 func TestRepeatedBatchKeepsTheChainIntact(t *testing.T) {
-	// The third release repeated a batch in a spare file if one had become ready.
 	for _, repeatsInNewSegment := range []bool{false, true} {
 		random, memory, faults := rand.New(rand.NewPCG(1, 0)), vfs.NewMem(), &faultyDisk{}
 		f := openDiskFixture(t, errorfs.Wrap(memory, faults), random)
@@ -192,8 +191,9 @@ func TestRepeatedBatchKeepsTheChainIntact(t *testing.T) {
 		faults.isSyncFailing.Store(true)
 		require.Error(t, f.disk.WriteBatch(nil, f.State, stateBytes))
 		faults.isSyncFailing.Store(false)
-		require.NoError(t, f.disk.MaintainSpares(t.Context(), false))
-		f.disk.isAppendable = !repeatsInNewSegment
+		if repeatsInNewSegment {
+			require.NoError(t, f.disk.MaintainSpares(t.Context(), false))
+		}
 		require.NoError(t, f.disk.WriteBatch(nil, f.State, stateBytes))
 		assert.Equal(t, repeatsInNewSegment, len(f.disk.segments) == 2)
 
