@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -64,4 +65,19 @@ func TestKnownIssueLostIDDatedAheadIsUndecided(t *testing.T) {
 		require.Equal(t, []byte(txn.NewExpiredRecord(id)), outcome)
 	}
 	knownissue.ExpectFailure(t, "suspect-3", symptom)
+}
+
+func TestKnownIssueEmptyServerAtTheOnlyAddressStartsANewCluster(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newPrimaryConfig(servers)
+	first := openGateway(t, config, "gateway")
+	expected := first.GetClusterID()
+	require.NoError(t, first.Close())
+	execute(t, servers.GetPrimary(), "DROP SCHEMA %s CASCADE", config.Schema)
+	var symptom error
+	if actual := openGateway(t, config, "gateway").GetClusterID(); actual != expected {
+		symptom = fmt.Errorf("gateway serves the new cluster %s", actual)
+	}
+	knownissue.ExpectFailure(t, "postgres-empty-server", symptom)
 }

@@ -1,0 +1,33 @@
+# Suspected bugs without a test
+
+Models noted these while reading the code or in single runs. None has been reproduced or refuted on the current code.
+
+## Wrong answers
+
+- suspect-6: a restore under a clock that is behind, but after the backup, can reuse versions.
+- suspect-13: the fix of a race that could drop unexpired outcomes has no test.
+- suspect-16: while expiry is behind, the second read of a read-only transaction can return an expired key.
+- A copy that an earlier release left stale is a valid source of imports until it is replaced.
+- A process that takes cluster time from a long-isolated store whose clock is ahead may expire keys early.
+
+## Limits of clients
+
+- suspect-18: a read-only token can hold all 16 long snapshots, and a prefix token can abort any ID that it knows.
+- suspect-19: HTTP/2 output before a first request, many large reads, long keys and the drain buffers of many partitions may exceed the memory budgets.
+
+## Outages
+
+- suspect-20: with two of three stores running, commits stop after a second crash within `--rebuild-delay`.
+- suspect-21: SIGTERM stops a store after 55 s even if that is unsafe, and `/readyz` can lag a failure by 2 s.
+- suspect-22: a malformed batch from a faulty sequencer stops every copy.
+- suspect-23: a read error during a repair's excise, or EIO at a start, ends the store.
+- suspect-24: the disk reserve can be overshot, also by the sweep of a large expiry index.
+- suspect-25: without CPU, a call can outlast its 5 s. The history checker allows 8 s.
+- suspect-26: a store that is always behind never becomes ready, and an archive in a directory has no timeouts.
+- suspect-27: five replicas that lose a zone of two may need an operator after a restart.
+- suspect-28: an automatic merge can end a long snapshot.
+- suspect-29: on PostgreSQL, a range delete of 10 million rows blocks the flush.
+- suspect-30: frequent failovers keep the outcome horizon behind.
+- suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.
+- suspect-32: several errors have an imprecise reason.
+- A large commit that is slow to upload may fail with several endpoints. An exception from a C++ callback ends the process.
