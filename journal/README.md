@@ -117,3 +117,135 @@ are in [docs/performance.md](../docs/performance.md).
 - [Published figures, and those of 6c00ec4](figures.md)
 - [Comparison with PostgreSQL and Valkey](peers.md)
 - [Splitting the bundled store into packages](layout.md)
+
+## Bugs
+
+One file per bug: who found it, its cause, the fix or the failed attempts, its test and its cost. The cost of all fixes together is in
+[docs/performance.md](../docs/performance.md).
+
+- [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
+- [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
+- [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
+- [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
+- [set-partitions automatic had no effect under an older leader](automatic-partitions-under-older-leader.md)
+- [One damaged copy failed a backup](backup-damaged-copy.md)
+- [A backup failed after it had replaced the earlier file](backup-directory-sync.md)
+- [Blank RESP lines leaked the budget](blank-line-leak.md)
+- [A proxy's page passed for an S3 response](bucket-proxy-responses.md)
+- [A canceled call sent all other calls to the next node](canceled-call-and-endpoint.md)
+- [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
+- [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
+- [A node or a backup used another cluster (data-10)](client-used-another-cluster.md)
+- [A command returned before the copies of a split shard](command-returned-before-split-copies.md)
+- [Conditions on large values delayed every other commit](conditions-on-large-values.md)
+- [The C++ library aborted the process](cpp-process-aborts.md)
+- [C++ stopped renewing a snapshot after one refusal](cpp-snapshot-renewal.md)
+- [C# accepted a client certificate from a server](csharp-certificate-usage.md)
+- [C# threw SocketException for a committed transaction](csharp-exception-after-commit.md)
+- [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
+- [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
+- [An empty snapshot ID read the current state](empty-snapshot-id.md)
+- [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
+- [C++ and C# never tried the second address of a name](endpoint-addresses.md)
+- [Erased values stayed in feed cursors and in pg_stats (security-11)](erased-values-in-cursors-and-statistics.md)
+- [A failed unlink kept erased values, or blocked every erasure](erasure-after-failed-unlink.md)
+- [Backups from before a forced recovery kept erased values](erasure-after-forced-recovery.md)
+- [A cut-off archiver wrote erased rows afterwards (suspect-17)](erasure-cut-off-archiver.md)
+- [A PUT that the bucket executed late undid an erasure](erasure-delayed-put.md)
+- [`sudo seqkv erase` left files that their owner could not read (promise-6)](erasure-file-owners.md)
+- [An erasure without its lock undid another (security-9)](erasure-lost-lock.md)
+- [An erasure took what it could not see for erased (security-10)](erasure-missing-objects.md)
+- [A running or killed backup kept erased values (security-8)](erasure-partial-backups.md)
+- [`erase --backup *.backup` took files for prefixes](erasure-paths-as-prefixes.md)
+- [An erasure gave a stopped second archive a gap (data-18)](erasure-second-archiver.md)
+- [An expired version was "unavailable" after a move (promise-2)](expired-version-after-move.md)
+- [The expiry clock skipped an outage of some stores](expiry-clock-after-restart.md)
+- [data-24: an unreachable copy made a snapshot expire](expiry-needs-every-holder.md)
+- [An expiry exceeded the size of a watch message](expiry-version-bytes.md)
+- [An import skipped keys that were live in the exported cluster](export-under-lagging-expiry-clock.md)
+- [A failed sync broke the chain of log segments](failed-log-sync.md)
+- [Fewer replicas kept the stale copies (data-2)](fewer-replicas-kept-stale-copies.md)
+- [Finalization cut off an older archiver](finalize-and-archivers.md)
+- [One flipped bit per store lost thousands of intact rows](flipped-bit-lost-wide-range.md)
+- [The archiver continued a discarded history (data-7)](forced-recovery-archive.md)
+- [`cluster recover` succeeded while no shard could be read (suspect-2)](forced-recovery-cold-start.md)
+- [Failed transactions took effect after the recovery of a queue partition (data-6)](forced-recovery-queue.md)
+- [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
+- [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
+- [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
+- [An append to a returned key overwrote the next field](go-result-aliasing.md)
+- [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
+- [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
+- [A commit that ran was answered with ID_EXPIRED](id-expires-during-call.md)
+- [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
+- [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
+- [Status printed a `cluster recover` that could not succeed (promise-4)](impossible-recover-command.md)
+- [Trailing whitespace in JSON took quadratic time](json-trailing-whitespace.md)
+- [TestKubernetesProbes found its port in use](kubernetes-test-ports.md)
+- [outage-1: streams stayed on a follower that was behind](lagging-stream-source.md)
+- [One large transaction under many watches exceeded the memory budget](large-event-with-many-watches.md)
+- [Lookups of a large outcome blocked reads](large-outcome-lookups.md)
+- [A second endpoint made a large read fail](large-read-with-two-endpoints.md)
+- [A crash left a moved log for ever (promise-5)](leftover-moved-log.md)
+- [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
+- [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
+- [A block that all copies have lost affects other work (open)](lost-block-affects-other-work.md)
+- [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
+- [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
+- [Obsolete deadlines of one key kept expiry behind](obsolete-deadlines.md)
+- [A store deleted its data for an old topology (data-12)](old-topology-deleted-data.md)
+- [An older store in a cluster of version 5](older-store-in-version-5.md)
+- [EXEC after a WATCH of an oversized key](oversized-watch.md)
+- [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
+- [One command failed its whole pipeline](pipeline-errors.md)
+- [Placement relied on stores with full disks (outage-11)](placement-on-full-disks.md)
+- [Where a store discards data](places-that-discard-data.md)
+- [PostgreSQL: a base backup was taken for a standby (outage-17)](postgres-base-backup-taken-for-standby.md)
+- [PostgreSQL: an empty server started a second cluster](postgres-empty-server-started-cluster.md)
+- [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
+- [PostgreSQL: deletes cannot free a full volume (open)](postgres-full-volume.md)
+- [PostgreSQL: a loss of commits went unnoticed after a log cleanup (data-9)](postgres-loss-after-log-cleanup.md)
+- [PostgreSQL: losses that no gateway has witnessed (suspect-3)](postgres-loss-without-witness.md)
+- [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](postgres-slow-flush-owner.md)
+- [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](postgres-standby-on-old-timeline.md)
+- [PostgreSQL: a resumed watch exceeded the documented connections (promise-12)](postgres-watch-connections.md)
+- [Python wrote the name of an enum member](python-enum-arguments.md)
+- [Overlapping reads of a Python transaction lost updates](python-overlapping-reads.md)
+- [A seqkv error hung a Python process pool](python-picklable-errors.md)
+- [Range deletes across many shards stopped a store](range-deletes-across-shards.md)
+- [Small damage made every store discard all its rows (data-4)](repair-discarded-all-rows.md)
+- [Restore and export never completed on a slow link](restore-and-export-on-slow-link.md)
+- [A restore dropped the batches after the last commit](restore-batches-after-last-commit.md)
+- [A damaged segment hid its intact duplicates](restore-damaged-duplicate-segment.md)
+- [A restored cluster aborts a lost ID that is dated ahead](restore-id-dated-ahead.md)
+- [A brief 404 ended a restore](restore-transient-404.md)
+- [Restores under a clock that is behind reused versions](restore-under-earlier-clock.md)
+- [A restore gave up at EIO, and wrote a redirected file unchecked](restore-unreadable-base-and-redirected-file.md)
+- [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
+- [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
+- [Connections of a revoked token kept clients out](revoked-connections.md)
+- [A rollback during the recovery of a shard (suspect-12)](rollback-during-shard-recovery.md)
+- [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
+- [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
+- [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
+- [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
+- [Small range deletes exceeded the memory budget (outage-14)](small-range-deletes.md)
+- [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
+- [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
+- [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
+- [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
+- [outage-7: nodes, watches and the archiver stayed on a store that could not read](store-that-cannot-read.md)
+- [Suspected bugs without a test](suspected-bugs.md)
+- [A revoked token on a quiet node](token-reload.md)
+- [The trade recipe made an expiring item permanent](trade-recipe-deadline.md)
+- [data-11: an unreachable replica made a truncation final](truncation-needs-every-holder.md)
+- [Work for clients without a token](unauthenticated-work.md)
+- [Memory that the budget did not count](uncounted-request-memory.md)
+- [The rollback recipe undid too much and too little](undo-recipe.md)
+- [A misspelled subcommand exited with 0](unknown-subcommand.md)
+- [One bad sector or bit ended a store at every start (outage-13)](unreadable-files-at-start.md)
+- [One unreadable outcome blocked a node's other lookups](unreadable-outcome-blocks-lookups.md)
+- [An unserved shard with only recent rows (outage-23, partly fixed)](unserved-shard-with-recent-rows.md)
+- [Unusable certificates and partial token lines](unusable-credentials.md)
+- [One large event stopped a watch on a slow link](watch-large-event-on-slow-link.md)
+- [A watch missed commits made after the call had returned](watch-start-in-libraries.md)
