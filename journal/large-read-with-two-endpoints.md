@@ -9,5 +9,5 @@ A part of a reply now counts as an answer. The call still ends after 5 s. A firs
 `HasLargeInputSince`, which ignores frames of up to 1 MiB, so the test now uses a smaller reply. A large request that is
 slow to send is not covered.
 
-Test: `TestLargeReadOverSlowLinkWithTwoEndpoints`. Cost: a node that sends a reply very slowly can hold a call for its
-whole 5 s.
+Test: `TestLargeReadOverSlowLinkWithTwoEndpoints`. Cost: a node that sends a reply very slowly can hold a call for
+3.5 s; see [slow-endpoint-failover.md](slow-endpoint-failover.md).

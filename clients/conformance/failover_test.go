@@ -20,6 +20,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
@@ -92,28 +93,38 @@ func TestWatchReceivesLargeEventOverSlowLink(t *testing.T) {
 	})
 }
 
-// The reply takes longer than each attempt of a call whose timeout doubles, but less than the call.
-func TestLargeReadOverSlowLinkWithTwoEndpoints(t *testing.T) {
-	t.Parallel()
-	database := &frontendtest.Database{Value: []byte(strings.Repeat("v", seqkv.MaxValueBytes))}
+// newLargeRead returns a database, and a step that reads largeReplyBytes from it.
+func newLargeRead() (*frontendtest.Database, step) {
 	get := newGet()
 	for index := range largeReplyValueCount {
 		get.Keys = append(get.Keys, fmt.Sprint(index))
 	}
+	return &frontendtest.Database{Value: []byte(strings.Repeat("v", seqkv.MaxValueBytes))}, get
+}
+
+// waitForLargeRead runs get with a new client until it succeeds. A loaded machine can delay the reply beyond the
+// timeout of a call, so one success is enough.
+func waitForLargeRead(t *testing.T, tested library, endpoints []string, get step) {
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		finished := tested.start(t, clientConfig{endpoints: endpoints})(newPlan(get))
+		if finished.Reason != "" {
+			return errors.New(finished.Message)
+		}
+		require.Len(t, finished.Attempts[0].Reads[0].Items, largeReplyValueCount)
+		return nil
+	}))
+}
+
+// The reply takes longer than each attempt of a call whose timeout doubles, but less than the call.
+func TestLargeReadOverSlowLinkWithTwoEndpoints(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
 	startEndpoints := func(t *testing.T, tested library) []string {
 		address := startSlowLink(openListener(t), serve(t, tested, security.Policy{}, database), 2200*time.Millisecond)
 		return []string{address, address}
 	}
-	// A loaded machine can delay the link beyond the timeout of a call, so one success is enough.
 	forEachLibrary(t, func(t *testing.T, tested library) {
-		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-			finished := tested.start(t, clientConfig{endpoints: startEndpoints(t, tested)})(newPlan(get))
-			if finished.Reason != "" {
-				return errors.New(finished.Message)
-			}
-			require.Len(t, finished.Attempts[0].Reads[0].Items, largeReplyValueCount)
-			return nil
-		}))
+		waitForLargeRead(t, tested, startEndpoints(t, tested), get)
 	})
 	t.Run("go over gRPC", func(t *testing.T) {
 		t.Parallel()
@@ -126,6 +137,33 @@ func TestLargeReadOverSlowLinkWithTwoEndpoints(t *testing.T) {
 			return err
 		}))
 	})
+}
+
+// The reply of the first endpoint arrives steadily, but takes longer than the timeout of a call.
+func TestLargeReadLeavesEndpointWithSlowLink(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		address := serve(t, tested, security.Policy{}, database)
+		endpoints := []string{startSlowLink(openListener(t), address, 7*time.Second), address}
+		waitForLargeRead(t, tested, endpoints, get)
+	})
+}
+
+// The reply takes longer than partial input extends an attempt, but less than the timeout of a call.
+func TestKnownIssueLargeReadFailsIfEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	tested := library{name: "go"}
+	address := startSlowLink(openListener(t), serve(t, tested, security.Policy{}, database), 4*time.Second)
+	remote, err := client.Dial(t.Context(), client.Config{Endpoints: []string{address, address}})
+	require.NoError(t, err)
+	defer remote.Close()
+	_, err = remote.Read(t.Context(), txn.ReadRequest{Keys: get.encodeKeys()})
+	if err != nil {
+		require.ErrorIs(t, err, txn.ErrDeadlineExceeded)
+	}
+	knownissue.ExpectFailure(t, "large-read-over-slow-links", err)
 }
 
 // A node that is cut off from the stores answers no commit, but still issues transaction IDs.

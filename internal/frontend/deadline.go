@@ -12,14 +12,23 @@ import (
 // Activity is a client's record of when one node last answered a call without an error. The zero value is
 // ready, and is safe for concurrent use.
 type Activity struct {
-	lastAnswerTime atomic.Int64
+	lastAnswerTime, lastPartialInputTime atomic.Int64
 }
+
+// maxTransferTimeout limits an attempt that only partial input extends, so that a call over a slow link has time
+// left for another endpoint.
+const maxTransferTimeout = 3500 * time.Millisecond
 
 // processStartTime is the origin of the times of Activity and Deadline.
 var processStartTime = time.Now()
 
-// RecordAnswer extends the deadlines of the other calls. A part of a large response also counts as an answer.
+// RecordAnswer extends the deadlines of the other calls.
 func (a *Activity) RecordAnswer() { a.lastAnswerTime.Store(int64(time.Since(processStartTime))) }
+
+// RecordPartialInput records a part of a response. It extends deadlines like an answer, up to maxTransferTimeout.
+func (a *Activity) RecordPartialInput() {
+	a.lastPartialInputTime.Store(int64(time.Since(processStartTime)))
+}
 
 // Deadline ends one attempt of a call once its node has been silent for too long. A node that answers other calls
 // is only slow, and a resend would add to the load that makes it so. See journal/network-api.md.
@@ -43,7 +52,11 @@ func (d Deadline) GetRemaining() time.Duration {
 	if answerTime := d.activity.lastAnswerTime.Load(); answerTime != 0 {
 		silenceStart = max(silenceStart, time.Duration(answerTime))
 	}
-	return min(silenceStart+d.silenceTimeout, d.endTime) - time.Since(processStartTime)
+	expiry := silenceStart + d.silenceTimeout
+	if inputTime := d.activity.lastPartialInputTime.Load(); inputTime != 0 {
+		expiry = max(expiry, min(time.Duration(inputTime)+d.silenceTimeout, d.startTime+maxTransferTimeout))
+	}
+	return min(expiry, d.endTime) - time.Since(processStartTime)
 }
 
 // NewError returns the error of a call whose deadline has passed.

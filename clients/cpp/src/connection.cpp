@@ -23,6 +23,8 @@ using Addresses = tcp::resolver::results_type;
 
 // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
 constexpr std::chrono::seconds kSilenceTimeout{3};
+// Limits an attempt that only partial input extends, so that a call over a slow link has time left for another node.
+constexpr std::chrono::milliseconds kMaxTransferTimeout{3500};
 // The time after which the next address of a host is also tried.
 constexpr std::chrono::milliseconds kNextAddressDelay{250};
 // The longest pause of the client's thread in place of a timer that cannot be created.
@@ -163,6 +165,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Clock::duration timeout;
     Clock::time_point deadline;
     CallKind kind;
+    Clock::time_point transfer_deadline = Clock::now() + kMaxTransferTimeout;
   };
 
   static CallKind GetCallKind(const Command& command) {
@@ -173,7 +176,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point GetExpiry(const Call& call) const {
     Clock::time_point answer_time = call.kind == CallKind::kStore ? last_store_answer_time_ : last_answer_time_;
     Clock::time_point transfer_expiry = last_partial_input_time_ + call.timeout;
-    Clock::time_point expiry = std::min(std::max(answer_time + call.timeout, transfer_expiry), call.deadline);
+    Clock::time_point limited_expiry = std::min(transfer_expiry, call.transfer_deadline);
+    Clock::time_point expiry = std::min(std::max(answer_time + call.timeout, limited_expiry), call.deadline);
     return call.kind == CallKind::kWatch ? std::max(expiry, transfer_expiry) : expiry;
   }
 

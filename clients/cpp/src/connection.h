@@ -29,7 +29,7 @@ class Transport {
   virtual void PostAfter(Clock::duration delay, std::function<void()> task) = 0;
   // Sends command to one endpoint, connecting first if necessary. It fails at deadline, or once the endpoint has
   // answered no command for timeout. Leaving a node that is only slow would add resends to the load. A part of a
-  // large reply counts as an answer, and extends a poll of a watch beyond deadline.
+  // large reply counts as an answer for the first 3.5 s, and extends a poll of a watch beyond deadline.
   virtual void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout,
                     Clock::time_point deadline, ResponseCallback on_response) = 0;
   // Fails all commands, now and later, with "CLOSED", and waits until no task is left.

@@ -32,6 +32,9 @@ namespace Seqkv
     {
         // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
         private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
+        // Limits an attempt that only partial input extends, so that a call over a slow link has time left for
+        // another node.
+        private static readonly TimeSpan MaxTransferTimeout = TimeSpan.FromSeconds(3.5);
 
         private readonly Uri address;
         private readonly ClientOptions options;
@@ -64,7 +67,7 @@ namespace Seqkv
         /// <summary>
         /// Fails once the node has answered no command for timeout, or once getRemaining is not positive then.
         /// Leaving a node that is only slow would add resends to the load. A part of a large reply counts as an
-        /// answer, and extends a poll of a watch regardless of getRemaining.
+        /// answer up to MaxTransferTimeout, and extends a poll of a watch regardless of getRemaining.
         /// </summary>
         public async Task<Response> SendAsync(
             Command command, TimeSpan timeout, Func<TimeSpan> getRemaining, CancellationToken cancellation)
@@ -78,7 +81,9 @@ namespace Seqkv
                 command.Encode(new Command().Add("SEQKV.ASYNC").Add(tag), pending);
                 StartWriting();
             }
-            using var timer = new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, getRemaining()));
+            var attemptAge = Stopwatch.StartNew();
+            using var timer =
+                new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, attemptAge.Elapsed, getRemaining()));
             timer.Change(timeout, Timeout.InfiniteTimeSpan);
             using var registration = cancellation.Register(() =>
             {
@@ -97,14 +102,15 @@ namespace Seqkv
         private static string? GetCommandName(TaskCompletionSource<Response> call) =>
             ((Command)call.Task.AsyncState).Name;
 
-        private void ExpireIfSilent(long tag, Timer timer, TimeSpan timeout, TimeSpan remaining)
+        private void ExpireIfSilent(long tag, Timer timer, TimeSpan timeout, TimeSpan attemptAge, TimeSpan remaining)
         {
             lock (calls)
             {
                 if (!calls.TryGetValue(tag, out TaskCompletionSource<Response> call)) return;
                 long answerTicks = (timeout - (NeedsStore(call) ? storeAnswerAge : answerAge).Elapsed).Ticks;
                 long transferTicks = (timeout - partialInputAge.Elapsed).Ticks;
-                long delayTicks = Math.Min(Math.Max(answerTicks, transferTicks), remaining.Ticks);
+                long limitedTicks = Math.Min(transferTicks, (MaxTransferTimeout - attemptAge).Ticks);
+                long delayTicks = Math.Min(Math.Max(answerTicks, limitedTicks), remaining.Ticks);
                 if (GetCommandName(call) == "SEQKV.WATCH") delayTicks = Math.Max(delayTicks, transferTicks);
                 // The timer is not disposed while its call is pending.
                 if (delayTicks > 0) timer.Change(TimeSpan.FromTicks(delayTicks), Timeout.InfiniteTimeSpan);

@@ -89,7 +89,7 @@ func (l *grpcLink) Close() { l.cancel() }
 func (l *grpcLink) Call(
 	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
-	ctx = withProgress(ctx, deadline.GetActivity().RecordAnswer)
+	ctx = withProgress(ctx, deadline.GetActivity().RecordPartialInput)
 	return deadline.Run(ctx, func(ctx context.Context) error { return l.call(ctx, method, request, response) })
 }
 

@@ -45,7 +45,7 @@ func Upgrade(ctx context.Context, conn net.Conn, address, token string) (*Client
 	client, adopted := &Client{}, wire.Adopt(conn, serviceName, address)
 	adopted.SetPartialReadHandler(func() {
 		if activity := client.activity.Load(); activity != nil {
-			activity.RecordAnswer()
+			activity.RecordPartialInput()
 		}
 	})
 	client.Caller = wire.NewCaller(adopted, nil)
