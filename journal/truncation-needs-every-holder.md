@@ -16,4 +16,4 @@ Found by an independent model-run test of disk and link faults.
 
 **Tests.** `TestTruncationIsNotFinalWhileHolderIsUnreachable`, `TestTruncationIsFinalOnceHolderIsLost`, `TestWatchLeavesStoreThatCannotReadTheLog`.
 
-**Cost.** While a log replica is down, a true truncation is reported, and a storage rebuild starts, up to `--rebuild-delay` later. Meanwhile the node of such a watch moves its watch connection every 2 s, which can delay its other watches. No format changes. Speed was not measured.
+**Cost.** While a log replica is down, a true truncation is reported, and the rebuild of storage that is not empty starts, up to `--rebuild-delay` later. Meanwhile the node of such a watch moves its watch connection every 2 s, which can delay its other watches. No format changes. Speed was not measured.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -82,10 +83,12 @@ const (
 	TypeArchiverProgress
 )
 
+// ErrNotJoined is the cause of a NewNotJoinedError of this process.
+var ErrNotJoined = errors.New("has not joined a cluster yet")
+
 // NewNotJoinedError returns the error for the store process name, which has no cluster ID.
 func NewNotJoinedError(name string) error {
-	return txn.ErrUnavailable.Withf("store %q has not joined a cluster yet; 'seqkv status' says what it waits for",
-		name)
+	return txn.ErrUnavailable.Withf("store %q %w; 'seqkv status' says what it waits for", name, ErrNotJoined)
 }
 
 // The defaults of the settings that each view passes on.

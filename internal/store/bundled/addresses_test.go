@@ -125,3 +125,16 @@ func TestStoreWithFewPeersInClusterCanBeAdded(t *testing.T) {
 	require.NoError(t, err)
 	c.waitUntilSettled(version)
 }
+
+func TestOperatorNeitherBindsNorUsesEmptyStore(t *testing.T) {
+	c, other := startEmptyCluster(t, defaultLayout), startCluster(t, defaultLayout)
+	endpoint := &wire.Endpoint{Name: "operator"}
+	endpoint.SetClusterID(other.processes[0].cluster.GetTopology().ClusterId)
+	_, err := admin.NewOperator(endpoint, c.addresses[:1]).Describe(c.newContext())
+	require.NoError(t, err)
+	require.Empty(t, c.processes[0].config.Endpoint.GetClusterID())
+
+	description, err := admin.NewOperator(endpoint, slices.Concat(c.addresses[:1], other.addresses)).Describe(c.newContext())
+	require.NoError(t, err)
+	require.Equal(t, endpoint.GetClusterID(), description.Topology.GetClusterId())
+}

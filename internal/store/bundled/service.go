@@ -44,8 +44,10 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		case transport.TypeChange:
 			err = b.controller.ServeChange(b.ctx, conn, frame)
 		case transport.TypeDescribe:
-			// The controller asks this of a store that it is adding.
-			b.cluster.SelectCluster(conn.Peer.ClusterId)
+			// A store sends this only to a store that it is adding. A command advertises no address.
+			if conn.Peer.Address != "" {
+				b.cluster.SelectCluster(conn.Peer.ClusterId)
+			}
 			conn.Reply(frame, b.cluster.GetView().Describe(), nil)
 		case transport.TypeRecover:
 			if err = conn.AuthorizeAction("cluster recover"); err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -72,6 +73,24 @@ func TestTruncationIsFinalOnceHolderIsLost(t *testing.T) {
 	w.applyUntil(func() error {
 		if err := w.followHistory(c.processes[0]); !errors.Is(err, txn.ErrTruncated) {
 			return fmt.Errorf("expected txn.ErrTruncated: %w", err)
+		}
+		return nil
+	})
+}
+
+func TestEmptyStoreSkipsLogWhileHolderIsUnreachable(t *testing.T) {
+	t.Parallel()
+	c, w := startUnevenLogs(t, time.Hour)
+	c.stop(c.processes[2])
+	added := c.addProcess()
+	c.start(added)
+	// The batch commits only after any election.
+	w.applyBatches(1)
+	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{AddAddresses: []string{added.config.Address}})
+	require.NoError(t, err)
+	w.applyUntil(func() error {
+		if added.cluster.GetView().Local.GetAppliedSequence() == 0 {
+			return errors.New("the added store has applied no batch")
 		}
 		return nil
 	})

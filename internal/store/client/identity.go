@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -24,7 +25,8 @@ type handshakeResult struct {
 
 // IdentifyCluster sets the endpoint's cluster ID to that of the configured addresses, some of which may have passed
 // to another cluster. A cluster needs more than half of them, or half if no other one answers. An address that
-// does not answer counts for the cluster that lists it as a member.
+// does not answer counts for the cluster that lists it as a member. Empty stores do not count against the only
+// cluster that answers, if most of its members answer.
 //
 // It makes one attempt and does not need Start. It does nothing if the ID is set, there is only one address,
 // or all addresses lead to empty stores or do not answer.
@@ -79,9 +81,12 @@ func (c *Client) selectCluster(ctx context.Context, addresses []string, dialTime
 		dialers.Go(func() { results <- c.fetchClusterID(dialContext, address) })
 	}
 	var answers, failures []handshakeResult
-	answerCounts := map[string]int{}
+	answerCounts, emptyCount := map[string]int{}, 0
 	for range addresses {
 		result := <-results
+		if errors.Is(result.err, store.ErrNotJoined) {
+			emptyCount++
+		}
 		if result.err != nil {
 			failures = append(failures, result)
 			continue
@@ -97,8 +102,11 @@ func (c *Client) selectCluster(ctx context.Context, addresses []string, dialTime
 		if slices.Contains(candidates, answer.clusterID) {
 			continue
 		}
-		count := answerCounts[answer.clusterID] + c.countMembers(ctx, answer, failures)
-		if 2*count > len(addresses) || (2*count == len(addresses) && len(answerCounts) == 1) {
+		members, answerCount := c.fetchMembers(ctx, answer), answerCounts[answer.clusterID]
+		count := answerCount + countMembers(members, failures)
+		// Empty stores with only a minority of the members may be a new cluster that reuses an address.
+		isGrowing := len(members) > 0 && 2*answerCount > max(len(members), len(addresses)-emptyCount)
+		if 2*count > len(addresses) || ((2*count == len(addresses) || isGrowing) && len(answerCounts) == 1) {
 			candidates = append(candidates, answer.clusterID)
 		}
 	}
@@ -117,14 +125,19 @@ func (c *Client) fetchClusterID(ctx context.Context, address string) handshakeRe
 	return handshakeResult{address: address, clusterID: conn.Peer.ClusterId}
 }
 
-// countMembers returns how many addresses of failures the store that gave answer lists as members of its cluster.
-func (c *Client) countMembers(ctx context.Context, answer handshakeResult, failures []handshakeResult) (count int) {
+// fetchMembers returns the members that the store that gave answer lists, or nil if the request fails.
+func (c *Client) fetchMembers(ctx context.Context, answer handshakeResult) []*pb.Member {
 	status, err := c.getStatusAt(ctx, answer.address)
 	if err != nil || status.ClusterId != answer.clusterID {
-		return 0
+		return nil
 	}
+	return status.Members
+}
+
+// countMembers returns how many addresses of failures belong to members.
+func countMembers(members []*pb.Member, failures []handshakeResult) (count int) {
 	for _, failure := range failures {
-		if slices.ContainsFunc(status.Members, func(member *pb.Member) bool { return member.Address == failure.address }) {
+		if slices.ContainsFunc(members, func(member *pb.Member) bool { return member.Address == failure.address }) {
 			count++
 		}
 	}

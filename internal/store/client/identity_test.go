@@ -58,11 +58,25 @@ func TestClientUsesClusterOfMostAddresses(t *testing.T) {
 	}
 }
 
+func TestClientIgnoresEmptyStoresIfMostMembersAnswer(t *testing.T) {
+	addresses := []string{startMember(t, "own", "a:1", "b:1", "c:1"), startMember(t, "own", "a:1", "b:1", "c:1")}
+	for range 6 {
+		addresses = append(addresses, startMember(t, ""))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timing.CallTimeout)
+	defer cancel()
+	client, err := Open(ctx, Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
+	require.NoError(t, err)
+	defer client.Close()
+	require.Equal(t, "own", client.GetEndpoint().GetClusterID())
+}
+
 func TestClientRefusesClusterOfFewAddresses(t *testing.T) {
 	foreign := startMember(t, "other")
 	for name, addresses := range map[string][]string{
-		"Tie":            {foreign, startMember(t, "own")},
-		"OwnClusterDown": {foreign, startUnavailableStore(t), startUnavailableStore(t)},
+		"Tie":             {foreign, startMember(t, "own")},
+		"OwnClusterEmpty": {startMember(t, "other", "a:1", "b:1", "c:1"), startMember(t, ""), startMember(t, "")},
+		"OwnClusterDown":  {foreign, startUnavailableStore(t), startUnavailableStore(t)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), timing.StallTimeout)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -23,7 +24,8 @@ type Operator struct {
 	addresses []string
 }
 
-// NewOperator returns an Operator that uses the first of addresses that accepts a connection.
+// NewOperator returns an Operator that uses the first of addresses that accepts a connection. If endpoint has a
+// cluster ID and there are several addresses, it skips the stores that have joined no cluster.
 func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
 	return &Operator{endpoint: endpoint, addresses: addresses}
 }
@@ -38,6 +40,10 @@ func (o *Operator) call(
 	var dialErrors error
 	for _, address := range o.addresses {
 		conn, err := o.endpoint.Dial(ctx, address, transport.ServiceName)
+		if err == nil && len(o.addresses) > 1 && conn.Peer.ClusterId == "" && o.endpoint.GetClusterID() != "" {
+			conn.Close()
+			err = store.NewNotJoinedError(conn.Peer.Name)
+		}
 		if err != nil {
 			dialErrors = errors.Join(dialErrors, err)
 			continue

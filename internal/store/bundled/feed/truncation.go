@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -19,8 +21,11 @@ var errUnconfirmedTruncation = errors.New("no reachable replica has it")
 // holder can have the next position, and otherwise an error with the cause errUnconfirmedTruncation.
 func (r *Reader) checkTruncation() error {
 	view, request := r.feed.cluster.GetView(), r.request
+	// Storage that has applied no batch loses nothing if it imports its shards instead.
+	isLogOptional := r.policy == policySequencer || (r.policy == policyStorage && request.Start == 0 &&
+		request.Kind == clusterpb.StreamRequest_KIND_BATCHES && areAllShardsOnPeers(view))
 	var awaited []string
-	if group := topology.FindPartition(view.Topology, request.Partition); group != nil && r.policy != policySequencer {
+	if group := topology.FindPartition(view.Topology, request.Partition); group != nil && !isLogOptional {
 		leader := topology.FindReplicaReport(view.Reports[view.GetLeader(request.Partition).Name], request.Partition)
 		awaited = slices.DeleteFunc(topology.GetHolders(group.Placement), func(name string) bool {
 			report := view.Reports[name]
@@ -36,4 +41,18 @@ func (r *Reader) checkTruncation() error {
 	}
 	return txn.ErrTruncated.Withf("position %d of partition %d was truncated by %q",
 		request.Start, request.Partition, r.missingAt)
+}
+
+// areAllShardsOnPeers reports whether each shard has a complete, current copy in another reachable process.
+func areAllShardsOnPeers(view *membership.View) bool {
+	return !slices.ContainsFunc(view.Topology.GetShards(), func(shard *clusterpb.Shard) bool {
+		for name, report := range view.Reports {
+			extent := topology.FindExtent(report.Extents, shard.Extent)
+			if name != view.Local.GetName() && extent != nil && report.Lag != membership.LagReplaying &&
+				report.AppliedSequence >= max(extent.FromSequence, 1) {
+				return false
+			}
+		}
+		return true
+	})
 }
