@@ -4,15 +4,18 @@ import (
 	"crypto/rand"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/health"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/storetest"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 func matchReads(pathSuffix string) func(errorfs.Op) bool {
@@ -37,6 +40,31 @@ func TestStoreWithHungTableReadsShedsNodesAndReadsOtherCopies(t *testing.T) {
 	endStall()
 	require.Nil(t, (<-hungResults)[0].Error)
 	c.waitUntil(faulty.CheckReady)
+}
+
+func TestKnownIssueStallOfAllDisksMarksReadingStoreSlow(t *testing.T) {
+	t.Parallel()
+	shape, stalls := withDiskStalls(defaultLayout, matchReads(".sst"))
+	c, _ := startColdCluster(t, shape)
+	reader, ctx := c.processes[1], c.newContext()
+	var read sync.WaitGroup
+	// Cleanups run in reverse order, so the stalls end first.
+	t.Cleanup(read.Wait)
+	for _, stall := range stalls {
+		stall.begin(t)
+	}
+	read.Go(func() { reader.shards.ReadParts(ctx, []*pb.ReadRequest{newPlayerRequest(coldPlayerCount - 1)}) })
+	var symptom error
+	c.waitUntil(func() error {
+		report := reader.cluster.GetView().Local
+		if report.HasSlowTables {
+			symptom = errors.New("reads move to idle stores whose disks have the same stall")
+		} else if report.TableReadLatency < timing.CallTimeout.Microseconds() {
+			return errors.New("the read has not hung for timing.CallTimeout")
+		}
+		return nil
+	})
+	knownissue.ExpectFailure(t, "stall-of-all-disks", symptom)
 }
 
 func TestHistoryFailsWhileLogReadsHang(t *testing.T) {
