@@ -12,4 +12,4 @@
 
 **Tests.** `TestForcedRecoveryReplacesQueuePartitionThatLostEntries` fails without the fix. `TestAbandonedPartitionStaysUntilItsEntriesAreStored` covers the wait.
 
-**Cost.** It uses one of a cluster's 64 partitions, and needs cluster version 5. A copy that still needs the entries is rebuilt, and a watch or an archiver that does gets a truncation. If no copy of a shard has them, the command fails.
+**Cost.** It uses one of a cluster's 64 partitions, and needs cluster version 5. A copy that still needs the entries is rebuilt, and a watch or an archiver that does gets a truncation. If no copy of a shard has them, [the command fails](forced-recovery-missing-entries.md).

@@ -16,7 +16,7 @@
 
 **Options rejected, by reasoning.**
 
-- A check in the command before it forces: the uncommitted end of the logs is unknown then, and a crash would skip the rest.
+- A check in the command before it forces: the uncommitted end of the logs is unknown then, and a crash would skip the rest. The stores now make [such a check](forced-recovery-refusal.md) in addition.
 - Refusing whenever storage is ahead: with a dedicated log every copy is ahead, so a cluster that has all its data would need a backup.
 - A jump of the sequence too: every stream relies on consecutive positions, and storage with discarded commits would be rebuilt without a word.
 - A new cluster ID: it is in every identity file and handshake, and would require a restart of all nodes.

@@ -263,8 +263,56 @@ func TestKnownIssueForcedRecoveryRefusesShardsWithoutCommonBatch(t *testing.T) {
 	err := runPrintedRecovery(t, cluster, cluster.Stores[2])
 	// A success would discard the commits of one shard, or keep transactions in part.
 	require.ErrorContains(t, err, `stores ["store-4" "store-5" "store-6"] have commits`)
-	waitForStatusMatch(t, cluster, cluster.Stores[2], "forced recovery is not complete.*restore a backup")
+	require.ErrorContains(t, err, "restore a backup")
 	knownissue.ExpectFailure(t, "shards-without-common-batch", err)
+}
+
+func TestRefusedRecoveryLetsMissingReplicaReturn(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+		StoreCount: 6, SplitKeys: []string{"m"}, StoreFlags: []string{"--balance-interval", "1h"},
+	}})
+	emptied, missing, survivor := cluster.Stores[0], cluster.Stores[1], cluster.Stores[2]
+	survivor.Kill()
+	commitKeys(t, cluster, "a/")
+	commitKeys(t, cluster, "z/")
+	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
+	killAll(cluster.Stores[:2])
+	require.NoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), emptied.Start(), survivor.Start()))
+	require.ErrorContains(t, runPrintedRecovery(t, cluster, survivor), "start a missing store")
+
+	require.NoError(t, errors.Join(missing.Start(), cluster.WaitForRecovery(t.Context())))
+	requireKeyCount(t, cluster, "a/", recoveryKeyCount)
+	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
+}
+
+// The commit log survives with batches whose entries no queue replica and no storage has. The recovery should discard
+// only those batches. It refuses instead, and must then acknowledge no commit.
+func TestKnownIssueForcedRecoveryRefusesBatchesWithoutEntries(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+		StoreCount: 6, QueuePartitions: 2, StoreFlags: []string{"--balance-interval", "1h"},
+	}})
+	survivor := cluster.Stores[2]
+	oldStorage := filepath.Join(copyDisk(t, cluster, survivor), "storage")
+	cluster.Stores[5].Kill()
+	commitKeys(t, cluster, "lost/")
+	// Without the first store, a commit needs the log of survivor.
+	cluster.Stores[0].Kill()
+	commitKeys(t, cluster, "last/")
+	killAll(cluster.Stores)
+	// The crash precedes the next checkpoint.
+	storage := filepath.Join(survivor.DataDirectory, "storage")
+	require.NoError(t, errors.Join(os.RemoveAll(storage), os.Rename(oldStorage, storage)))
+	loseMajority(t, cluster.Stores[3:])
+	loseMajority(t, cluster.Stores[:3])
+	waitForStatusMatch(t, cluster, survivor, `cluster recover --stores (\S+,){3}`)
+	err := runPrintedRecovery(t, cluster, survivor)
+
+	require.Error(t, harness.WaitForCommits(newTimeoutContext(t, unavailabilityProbe), cluster.Clients[:1]))
+	require.ErrorContains(t, err, "entries of queue partition 1")
+	waitForStatusMatch(t, cluster, survivor, "forced recovery is not complete.*restore a backup")
+	knownissue.ExpectFailure(t, "batches-without-entries", err)
 }
 
 // copyDisk restarts store, and returns a copy of its data directory.
@@ -308,4 +356,33 @@ func TestArchiverStopsAtDiscardedCommits(t *testing.T) {
 	require.ErrorContains(t, <-results, "use a new destination")
 	startArchiver(t, cluster, directory+"-new", "24h")
 	waitForArchivedVersion(t, cluster, directory+"-new", last.Version)
+}
+
+func TestArchiverStopsAtCommitsDiscardedByEarlierRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	directory := filepath.Join(cluster.GetDirectory(), "archive")
+	cluster.Stores[2].Kill()
+	lost := commitKeys(t, cluster, "lost/")
+	results := make(chan error, 1)
+	runArchiver := func(ctx context.Context) {
+		_, err := cluster.RunCommand(ctx, "archive", "--to", directory, "--stores", strings.Join(cluster.StoreAddresses, ","))
+		results <- err
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go runArchiver(ctx)
+	waitForArchivedVersion(t, cluster, directory, lost.Version)
+	cancel()
+	t.Log("first archiver ended:", <-results)
+	for range 2 {
+		loseMajority(t, cluster.Stores)
+		require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+		// The new history passes the sequence of the archive.
+		commitKeys(t, cluster, "first/")
+		commitKeys(t, cluster, "second/")
+	}
+	runArchiver(newTimeoutContext(t, harness.RecoveryTimeout))
+	require.ErrorContains(t, <-results, "use a new destination")
 }

@@ -720,7 +720,9 @@ type Recovery struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The version after the next batch. It is above every version of the old history.
-	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseVersion uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The recovery that started the old history, if any.
+	Previous      *Recovery `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +776,13 @@ func (x *Recovery) GetBaseVersion() uint64 {
 		return x.BaseVersion
 	}
 	return 0
+}
+
+func (x *Recovery) GetPrevious() *Recovery {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
 }
 
 // CommitClock is a reading of the expiry clock, the clock of deadlines. See journal/expiry.md.
@@ -3235,11 +3244,12 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\x12=\n" +
 	"\fcommit_clock\x18  \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12.\n" +
 	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\x123\n" +
-	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\"c\n" +
+	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\"\x98\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\x89\x01\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x123\n" +
+	"\bprevious\x18\x04 \x01(\v2\x17.seqkv.wire.v1.RecoveryR\bprevious\"\x89\x01\n" +
 	"\vCommitClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03lag\x18\x02 \x01(\x03R\x03lag\x12\x17\n" +
@@ -3533,42 +3543,43 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	15, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
 	9,  // 5: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
 	8,  // 6: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
-	1,  // 7: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	5,  // 8: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	7,  // 9: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	15, // 10: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	12, // 11: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	17, // 12: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	15, // 13: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	14, // 14: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	9,  // 15: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	16, // 16: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	18, // 17: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 18: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	15, // 19: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 20: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 21: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	23, // 22: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	26, // 23: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	27, // 24: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	4,  // 25: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	16, // 26: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 27: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	29, // 28: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	31, // 29: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 30: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	37, // 31: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	38, // 32: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	31, // 33: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 34: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	37, // 35: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	7,  // 36: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 37: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 7: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
+	1,  // 8: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	5,  // 9: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	7,  // 10: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	15, // 11: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	12, // 12: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	17, // 13: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	15, // 14: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	14, // 15: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	9,  // 16: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	16, // 17: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	18, // 18: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 19: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	15, // 20: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 21: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 22: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	23, // 23: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	26, // 24: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	27, // 25: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	4,  // 26: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	16, // 27: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	7,  // 28: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	29, // 29: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	31, // 30: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 31: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	37, // 32: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	38, // 33: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	31, // 34: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	36, // 35: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	37, // 36: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	7,  // 37: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	4,  // 38: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }

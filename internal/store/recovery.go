@@ -25,10 +25,10 @@ func NewRestartBatch(state *pb.State, lastVersion uint64, lastTime, now int64) *
 }
 
 // IsDiscarded reports whether the batch with sequence that ended at version belongs to a history that recovery, which
-// may be nil, has discarded. The new history uses the sequences of such batches again, but not their versions.
+// may be nil, or an earlier one has discarded. The new history uses their sequences again, but not their versions.
 func IsDiscarded(recovery *pb.Recovery, sequence, version uint64) bool {
 	if sequence > recovery.GetSequence() {
 		return version < recovery.GetBaseVersion()
 	}
-	return recovery != nil && version > recovery.Version
+	return recovery != nil && (version > recovery.Version || IsDiscarded(recovery.Previous, sequence, version))
 }

@@ -1090,8 +1090,10 @@ type ReplicaReport struct {
 	IsAbandoned bool `protobuf:"varint,41,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	// Set by the leader of partition 0 while it prepares a new history: what it waits for. Storage stops meanwhile.
 	RecoveryObstacle string `protobuf:"bytes,42,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recovery_obstacle,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a replica of partition 0 that is not current: an upper bound of the sequences of the batches in its log.
+	MaxLoggedSequence *uint64 `protobuf:"varint,43,opt,name=max_logged_sequence,json=maxLoggedSequence,proto3,oneof" json:"max_logged_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1241,6 +1243,13 @@ func (x *ReplicaReport) GetRecoveryObstacle() string {
 		return x.RecoveryObstacle
 	}
 	return ""
+}
+
+func (x *ReplicaReport) GetMaxLoggedSequence() uint64 {
+	if x != nil && x.MaxLoggedSequence != nil {
+		return *x.MaxLoggedSequence
+	}
+	return 0
 }
 
 // ImportReport is the progress of a shard copy.
@@ -3270,7 +3279,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xe7\x04\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xb4\x05\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3293,8 +3302,10 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\ventry_count\x18( \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\fis_abandoned\x18) \x01(\bR\visAbandoned\x12+\n" +
-	"\x11recovery_obstacle\x18* \x01(\tR\x10recoveryObstacleB\x11\n" +
-	"\x0f_released_count\"c\n" +
+	"\x11recovery_obstacle\x18* \x01(\tR\x10recoveryObstacle\x123\n" +
+	"\x13max_logged_sequence\x18+ \x01(\x04H\x01R\x11maxLoggedSequence\x88\x01\x01B\x11\n" +
+	"\x0f_released_countB\x16\n" +
+	"\x14_max_logged_sequence\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb7\x01\n" +

@@ -371,6 +371,10 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		copy(tmpContainer, rhs)
 		r.UnusableMembers = tmpContainer
 	}
+	if rhs := m.MaxLoggedSequence; rhs != nil {
+		tmpVal := *rhs
+		r.MaxLoggedSequence = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1611,6 +1615,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.RecoveryObstacle != that.RecoveryObstacle {
+		return false
+	}
+	if p, q := this.MaxLoggedSequence, that.MaxLoggedSequence; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
@@ -3512,6 +3519,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.MaxLoggedSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLoggedSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.RecoveryObstacle) > 0 {
 		i -= len(m.RecoveryObstacle)
@@ -5901,6 +5915,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	l = len(m.RecoveryObstacle)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxLoggedSequence != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxLoggedSequence))
 	}
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
@@ -9055,6 +9072,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryObstacle = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLoggedSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLoggedSequence = &v
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
@@ -15936,6 +15973,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecoveryObstacle = stringValue
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLoggedSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLoggedSequence = &v
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)

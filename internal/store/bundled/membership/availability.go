@@ -202,9 +202,15 @@ func (a Availability) describeRecoveryObstacle() string {
 	return ""
 }
 
-// DescribeRemedy names the stores without which partitions cannot elect a leader, and the command that
-// overrides the wait, or else what that command waits for. It returns "" if there is neither.
+// DescribeRemedy returns what a forced recovery waits for, and what partitions need to elect a leader, or "".
 func (a Availability) DescribeRemedy() string {
+	parts := []string{a.describeRecoveryObstacle(), a.describeBlockedPartitions()}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ". Also, ")
+}
+
+// describeBlockedPartitions names the stores without which partitions cannot elect a leader, and the command that
+// overrides the wait. It returns "" if no partition is blocked.
+func (a Availability) describeBlockedPartitions() string {
 	var partitions []int
 	var missing, addresses []string
 	hasQuorum := true
@@ -225,7 +231,7 @@ func (a Availability) DescribeRemedy() string {
 		addresses = append(addresses, topology.GetAddresses(a.Topology, live)...)
 	}
 	if len(partitions) == 0 {
-		return a.describeRecoveryObstacle()
+		return ""
 	}
 	slices.Sort(missing)
 	slices.Sort(addresses)

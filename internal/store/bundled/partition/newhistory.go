@@ -25,6 +25,10 @@ import (
 // counterMargin exceeds the epochs, lease updates and topologies that a lost history can have had.
 const counterMargin = 1 << 32
 
+// adviceAfterFence is part of an obstacle. A replica whose log has records that the recovered one lacks cannot rejoin.
+const adviceAfterFence = "the missing replicas of the commit log are now excluded, so keep their directories " +
+	"unchanged; start any other stopped store that has the data"
+
 // verifyCommitLog appends the first record of term, unless it sets r.obstacle.
 func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, term uint64) error {
 	r.mutex.Lock()
@@ -36,6 +40,9 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		return r.commitFirstRecord(ctx, newMessageRecord(recordTopology, end.Topology), term)
 	}
 	position, err := selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), end.State, view)
+	if err == nil {
+		err = r.checkConsumedEntries(end.State, view)
+	}
 	if err != nil {
 		if previous := r.obstacle.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
 			slog.Warn("forced recovery: the commit log may have lost commits", "obstacle", err)
@@ -133,7 +140,7 @@ func selectLastPosition(logStart uint64, state *pb.State, view *membership.View)
 		remedy = "restore a backup"
 	}
 	return nil, fmt.Errorf("stores %q have commits after version %d that the commit log and some shards lack; "+
-		"start a missing store that has them, or else %s", ahead, selected.Version, remedy)
+		"%s, or else %s", ahead, selected.Version, adviceAfterFence, remedy)
 }
 
 // collectPositions returns the positions of the running stores by name, except those before logStart and those that an
@@ -180,7 +187,14 @@ func newRecoveryBatch(
 	}
 	batch := store.NewRestartBatch(state, max(state.Version, known.GetVersion()), end.Time, now)
 	batch.Restore.Last = !end.State.Restoring
-	state.Recovery = &pb.Recovery{Sequence: state.Sequence, Version: state.Version, BaseVersion: batch.LastVersion}
+	previous := state.Recovery
+	// position can follow a recovery whose record the log has lost.
+	if base := known.GetRecovery().GetBaseVersion(); base > previous.GetBaseVersion() && base <= state.Version {
+		previous = known.Recovery
+	}
+	state.Recovery = &pb.Recovery{
+		Sequence: state.Sequence, Version: state.Version, BaseVersion: batch.LastVersion, Previous: previous,
+	}
 	batch.RecoverySnapshot = codec.Encode(&clusterpb.Snapshot{State: state, Topology: layout})
 	return batch
 }
@@ -191,9 +205,7 @@ func skipQueuedEntries(state *pb.State, layout *clusterpb.Topology, view *member
 	cursors := make([]uint64, len(layout.Partitions))
 	copy(cursors, state.Cursors)
 	for index := 1; index < len(cursors); index++ {
-		for _, report := range view.Reports {
-			cursors[index] = max(cursors[index], topology.FindReplicaReport(report, uint32(index)).GetEntryCount())
-		}
+		cursors[index] = max(cursors[index], findMaxEntryCount(view, uint32(index)))
 		if group := layout.Partitions[index]; topology.IsRemoved(group) {
 			cursors[index] = group.GetEndPosition()
 		}

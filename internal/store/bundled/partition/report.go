@@ -52,6 +52,9 @@ func (s *Set) reportReplica(
 	}
 	replicaReport.AppliedIndex, replicaReport.IsDiskStalled = local.applied.GetValue(), status.IsDiskStalled
 	local.addRecoveryToReport(replicaReport, now)
+	if local.partition == 0 && readyErr != nil {
+		replicaReport.MaxLoggedSequence = new(local.computeMaxLoggedSequence(status.LastIndex))
+	}
 	for _, member := range status.Members {
 		if member.IsUnusable {
 			replicaReport.UnusableMembers = append(replicaReport.UnusableMembers, member.Name)

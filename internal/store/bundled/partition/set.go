@@ -215,6 +215,9 @@ func (s *Set) ExpireWaits(now time.Time) {
 func (s *Set) ForceRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, forcedRecoveryTimeout)
 	defer cancel()
+	if err := s.callReplicas(func(local *Replica) error { return local.checkBeforeFence(ctx) }); err != nil {
+		return err
+	}
 	return s.callReplicas(func(local *Replica) error {
 		if role := local.Log.GetStatus().Role; role == consensus.RoleUninitialized || role == consensus.RoleRemoved {
 			return nil
