@@ -36,6 +36,8 @@ type membership struct {
 	startTime time.Time
 	// members are sorted by name.
 	members []*pb.Member
+	// recordedAddresses are the rows of gateway_addresses.
+	recordedAddresses []string
 	// addresses are those of the members that are ready.
 	addresses  []string
 	checkpoint checkpoint
@@ -128,6 +130,10 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 		batch.Queue(`SELECT current_setting('synchronous_standby_names'), current_setting('autovacuum')`).
 			QueryRow(scanInto(&next.standbyNames, &next.autovacuum))
 		queueCheckpointQuery(batch, &next.checkpoint)
+		if g.membership.Load().startTime.IsZero() {
+			g.queueAddressRecord(batch)
+		}
+		batch.Queue(selectAddressesQuery).QueryRow(scanInto(&next.recordedAddresses))
 		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
 			var heartbeatTime int64
 			var encoded []byte

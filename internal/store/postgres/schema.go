@@ -30,7 +30,7 @@ var schemaTemplate string
 var tableOptionStatements string
 
 // addedStatements create what a schema of an earlier release lacks.
-const addedStatements = feedMarkerStatement + outcomeFloorStatement + expiryTableStatement
+const addedStatements = feedMarkerStatement + outcomeFloorStatement + addressTableStatement + expiryTableStatement
 
 // formatSchema returns the statements that create the tables and functions.
 func formatSchema() (string, error) {
