@@ -18,7 +18,7 @@ of answers alone refuses to start with one store down and one address reused.
 **Tests.** `TestClientUsesClusterOfMostAddresses`, `TestClientRefusesClusterOfFewAddresses`, `TestCommandsIgnoreStoreOfOtherCluster`.
 
 **Cost.** One more handshake per address at the start, and about 1 s if no majority answers and an address is silent. A process
-waits if most of its addresses are neither answering nor members: removed stores, gateways that were stopped cleanly, or
+waits if most of its addresses are neither answering nor members: removed stores, or
 stopped stores under an address other than the advertised one. Running processes are not affected. Speed not measured.
 
 **Not covered.** If another cluster has most of the addresses, or half while the rest are down, nothing tells it from the right one.

@@ -1,11 +1,19 @@
-# No node starts on the last of three gateways (open)
+# No node started on the last of three gateways
 
-Found by an independent model-run test of the fix in [client-used-another-cluster.md](client-used-another-cluster.md), which caused it.
+Found by an independent model-run test of the [fix of data-10](client-used-another-cluster.md), which caused it. Never released.
 
-**Symptom.** While two of the three gateways in `--stores` are stopped with SIGTERM, a node does not start. Running nodes continue.
+**Symptom.** With two of three gateways stopped cleanly, no node started, although the third served.
 
-**Cause.** A gateway that stops cleanly deletes its row in `members`, so its address no longer counts for the cluster.
+**Cause.** An address that does not answer counted only for a cluster that lists it as a member. A gateway's row in `members`
+is deleted when it stops, or 10 minutes after a crash.
 
-**Not fixed.** Accepting the only cluster that answers would let a node commit to another cluster again. A fix needs a record of stopped gateways, and was not attempted. Start a second gateway, or list only those that run.
+**Fix.** A gateway records its address in the table `gateway_addresses`, which keeps the last 64. The store status has them in a
+field of their own, which only the selection of the cluster reads. Keeping the rows of `members` was rejected: they would
+block `finalize` and make the status unhealthy, also on gateways of earlier releases.
 
-**Test.** `TestKnownIssueLastGatewayStartsNoNode`.
+**Tests.** `TestLastGatewayIdentifiesCluster`, `TestClientUsesLastRunningGateway`, `TestStatusListsAddressOfStoppedGateway`.
+
+**Cost.** One table and one protocol field, which earlier releases ignore, and one small query in each heartbeat. Not measured.
+
+**Not covered.** Gateways of earlier releases record no address. The address of a removed gateway still counts for its former
+cluster while nothing answers there.

@@ -8,15 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/internal/store/client"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
-func TestKnownIssueLastGatewayStartsNoNode(t *testing.T) {
+func TestLastGatewayIdentifiesCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: pgtest.StartCluster(t).GetURL()}})
 	// A node begins its start with this step.
@@ -29,12 +27,7 @@ func TestKnownIssueLastGatewayStartsNoNode(t *testing.T) {
 	for _, gateway := range cluster.Stores[:2] {
 		require.NoError(t, gateway.Stop())
 	}
-	symptom := identifyCluster()
-	if symptom != nil {
-		require.ErrorIs(t, symptom, txn.ErrUnavailable)
-		require.ErrorContains(t, symptom, "no cluster has a majority")
-	}
-	knownissue.ExpectFailure(t, "last-gateway-starts-no-node", symptom)
+	require.NoError(t, identifyCluster())
 	for _, gateway := range cluster.Stores[:2] {
 		require.NoError(t, gateway.Restart(t.Context()))
 	}

@@ -2680,9 +2680,11 @@ type StoreStatus struct {
 	Members    []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Warnings   []string  `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The last report of the sequencer.
-	Sequencer     *SequencerStatus `protobuf:"bytes,8,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequencer *SequencerStatus `protobuf:"bytes,8,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// Addresses that gateways of this cluster have advertised, including those that are no longer members.
+	GatewayAddresses []string `protobuf:"bytes,9,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -2767,6 +2769,13 @@ func (x *StoreStatus) GetWarnings() []string {
 func (x *StoreStatus) GetSequencer() *SequencerStatus {
 	if x != nil {
 		return x.Sequencer
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetGatewayAddresses() []string {
+	if x != nil {
+		return x.GatewayAddresses
 	}
 	return nil
 }
@@ -3435,7 +3444,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"maxVersion\x12\x19\n" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12+\n" +
 	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12(\n" +
-	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\xb6\x02\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\xe3\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +
@@ -3446,7 +3455,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"queueDepth\x12/\n" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
-	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\"\x89\x03\n" +
+	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\x12+\n" +
+	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\x89\x03\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +

@@ -845,6 +845,11 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 		copy(tmpContainer, rhs)
 		r.Warnings = tmpContainer
 	}
+	if rhs := m.GatewayAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GatewayAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2178,6 +2183,15 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 	}
 	if !this.Sequencer.EqualVT(that.Sequencer) {
 		return false
+	}
+	if len(this.GatewayAddresses) != len(that.GatewayAddresses) {
+		return false
+	}
+	for i, vx := range this.GatewayAddresses {
+		vy := that.GatewayAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4617,6 +4631,15 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GatewayAddresses) > 0 {
+		for iNdEx := len(m.GatewayAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GatewayAddresses[iNdEx])
+			copy(dAtA[i:], m.GatewayAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GatewayAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.Sequencer != nil {
 		size, err := m.Sequencer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6019,6 +6042,12 @@ func (m *StoreStatus) SizeVT() (n int) {
 	if m.Sequencer != nil {
 		l = m.Sequencer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.GatewayAddresses) > 0 {
+		for _, s := range m.GatewayAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12217,6 +12246,38 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Sequencer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayAddresses = append(m.GatewayAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19154,6 +19215,42 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Sequencer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.GatewayAddresses = append(m.GatewayAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -102,8 +102,8 @@ func (c *Client) selectCluster(ctx context.Context, addresses []string, dialTime
 		if slices.Contains(candidates, answer.clusterID) {
 			continue
 		}
-		members, answerCount := c.fetchMembers(ctx, answer), answerCounts[answer.clusterID]
-		count := answerCount + countMembers(members, failures)
+		status, answerCount := c.fetchStatus(ctx, answer), answerCounts[answer.clusterID]
+		members, count := status.GetMembers(), answerCount+countMembers(status, failures)
 		// Empty stores with only a minority of the members may be a new cluster that reuses an address.
 		isGrowing := len(members) > 0 && 2*answerCount > max(len(members), len(addresses)-emptyCount)
 		if 2*count > len(addresses) || ((2*count == len(addresses) || isGrowing) && len(answerCounts) == 1) {
@@ -125,19 +125,22 @@ func (c *Client) fetchClusterID(ctx context.Context, address string) handshakeRe
 	return handshakeResult{address: address, clusterID: conn.Peer.ClusterId}
 }
 
-// fetchMembers returns the members that the store that gave answer lists, or nil if the request fails.
-func (c *Client) fetchMembers(ctx context.Context, answer handshakeResult) []*pb.Member {
+// fetchStatus returns the status of the store that gave answer, or nil if the request fails.
+func (c *Client) fetchStatus(ctx context.Context, answer handshakeResult) *pb.StoreStatus {
 	status, err := c.getStatusAt(ctx, answer.address)
 	if err != nil || status.ClusterId != answer.clusterID {
 		return nil
 	}
-	return status.Members
+	return status
 }
 
-// countMembers returns how many addresses of failures belong to members.
-func countMembers(members []*pb.Member, failures []handshakeResult) (count int) {
+// countMembers returns how many addresses of failures belong to the members or stopped gateways in status.
+func countMembers(status *pb.StoreStatus, failures []handshakeResult) (count int) {
 	for _, failure := range failures {
-		if slices.ContainsFunc(members, func(member *pb.Member) bool { return member.Address == failure.address }) {
+		isGateway := slices.Contains(status.GetGatewayAddresses(), failure.address) &&
+			!errors.Is(failure.err, store.ErrNotJoined)
+		if isGateway ||
+			slices.ContainsFunc(status.GetMembers(), func(member *pb.Member) bool { return member.Address == failure.address }) {
 			count++
 		}
 	}

@@ -15,12 +15,17 @@ import (
 
 // startMember returns the address of a store of clusterID whose status lists memberAddresses.
 func startMember(t *testing.T, clusterID string, memberAddresses ...string) string {
-	endpoint := &wire.Endpoint{Name: "store", Address: "advertised:1"}
-	endpoint.SetClusterID(clusterID)
 	status := &pb.StoreStatus{ClusterId: clusterID}
 	for _, address := range memberAddresses {
 		status.Members = append(status.Members, &pb.Member{Address: address})
 	}
+	return serveStatus(t, status)
+}
+
+// serveStatus returns the address of a store that reports status.
+func serveStatus(t *testing.T, status *pb.StoreStatus) string {
+	endpoint := &wire.Endpoint{Name: "store", Address: "advertised:1"}
+	endpoint.SetClusterID(status.ClusterId)
 	endpoint.Handle(store.Service, func(conn *wire.Conn) {
 		replies := map[wire.Type]wire.Message{
 			store.TypeStatus: status, store.TypeHeartbeat: &pb.View{State: &pb.State{}}, store.TypePages: &pb.Dump{Last: true},
@@ -66,6 +71,17 @@ func TestClientIgnoresEmptyStoresIfMostMembersAnswer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), timing.CallTimeout)
 	defer cancel()
 	client, err := Open(ctx, Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: addresses})
+	require.NoError(t, err)
+	defer client.Close()
+	require.Equal(t, "own", client.GetEndpoint().GetClusterID())
+}
+
+func TestClientUsesLastRunningGateway(t *testing.T) {
+	stopped := []string{startUnavailableStore(t), startUnavailableStore(t)}
+	running := serveStatus(t, &pb.StoreStatus{ClusterId: "own", GatewayAddresses: stopped})
+	ctx, cancel := context.WithTimeout(t.Context(), timing.CallTimeout)
+	defer cancel()
+	client, err := Open(ctx, Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: append(stopped, running)})
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, "own", client.GetEndpoint().GetClusterID())

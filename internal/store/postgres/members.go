@@ -219,7 +219,7 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 	known := g.membership.Load()
 	status := &pb.StoreStatus{
 		Backend: "postgres", ClusterId: g.clusterID, Leader: known.checkpoint.owner, State: g.head.Load().state,
-		QueueDepth: g.getQueueDepth(), Members: slices.Clone(known.members),
+		QueueDepth: g.getQueueDepth(), Members: slices.Clone(known.members), GatewayAddresses: known.recordedAddresses,
 	}
 	if index := slices.IndexFunc(status.Members, func(member *pb.Member) bool {
 		return member.Name == g.config.Name

@@ -1,0 +1,29 @@
+package postgres
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+)
+
+func TestStatusListsAddressOfStoppedGateway(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newConfig(servers)
+	stopped := openGateway(t, config, "stopped")
+	require.NoError(t, stopped.refreshMembership(t.Context()))
+	require.NoError(t, stopped.Close())
+	require.NoError(t, servers.GetPrimary().Query(t.Context(), fmt.Sprintf(
+		"INSERT INTO %s.gateway_addresses SELECT 'old:' || port, port FROM generate_series(1, %d) port",
+		config.Schema, maxRecordedAddresses)))
+
+	running := openGateway(t, config, "running")
+	require.NoError(t, running.refreshMembership(t.Context()))
+	addresses := running.GetStatus(t.Context()).GatewayAddresses
+	require.Subset(t, addresses, []string{"stopped:1", "running:1"})
+	require.Len(t, addresses, maxRecordedAddresses)
+	require.NotContains(t, addresses, "old:1")
+}
