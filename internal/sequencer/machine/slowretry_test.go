@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/sequencer/sequencertest"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -89,4 +93,61 @@ func TestRetryCommitsAgainstRangeDeletes(t *testing.T) {
 			})
 		}
 	}
+}
+
+// startFrequentWriters starts about 2,000 blind writes to "k0" per second until end, and appends them to writers.
+func (s *simulation) startFrequentWriters(end time.Duration, writers *[]*retryingClient) {
+	s.repeat(time.Millisecond, end, func() {
+		*writers = append(*writers, s.startTransaction(&retryingClient{writeKeys: formatKeys(0)}))
+	})
+}
+
+func TestLongReservationEndsAndBacksOffAtDeferralLimit(t *testing.T) {
+	s := newLongWindowSimulation(1)
+	defer s.close()
+	var writers []*retryingClient
+	end := s.now + 14*time.Second
+	s.startFrequentWriters(end, &writers)
+	s.startTransaction(newSlowClient(time.Second))
+	s.runUntil(end + time.Second)
+	s.checkClients(writers, 1, 500*time.Millisecond)
+	require.NoError(t, s.err)
+	require.Equal(t, reservation.MaxLongDeferrals, s.store.Coverage["deferred"])
+}
+
+func TestFailoverRecoversAllWritesDeferredByLongReservation(t *testing.T) {
+	for _, crashDelay := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			s := newLongWindowSimulation(1)
+			defer s.close()
+			var writers []*retryingClient
+			end := s.now + 6*time.Second
+			s.startFrequentWriters(end, &writers)
+			s.startTransaction(newSlowClient(time.Second))
+			for s.store.Coverage["deferred"] == 0 && s.now < end {
+				s.runUntil(s.now + time.Millisecond)
+			}
+			require.Less(t, s.now, end, "no write was deferred")
+			s.runUntil(s.now + crashDelay)
+			s.findHolder().crash(true, time.Second)
+			s.runUntil(end + time.Second)
+			s.checkClients(writers, 1, time.Second)
+			require.NoError(t, s.err)
+		})
+	}
+}
+
+func TestKnownIssueSlowRetryStarvesAmongFrequentWrites(t *testing.T) {
+	s := newLongWindowSimulation(1)
+	defer s.close()
+	end := s.now + 10*time.Second
+	s.startFrequentWriters(end, new([]*retryingClient))
+	c := s.startTransaction(newSlowClient(500 * time.Millisecond))
+	s.runUntil(end)
+	require.NoError(t, s.err)
+	var symptom error
+	if c.latency == 0 {
+		symptom = fmt.Errorf("no commit in %d attempts", c.attemptCount)
+	}
+	knownissue.ExpectFailure(t, "slow-retry-among-frequent-writes", symptom)
 }

@@ -11,6 +11,11 @@ import (
 // and a pause of its own duration follows it. See journal/slow-retries-starve.md.
 
 const (
+	// MaxLongDeferrals is the number of deferrals after which a long reservation overflows: the next write to its reads
+	// commits and ends it.
+	MaxLongDeferrals = 512
+	// Each overflow, up to maxOverflowCount, quadruples the slow losses that its transaction needs for a long reservation.
+	maxOverflowCount = 3
 	// minSlowLossCount keeps a caller that stops after a few attempts from delaying anyone.
 	minSlowLossCount = 3
 	// minReadVersionAge tells a slow retry from a fast transaction that follows a pause of its caller.
@@ -28,6 +33,8 @@ type slowRetry struct {
 	order       uint64
 	lossCount   int
 	maxDuration time.Duration
+	// overflowCount counts the long reservations of the transaction that could not defer a write.
+	overflowCount int
 }
 
 // lateRetry recognizes a retry that arrives after its reservation has ended.
@@ -45,6 +52,7 @@ type longReservation struct {
 	owner                *Reservation
 	hasEnded             bool
 	startTime, nextStart time.Duration
+	deferralCount        int
 	// nextOrder is the lowest slowRetry.order that was refused. Until nextDeadline, no higher one is accepted.
 	nextOrder    uint64
 	nextDeadline time.Duration
@@ -106,7 +114,7 @@ func (t *Table) countSlowLoss(r *Reservation, attempt *Attempt, now time.Duratio
 }
 
 func (r *Reservation) needsLongReservation() bool {
-	return r.slow.lossCount >= minSlowLossCount && !r.isDeferred
+	return r.slow.lossCount >= minSlowLossCount<<(2*r.slow.overflowCount) && !r.isDeferred
 }
 
 // startLongReservation reports whether the waiting r has become the long reservation.
@@ -125,6 +133,14 @@ func (t *Table) startLongReservation(r *Reservation, now time.Duration) bool {
 	t.activeReads.add(r)
 	t.setActive(r, deadline)
 	return true
+}
+
+// cancelLongReservation ends the long reservation with the current batch, in which a write to its reads commits.
+// Its attempt will conflict, so the deferred entries have no reason to wait.
+func (t *Table) cancelLongReservation(now time.Duration) {
+	if r := t.long.owner; now < r.deadline {
+		r.deadline, r.slow.overflowCount = now, min(r.slow.overflowCount+1, maxOverflowCount)
+	}
 }
 
 // advanceLongReservation handles the end of the long reservation. It precedes the other timers of a batch, because

@@ -276,8 +276,8 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	if blocker == nil {
 		return false
 	}
-	maxDeferral := MaxDelay
-	if blocker == t.long.owner {
+	maxDeferral, isLong := MaxDelay, blocker == t.long.owner
+	if isLong {
 		maxDeferral = txn.MaxQueueWait
 	}
 	if wasDeferred && now-r.deferTime >= maxDeferral {
@@ -286,6 +286,13 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	if !blocker.isExclusive {
 		blocker.bypassCount++
 		return false
+	}
+	if isLong {
+		if t.long.deferralCount >= MaxLongDeferrals || !t.canWithhold(r) {
+			t.cancelLongReservation(now)
+			return false
+		}
+		t.long.deferralCount++
 	}
 	r = t.withhold(r, attempt, store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}, now)
 	if r == nil {
@@ -301,9 +308,13 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	return true
 }
 
+func (t *Table) canWithhold(r *Reservation) bool {
+	return t.size < maxBytes && (r != nil || t.count < maxCount)
+}
+
 // withhold makes r, or a new reservation if r is nil, wait with verdict. At a limit it returns nil.
 func (t *Table) withhold(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) *Reservation {
-	if t.size >= maxBytes || r == nil && t.count >= maxCount {
+	if !t.canWithhold(r) {
 		t.End(r)
 		return nil
 	}

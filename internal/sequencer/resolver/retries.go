@@ -9,8 +9,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// maxReplayedSkips is the number of skipped entries that a standby remembers.
-const maxReplayedSkips = 1024
+// maxReplayedSkips is the number of skipped entries that a standby remembers. It must cover those that a long
+// reservation defers, and others that are skipped meanwhile.
+const maxReplayedSkips = 2 * reservation.MaxLongDeferrals
 
 // maxDeferredIDs limits Resolver.deferredIDs and firstEnqueueTimes, in which an entry that is never resent would stay.
 const maxDeferredIDs = 8192
