@@ -15,4 +15,4 @@ outage-16. Found by an independent model-run test of valid transactions at the l
 
 **Tests.** `TestSlowRetryCommitsAndWritersGetVerdicts`, `TestSlowRetriesCommitOneAfterAnother`, `TestRetryCommitsAgainstRangeDeletes`, `TestSlowCallerThatStopsRetryingDelaysWritersForAtMostOneAttempt`, `TestFastTransactionsAfterPausesGetNoLongReservation`.
 
-**Cost.** A write to a key that a slow transaction reads can wait for one whole attempt instead of 250 ms, and is aborted if that exceeds 4 s. The sequencer cannot know that a caller has stopped, so one that stops just as it gets a long reservation delays the writers of its reads once. Long reservations run one at a time in the whole cluster, for at most half of the time, so many slow transactions under contention commit slowly. The effect on throughput was not measured.
+**Cost.** A write to a key that a slow transaction reads can wait for one whole attempt instead of 250 ms, and is aborted if that exceeds 4 s. The sequencer cannot know that a caller has stopped, so one that stops just as it gets a long reservation delays the writers of its reads once. Long reservations run one at a time in the whole cluster, for at most half of the time, so many slow transactions under contention commit slowly. The effect on throughput was not measured. [A later limit](long-reservation-limit.md) bounds the writes that wait.
