@@ -291,19 +291,17 @@ func TestRefusedRecoveryLetsMissingReplicaReturn(t *testing.T) {
 func TestKnownIssueForcedRecoveryRefusesBatchesWithoutEntries(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
-		StoreCount: 6, QueuePartitions: 2, StoreFlags: []string{"--balance-interval", "1h"},
+		StoreCount: 6, QueuePartitions: 2, HasDedicatedLog: true,
 	}})
 	survivor := cluster.Stores[2]
-	oldStorage := filepath.Join(copyDisk(t, cluster, survivor), "storage")
+	// With a dedicated log, all entries go to partition 1, which shares the last three stores with the shard.
+	commitKeys(t, cluster, "kept/")
 	cluster.Stores[5].Kill()
 	commitKeys(t, cluster, "lost/")
 	// Without the first store, a commit needs the log of survivor.
 	cluster.Stores[0].Kill()
 	commitKeys(t, cluster, "last/")
 	killAll(cluster.Stores)
-	// The crash precedes the next checkpoint.
-	storage := filepath.Join(survivor.DataDirectory, "storage")
-	require.NoError(t, errors.Join(os.RemoveAll(storage), os.Rename(oldStorage, storage)))
 	loseMajority(t, cluster.Stores[3:])
 	loseMajority(t, cluster.Stores[:3])
 	waitForStatusMatch(t, cluster, survivor, `cluster recover --stores (\S+,){3}`)
