@@ -136,6 +136,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
 - [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
 - [A node or a backup used another cluster (data-10)](client-used-another-cluster.md)
+- [A command bound an empty store to its own cluster](command-bound-an-empty-store.md)
 - [A command returned before the copies of a split shard](command-returned-before-split-copies.md)
 - [Conditions on large values delayed every other commit](conditions-on-large-values.md)
 - [The C++ library aborted the process](cpp-process-aborts.md)
@@ -146,6 +147,8 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
 - [An empty snapshot ID read the current state](empty-snapshot-id.md)
 - [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
+- [An empty store waited for an unreachable log replica](empty-store-waited-for-a-holder.md)
+- [Empty stores counted against the cluster](empty-stores-blocked-start.md)
 - [C++ and C# never tried the second address of a name](endpoint-addresses.md)
 - [Erased values stayed in feed cursors and in pg_stats (security-11)](erased-values-in-cursors-and-statistics.md)
 - [A failed unlink kept erased values, or blocked every erasure](erasure-after-failed-unlink.md)
@@ -169,7 +172,10 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [One flipped bit per store lost thousands of intact rows](flipped-bit-lost-wide-range.md)
 - [The archiver continued a discarded history (data-7)](forced-recovery-archive.md)
 - [`cluster recover` succeeded while no shard could be read (suspect-2)](forced-recovery-cold-start.md)
+- [A recovered cluster acknowledged commits that no storage could apply](forced-recovery-missing-entries.md)
 - [Failed transactions took effect after the recovery of a queue partition (data-6)](forced-recovery-queue.md)
+- [A refused `cluster recover` had already excluded the missing logs](forced-recovery-refusal.md)
+- [A second forced recovery hid what the first had discarded](forced-recovery-repeated.md)
 - [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
 - [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
 - [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
@@ -186,9 +192,11 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [One large transaction under many watches exceeded the memory budget](large-event-with-many-watches.md)
 - [Lookups of a large outcome blocked reads](large-outcome-lookups.md)
 - [A second endpoint made a large read fail](large-read-with-two-endpoints.md)
+- [No node started on the last of three gateways](last-gateway-starts-no-node.md)
 - [A crash left a moved log for ever (promise-5)](leftover-moved-log.md)
 - [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
 - [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
+- [Long reservations deferred too many writes](long-reservation-limit.md)
 - [A block that all copies have lost affects other work (open)](lost-block-affects-other-work.md)
 - [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
 - [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
@@ -228,9 +236,11 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
 - [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
 - [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
+- [A slow link to the first endpoint prevented failover](slow-endpoint-failover.md)
 - [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
 - [Small range deletes exceeded the memory budget (outage-14)](small-range-deletes.md)
 - [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
+- [A stall of all disks marks the reading stores slow (open)](stall-of-all-disks.md)
 - [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
 - [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
 - [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
