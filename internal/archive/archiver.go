@@ -283,7 +283,7 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 			} else if err := a.waitUntilArchived(ctx, head.Sequence); err != nil {
 				return err
 			}
-			return a.putJSON(ctx, headName, head)
+			return a.putHead(ctx, head)
 		})
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -64,10 +66,26 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	}
 	if err := a.putJSON(ctx, base.name, base); err != nil {
 		return err
+	} else if err := a.copyResumedManifest(ctx, base); err != nil {
+		return err
 	}
 	slog.Info("base is complete", "directory", base.Directory, "parts", len(base.Parts), "restorable_from", base.End,
 		"duration", time.Since(startTime))
 	return nil
+}
+
+// copyResumedManifest gives a resumed base a manifestName, which is the only name that earlier releases read.
+func (r *repository) copyResumedManifest(ctx context.Context, base *manifest) error {
+	name := path.Join(base.Directory, manifestName)
+	if name == base.name {
+		return nil
+	}
+	encoded, err := json.Marshal(base)
+	if err != nil {
+		return err
+	}
+	data := r.encodeObject(name, txn.AppendBytes(nil, encoded))
+	return recordWrite(name, data, objectstore.PutIfAbsent(ctx, r.objects, name, data))
 }
 
 // writeParts reads one part of each pending range at a time, and splits ranges while workers are idle.

@@ -109,12 +109,26 @@ type catalog struct {
 	damage error
 }
 
+// headRecord is the content of headName.
+type headRecord struct {
+	Position
+	// MaintainsStart is false if the writer is an earlier release, whose retention leaves the recorded start stale.
+	MaintainsStart bool
+}
+
+func (r *repository) putHead(ctx context.Context, head Position) error {
+	return r.putJSON(ctx, headName, headRecord{Position: head, MaintainsStart: true})
+}
+
 func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	c := &catalog{baseObjects: map[string][]string{}}
 	// The head and the manifests are written after the segments that they rely on, so they are read before.
-	if err := r.getJSON(ctx, headName, &c.head); err != nil && !errors.Is(err, ErrDamaged) {
-		return nil, err
+	var head headRecord
+	headErr := r.getJSON(ctx, headName, &head)
+	if headErr != nil && !errors.Is(headErr, ErrDamaged) {
+		return nil, headErr
 	}
+	c.head = head.Position
 	if err := r.loadBases(ctx, c); err != nil {
 		return nil, err
 	}
@@ -123,6 +137,9 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 		return nil, err
 	} else if len(c.segments) > 0 {
 		c.raiseHead(c.segments[len(c.segments)-1].end)
+	}
+	if headErr == nil && !head.MaintainsStart {
+		return c, nil
 	}
 	// The retention raises the start before it deletes, so that is read last.
 	if c.startVersions, err = r.listStartVersions(ctx); err != nil {
@@ -195,6 +212,10 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 	}
 	slices.SortFunc(c.bases, func(a, b *manifest) int {
 		return cmp.Or(cmp.Compare(a.Directory, b.Directory), compareEnds(a, b))
+	})
+	// A resumed base has two copies of its manifest.
+	c.bases = slices.CompactFunc(c.bases, func(a, b *manifest) bool {
+		return a.Directory == b.Directory && a.End == b.End && slices.Equal(a.Parts, b.Parts)
 	})
 	return nil
 }

@@ -40,7 +40,7 @@ func (a *steppedArchiver) extendLog() {
 	if start := *a.archived.Load(); start.Sequence < head.Sequence {
 		require.NoError(a.t, a.archiveLog(a.t.Context(), start, head.Sequence, a.setArchived))
 	}
-	require.NoError(a.t, a.putJSON(a.t.Context(), headName, head))
+	require.NoError(a.t, a.putHead(a.t.Context(), head))
 }
 
 func (a *steppedArchiver) completeBase(base *manifest) {

@@ -18,7 +18,8 @@ import (
 
 const (
 	// holdPrefix is in a directory that exists, because an archiver could not list one that another user had created.
-	holdPrefix          = clusterDirectory + "/hold-"
+	// The second release accepts no other object than the marker in clusterDirectory.
+	holdPrefix          = baseDirectory + "/hold-"
 	holdRenewalInterval = time.Minute
 	// holdTimeout ends the hold of a process that has died.
 	holdTimeout = time.Hour
@@ -66,7 +67,7 @@ func SuspendRetention(ctx context.Context, objects objectstore.Store) (release f
 
 // checkHolds reports whether a restore suspends the retention, and deletes the holds that have timed out.
 func (a *Archiver) checkHolds(ctx context.Context) (isHeld bool, err error) {
-	names, err := a.objects.List(ctx, clusterDirectory, "")
+	names, err := a.objects.List(ctx, baseDirectory, holdPrefix)
 	if err != nil {
 		return false, err
 	}

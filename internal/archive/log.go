@@ -25,6 +25,8 @@ var errLastBatch = errors.New("last batch is received")
 type queuedSegment struct {
 	segment
 	data chan []byte
+	// done is closed once the segment is written or discarded.
+	done chan struct{}
 }
 
 // archiveLog writes the batches after start through lastSequence, and passes the end of each segment to onWritten.
@@ -63,17 +65,24 @@ func (a *Archiver) archiveLog(ctx context.Context, start Position, lastSequence 
 	return errors.Join(err, cutErr, followErr)
 }
 
-// cutSegments sends the batches after start to segments, until batches closes.
+// cutSegments sends the batches after start to segments, until batches closes. A segment that is due grows until the
+// previous one is written, so writes that take longer than segmentInterval do not fill the queue.
 func (a *Archiver) cutSegments(
 	start Position, batches <-chan *pb.ChangeBatch, segments chan<- queuedSegment,
 ) (err error) {
 	var records []byte
 	var due <-chan time.Time
+	// writerIdle is previousDone once the current segment is due, and nil before.
+	var previousDone, writerIdle <-chan struct{}
 	for current, isOpen := (segment{start: start, end: start}), true; isOpen; {
 		var batch *pb.ChangeBatch
 		select {
 		case batch, isOpen = <-batches:
 		case <-due:
+			if writerIdle = previousDone; writerIdle != nil {
+				continue
+			}
+		case <-writerIdle:
 		}
 		if batch != nil {
 			if err := checkContinuity(current.end, batch); err != nil {
@@ -90,9 +99,10 @@ func (a *Archiver) cutSegments(
 		if len(records) == 0 || (batch != nil && len(records) < segmentBytes) {
 			continue
 		}
-		queued, content := queuedSegment{segment: current, data: make(chan []byte, 1)}, records
+		queued, content := queuedSegment{segment: current, data: make(chan []byte, 1), done: make(chan struct{})}, records
 		go func() { queued.data <- a.encodeObject(queued.getName(), content) }()
 		segments <- queued
+		previousDone, writerIdle = queued.done, nil
 		current.start, records, due = current.end, make([]byte, 0, len(records)*9/8), nil
 	}
 	return nil
@@ -118,14 +128,14 @@ func (a *Archiver) writeSegments(
 	ctx context.Context, segments <-chan queuedSegment, onWritten func(Position), stop func(),
 ) (err error) {
 	for queued := range segments {
-		if err != nil {
-			continue
+		if err == nil {
+			if err = a.writeSegment(ctx, queued.segment, <-queued.data); err != nil {
+				stop()
+			} else {
+				onWritten(queued.end)
+			}
 		}
-		if err = a.writeSegment(ctx, queued.segment, <-queued.data); err != nil {
-			stop()
-		} else {
-			onWritten(queued.end)
-		}
+		close(queued.done)
 	}
 	return err
 }

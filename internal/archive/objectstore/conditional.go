@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"os"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -19,6 +20,24 @@ func CreateObject(ctx context.Context, objects Store, name string, data []byte, 
 		return err
 	}
 	return objects.Put(ctx, name, data)
+}
+
+// PutIfAbsent is Store.Put, but keeps an existing object. The check is atomic with the write, except in a bucket without
+// conditional writes or a file system without hard links.
+func PutIfAbsent(ctx context.Context, objects Store, name string, data []byte) error {
+	if err := objects.CheckExists(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if d, isDirectory := objects.(*directory); isDirectory {
+		return d.putFile(ctx, name, data, renameIfAbsent)
+	}
+	return CreateObject(ctx, objects, name, data, func() error { return nil })
+}
+
+func renameIfAbsent(temporaryPath, path string) error {
+	if err := os.Link(temporaryPath, path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return os.Rename(temporaryPath, path)
+	}
+	return os.Remove(temporaryPath)
 }
 
 func (b *bucket) createObject(ctx context.Context, name string, data []byte, checkAttempt func() error) error {

@@ -41,13 +41,17 @@ func (d *directory) getPath(name string) string {
 }
 
 func (d *directory) Put(ctx context.Context, name string, data []byte) error {
+	return d.putFile(ctx, name, data, os.Rename)
+}
+
+func (d *directory) putFile(ctx context.Context, name string, data []byte, renameFile func(from, to string) error) error {
 	path := d.getPath(name)
 	if err := d.createDirectory(filepath.Dir(filepath.FromSlash(name))); err != nil {
 		return err
 	}
 	return writeFile(ctx, path, data, func(temporaryPath string) error {
 		d.inheritOwner(temporaryPath)
-		return os.Rename(temporaryPath, path)
+		return renameFile(temporaryPath, path)
 	})
 }
 
@@ -64,14 +68,14 @@ func (d *directory) createDirectory(relativePath string) error {
 }
 
 // inheritOwner gives what the superuser has created at path to the owner of the archive, if the file system allows
-// that. The root directory can be a mount point with another owner, so a subdirectory is the better evidence.
+// that. The root directory can be a mount point with another owner and unrelated entries, so only the archive's head
+// and the directory of its marker count.
 func (d *directory) inheritOwner(path string) {
 	if os.Geteuid() != 0 {
 		return
 	}
-	entries, _ := os.ReadDir(d.root)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && entry.IsDir() {
+	for _, name := range []string{"head", "cluster"} {
+		if info, err := os.Lstat(d.getPath(name)); err == nil {
 			_ = sharedfile.CopyOwner(path, info)
 			return
 		}

@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/knownissue"
+)
+
+func TestResumedBaseHasManifestForEarlierReleases(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	base := newManifest(*a.archived.Load(), a.cluster.Now())
+	require.NoError(t, a.putJSON(t.Context(), path.Join(base.Directory, progressName), base))
+	resumed := a.listCatalog().unfinished[0]
+	a.completeBase(resumed)
+	var stored manifest
+	require.NoError(t, a.getJSON(t.Context(), path.Join(base.Directory, manifestName), &stored))
+	require.Equal(t, resumed.Parts, stored.Parts)
+	require.Equal(t, resumed.End, stored.End)
+	require.Len(t, a.listCatalog().bases, 1)
+}
+
+// The second release refuses an archive that has another object in clusterDirectory.
+func TestHoldIsOutsideClusterDirectory(t *testing.T) {
+	t.Parallel()
+	a := archiveTwoBases(t)
+	release, err := SuspendRetention(t.Context(), a.objects)
+	require.NoError(t, err)
+	defer release()
+	names, err := a.objects.List(t.Context(), clusterDirectory, "")
+	require.NoError(t, err)
+	require.Equal(t, []string{a.getMarkerName()}, names)
+}
+
+// deleteOldestBase deletes like the retention of an earlier release, which does not raise the start.
+func (a *steppedArchiver) deleteOldestBase() {
+	c := a.listCatalog()
+	require.NoError(a.t, a.deleteObjects(a.t.Context(), c.baseObjects[c.bases[0].Directory]))
+}
+
+func TestRetentionAfterRollbackIsNoLoss(t *testing.T) {
+	t.Parallel()
+	a := archiveTwoBases(t)
+	a.deleteOldestBase()
+	require.NoError(t, a.putJSON(t.Context(), headName, a.archived.Load()))
+	require.NoError(t, a.verifyAllVersions())
+}
+
+func TestKnownIssueRetentionOfConcurrentEarlierArchiverIsReportedAsLoss(t *testing.T) {
+	t.Parallel()
+	a := archiveTwoBases(t)
+	a.deleteOldestBase()
+	err := a.verifyAllVersions()
+	if err != nil {
+		require.ErrorContains(t, err, "cannot restore versions 1 to 3")
+	}
+	knownissue.ExpectFailure(t, "false-gap-with-mixed-archivers", err)
+}
