@@ -124,8 +124,11 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 [docs/performance.md](../docs/performance.md).
 
 - [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
+- [An erasure waited for a renamed archive](archive-id-and-path.md)
+- [The archive fell behind on a slow bucket](archive-lag-on-slow-bucket.md)
 - [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
 - [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
+- [Archive files got the owner of an unrelated directory](archive-owner-from-other-directory.md)
 - [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
 - [set-partitions automatic had no effect under an older leader](automatic-partitions-under-older-leader.md)
 - [One damaged copy failed a backup](backup-damaged-copy.md)
@@ -182,6 +185,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An append to a returned key overwrote the next field](go-result-aliasing.md)
 - [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
 - [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
+- [A restore's hold made b5e2587 refuse its archive](hold-beside-the-marker.md)
 - [A commit that ran was answered with ID_EXPIRED](id-expires-during-call.md)
 - [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
 - [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
@@ -229,6 +233,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A brief 404 ended a restore](restore-transient-404.md)
 - [Restores under a clock that is behind reused versions](restore-under-earlier-clock.md)
 - [A restore gave up at EIO, and wrote a redirected file unchecked](restore-unreadable-base-and-redirected-file.md)
+- [Earlier releases missed a resumed base](resumed-manifest-for-earlier-releases.md)
 - [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
 - [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
 - [Connections of a revoked token kept clients out](revoked-connections.md)
@@ -242,6 +247,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
 - [A stall of all disks marks the reading stores slow (open)](stall-of-all-disks.md)
 - [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
+- [The retention of an earlier release looked like a loss](start-under-earlier-retention.md)
 - [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
 - [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
 - [outage-7: nodes, watches and the archiver stayed on a store that could not read](store-that-cannot-read.md)
