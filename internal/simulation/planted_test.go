@@ -96,7 +96,7 @@ var plantedBugs = []plantedBug{
 		original:    "if membership.Index > merged[0].Index && !slices",
 		replacement: "if false && !slices",
 		layout:      "three", faults: "rollback-after-promotion",
-		expected: lostCommit + `|committed entry \d+ is missing`,
+		expected: lostCommit + `|committed entry \d+ is missing|storage: batch \d+ with version \d+ is applied, but`,
 	},
 	{
 		name: "no-demotion", directory: "internal/store",
