@@ -212,6 +212,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [One command failed its whole pipeline](pipeline-errors.md)
 - [Placement relied on stores with full disks (outage-11)](placement-on-full-disks.md)
 - [Where a store discards data](places-that-discard-data.md)
+- [The simulation did not recognize a planted loss of commits](planted-bug-has-new-symptom.md)
 - [PostgreSQL: a base backup was taken for a standby (outage-17)](postgres-base-backup-taken-for-standby.md)
 - [PostgreSQL: an empty server started a second cluster](postgres-empty-server-started-cluster.md)
 - [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
