@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -259,6 +261,58 @@ func TestExpiryClockRunsOnWhileAnyStoreDoes(t *testing.T) {
 			require.NoError(t, cluster.WaitForRecovery(t.Context()))
 			lag := getMetric(t, getStatus(t, cluster).sequencer, "seqkv_sequencer_commit_clock_lag_seconds")
 			require.Less(t, lag, outageDuration.Seconds()/2)
+		})
+	}
+}
+
+// TestReturnOfStoreWithLaterClusterTimeExpiresNothingEarly pauses one store while the others restart under wall
+// clocks that are behind, so that their cluster time loses the outage. That store returns during their next restart.
+func TestReturnOfStoreWithLaterClusterTimeExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 4 * time.Second
+	for _, layout := range []string{"sharded"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			db, lastIndex := cluster.Clients[3].DB, len(cluster.Stores)-1
+			paused, others := cluster.Stores[lastIndex], cluster.Stores[:lastIndex]
+			startOthers := func(bootCount uint64) {
+				for _, store := range others {
+					require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) {
+						s.ClockOffset, s.BootCount = -time.Hour, bootCount
+					}))
+					require.NoError(t, store.Start())
+				}
+			}
+			putDeadline := func(key string) (expireTime int64) {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					_, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+						tx.Put([]byte(key), nil, seqkv.WithTTL(time.Hour))
+						return nil
+					})
+					if err != nil {
+						return err
+					}
+					response, err := db.Read(ctx, seqkv.ReadRequest{Keys: [][]byte{[]byte(key)}})
+					if err == nil {
+						expireTime = response.Entries[0].ExpireTime
+					}
+					return err
+				}))
+				return expireTime
+			}
+			require.NoError(t, harness.SendSignal(paused, syscall.SIGSTOP))
+			killAll(slices.Concat(cluster.Nodes, others))
+			time.Sleep(outageDuration)
+			startOthers(1)
+			putDeadline("lock/0")
+			start := time.Now()
+			firstDeadline := putDeadline("lock/1")
+			killAll(others)
+			require.NoError(t, harness.SendSignal(paused, syscall.SIGCONT))
+			startOthers(2)
+			clockAdvance := time.Duration(putDeadline("lock/2")-firstDeadline) * time.Microsecond
+			require.Less(t, clockAdvance, time.Since(start)+outageDuration/4)
 		})
 	}
 }

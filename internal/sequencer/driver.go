@@ -91,7 +91,10 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 	boot, start := platform.ReadBootClock(), time.Now()
 	getTime := func() resolver.Time {
 		reading := d.log.ReadClock()
-		return resolver.Time{Monotonic: reading.Instant.Sub(start), Cluster: reading.Time, Steady: reading.Steady}
+		return resolver.Time{
+			Monotonic: reading.Instant.Sub(start), Cluster: reading.Time, Steady: reading.Steady,
+			Position: reading.Position,
+		}
 	}
 	config := machine.Config{
 		Candidate: d.config.Candidate, Limits: d.config.Limits, Depth: machine.DefaultDepth, Seed: rand.Uint64(),

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -59,7 +60,11 @@ type pipeline struct {
 func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
 	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
-	m.expiryClock.continueFrom(m.acquiredState.CommitClock, m.now)
+	now, lastBatch := m.now, clustertime.Position{Epoch: m.acquiredState.Epoch - 1, Sequence: m.acquiredState.Sequence}
+	if now.Position.HasMissedEpoch(lastBatch) {
+		now.Steady = 0
+	}
+	m.expiryClock.continueFrom(m.acquiredState.CommitClock, now)
 	m.lastCut = m.now.Monotonic
 	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/machine"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -127,7 +128,10 @@ type session struct {
 }
 
 func (s *session) getTime() resolver.Time {
-	return resolver.Time{Monotonic: s.now - s.clockStart, Cluster: s.getClusterTime(), Steady: s.now - s.lastClockJump}
+	return resolver.Time{
+		Monotonic: s.now - s.clockStart, Cluster: s.getClusterTime(), Steady: s.now - s.lastClockJump,
+		Position: clustertime.GetPosition(s.store.State),
+	}
 }
 
 func (s *session) post(event machine.Event) {

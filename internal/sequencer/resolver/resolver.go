@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -69,6 +70,8 @@ type Time struct {
 	Cluster int64
 	// Steady is a duration up to now in which Cluster has not stepped forward.
 	Steady time.Duration
+	// Position is the last one that Steady accounts for.
+	Position clustertime.Position
 	// Lag is Cluster minus the expiry clock.
 	Lag int64
 }

@@ -13,6 +13,7 @@ type clockEstimate struct {
 	offset int64
 	// lastStep is the time since Client.start at which offset last grew by more than clustertime.MaxError.
 	lastStep time.Duration
+	position clustertime.Position
 }
 
 // observeTime corrects the estimate by the time of view, which a store read between sent and received.
@@ -22,11 +23,16 @@ func (c *Client) observeTime(view *pb.View, sent, received time.Duration) {
 		previous := c.clock.Load()
 		next := *previous
 		next.offset = min(max(next.offset, view.Time-received.Microseconds()), view.Time-sent.Microseconds())
-		if previous.offset == 0 {
+		next.position = clustertime.GetPosition(view.State)
+		storeStep := received - time.Duration(view.SteadyDuration)*time.Microsecond
+		switch {
+		case previous.offset == 0:
 			// The store has measured the interval before the first estimate.
-			next.lastStep = received - time.Duration(view.SteadyDuration)*time.Microsecond
-		} else if next.offset-previous.offset > clustertime.MaxError.Microseconds() {
+			next.lastStep = storeStep
+		case next.offset-previous.offset > clustertime.MaxError.Microseconds():
 			next.lastStep = received
+		case previous.position.HasMissedEpoch(next.position):
+			next.lastStep = max(next.lastStep, storeStep)
 		}
 		if next == *previous || c.clock.CompareAndSwap(previous, &next) {
 			return
@@ -39,6 +45,7 @@ func (c *Client) readClock() clustertime.Reading {
 	elapsed := instant.Sub(c.start)
 	return clustertime.Reading{
 		Instant: instant, Time: estimate.offset + elapsed.Microseconds(), Steady: elapsed - estimate.lastStep,
+		Position: estimate.position,
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/pb"
 )
 
 const (
@@ -37,6 +38,21 @@ type Reading struct {
 	Time    int64
 	// Steady is a duration up to Instant in which cluster time has not stepped forward.
 	Steady time.Duration
+	// Position is the last one that Steady accounts for. Only a client of the stores sets it.
+	Position Position
+}
+
+// Position is the epoch and the last batch of a state of the cluster.
+type Position struct{ Epoch, Sequence uint64 }
+
+// GetPosition accepts a nil state.
+func GetPosition(state *pb.State) Position { return Position{state.GetEpoch(), state.GetSequence()} }
+
+// HasMissedEpoch reports whether next may have batches of an epoch that a process at p has not seen. The other stores
+// may have restarted cluster time for that epoch, behind the time of this process. Its Steady then does not measure
+// the time since those batches.
+func (p Position) HasMissedEpoch(next Position) bool {
+	return next.Epoch > p.Epoch && next.Sequence > p.Sequence
 }
 
 var offsetGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
@@ -54,8 +70,9 @@ type Clock struct {
 	mutex sync.Mutex
 	// line.startTime is zero while the clock is not running.
 	line timeLine
-	// lastStep is when Observe last advanced the clock by more than MaxError.
+	// lastStep is when Observe last advanced the clock by more than MaxError, or ObservePosition saw a missed epoch.
 	lastStep time.Time
+	position Position
 	// firstStep is when Observe started the clock.
 	firstStep time.Time
 	// wallOffset is cluster time minus the wall clock at the last call of Adjust.
@@ -147,6 +164,16 @@ func (c *Clock) ObservePeer(clusterTime, steadyMicroseconds int64) {
 		peerStep.Before(c.lastStep) {
 		c.lastStep = peerStep
 	}
+}
+
+// ObservePosition must get each state of the cluster before the process publishes it.
+func (c *Clock) ObservePosition(position Position) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.position.HasMissedEpoch(position) {
+		c.lastStep = c.getInstant()
+	}
+	c.position = position
 }
 
 // Adjust compares the clock with wallTime, and slows it while it is ahead. The caller calls it

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -111,8 +112,12 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 	if roundTrip := time.Duration(t.readSendTime() - report.EchoTime); report.EchoTime != 0 && roundTrip >= 0 {
 		meter.addEcho(roundTrip)
 	}
-	t.config.Clock.ObservePeer(report.Time, report.SteadyDuration)
 	t.OfferState(report.State)
+	if clustertime.GetPosition(report.State).HasMissedEpoch(clustertime.GetPosition(t.GetState())) {
+		t.config.Clock.Observe(report.Time)
+	} else {
+		t.config.Clock.ObservePeer(report.Time, report.SteadyDuration)
+	}
 	wasLive, previous := p.isLive(), p.report.Load()
 	p.SetReport(report)
 	if !wasLive || affectsRouting(previous.Report, report) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 )
 
 // statePublisher holds the newest known state and addresses for Watch.
@@ -36,6 +37,7 @@ func (t *Tracker) OfferState(state *pb.State) {
 	defer v.mutex.Unlock()
 	previous := v.state
 	if previous == nil || state.UpdateCount > previous.UpdateCount || state.Sequence > previous.Sequence {
+		t.config.Clock.ObservePosition(clustertime.GetPosition(state))
 		v.state = state
 		if previous == nil || state.UpdateCount != previous.UpdateCount || state.Restoring != previous.Restoring {
 			v.notify()
